@@ -1,0 +1,14 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>dev.unpick</groupId><artifactId>unpick-parent</artifactId><version>0.1.0</version></parent>
+  <artifactId>unpick-lab</artifactId>
+  <dependencies>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testkit</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-storage</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-node</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-tidewell</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-tpcc</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
+</project>
