@@ -1,6 +1,8 @@
 package dev.unpick.model.store;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,17 @@ public interface Store {
    */
   List<Entry> scan(int space, byte[] from, byte @Nullable [] to, int limit);
 
+  /** Visits a whole space in key order. */
+  default void forEach(int space, Consumer<Entry> visitor) {
+    int pageSize = 4096;
+    List<Entry> page = scan(space, new byte[0], null, pageSize);
+    while (!page.isEmpty()) {
+      page.forEach(visitor);
+      byte[] last = page.getLast().key();
+      page = scan(space, Arrays.copyOf(last, last.length + 1), null, pageSize);
+    }
+  }
+
   /** The record that was appended at this clock value, unless there is none or it has expired. */
   byte @Nullable [] record(long clock);
 
@@ -45,7 +58,9 @@ public interface Store {
   /** The least clock above {@code afterClock} posted under the term with any bit of the mask. */
   long next(long term, long mask, long afterClock);
 
-  /** The greatest clock below {@code beforeClock} posted under the term with any bit of the mask. */
+  /**
+   * The greatest clock below {@code beforeClock} posted under the term with any bit of the mask.
+   */
   long previous(long term, long mask, long beforeClock);
 
   /** A key and its value. */

@@ -1,0 +1,50 @@
+package dev.unpick.core;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.store.Store;
+
+/**
+ * The leader's side of one group. It has no threads, sockets, files or clocks: one thread of its
+ * host calls it, passing the wall time in microseconds.
+ *
+ * <p>It executes ahead on its own uncommitted results. The host proposes each drained batch in
+ * order, applies committed batches to the store, and releases outputs as {@link Ready} says. When
+ * the host stops leading, a batch is void, or any method throws, it drops the machine. Followers
+ * have none: they only apply batches.
+ */
+public interface Machine {
+  /**
+   * Starts leading a group. The store holds every batch that earlier leaders committed.
+   *
+   * @param term higher than that of every earlier machine of this group
+   * @throws IllegalStateException if the catalog contradicts what the store was written with
+   */
+  static Machine open(
+      int group, Catalog catalog, Settings settings, Store store, long term, long now) {
+    throw new UnsupportedOperationException("not yet");
+  }
+
+  /** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */
+  void submit(long ticket, Command command, long now);
+
+  /** Takes what another machine, or this one, sent. Loss, repeats and any order are all safe. */
+  void receive(byte[] message, long now);
+
+  /** Drives retries, reports and leases. Call it every 10 ms or so, and every 100 ms at least. */
+  void tick(long now);
+
+  /**
+   * Does one slice of repair, a millisecond or two. The host calls it when no input is waiting, and
+   * also once between drains, so that neither live traffic nor repair can starve the other.
+   *
+   * @return whether there is more to do at once
+   */
+  boolean work(long now);
+
+  /** Takes everything that has happened since the last drain. */
+  Ready drain(long now);
+
+  /** Says that a drained batch, and all before it, have been applied to the store. */
+  void committed(long batch);
+}

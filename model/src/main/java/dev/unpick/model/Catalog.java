@@ -1,0 +1,75 @@
+package dev.unpick.model;
+
+import dev.unpick.sdk.Service;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.zip.CRC32;
+
+/**
+ * The services of a cluster and their partitions. Group 0 is the coordinator. Partitions are
+ * numbered from 1 in the order of the services, so a cluster may only add services at the end.
+ */
+public final class Catalog {
+  public static final int COORDINATOR = 0;
+
+  private final Map<String, Deployment> byName = new LinkedHashMap<>();
+  private final List<Deployment> byPartition = new ArrayList<>();
+
+  /** Adds a service after the others. Call it only while setting up. */
+  public Catalog add(Service service, int partitions) {
+    if (partitions < 1 || byName.containsKey(service.name())) {
+      throw new IllegalArgumentException(
+          "The service " + service.name() + " must be listed once, with one partition or more");
+    }
+    var deployment = new Deployment(service, byPartition.size() + 1, partitions);
+    byName.put(service.name(), deployment);
+    byPartition.addAll(Collections.nCopies(partitions, deployment));
+    return this;
+  }
+
+  public List<Deployment> services() {
+    return List.copyOf(byName.values());
+  }
+
+  /** Partitions are numbered from 1 to this. */
+  public int partitionCount() {
+    return byPartition.size();
+  }
+
+  public Optional<Deployment> find(String service) {
+    return Optional.ofNullable(byName.get(service));
+  }
+
+  public Deployment serviceOrThrow(String service) {
+    return find(service)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "There is no service " + service + " in this cluster"));
+  }
+
+  public Deployment ofPartition(int partition) {
+    return byPartition.get(partition - 1);
+  }
+
+  /** A group's name for people: {@code coordinator}, or {@code billing/2}. */
+  public String groupName(int group) {
+    if (group == COORDINATOR || group > partitionCount()) {
+      return group == COORDINATOR ? "coordinator" : "partition " + group;
+    }
+    Deployment deployment = ofPartition(group);
+    return deployment.name() + "/" + (group - deployment.firstPartition());
+  }
+
+  /** Which of a service's partitions, from 0, holds a key: the CRC-32 of its UTF-8, modulo. */
+  public static int shard(String key, int partitions) {
+    var crc = new CRC32();
+    crc.update(RowRef.partitionKey(key).getBytes(StandardCharsets.UTF_8));
+    return (int) (crc.getValue() % partitions);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.unpick.model;
+
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A service as a cluster runs it, with its parts indexed by name. */
+public final class Deployment {
+  private final Service service;
+  private final int firstPartition;
+  private final int partitions;
+  private final Map<String, Integer> tables = new HashMap<>();
+  private final Map<String, TreeMap<Integer, Handler<?>>> handlers = new HashMap<>();
+  private final Map<String, EffectKind<?>> effects = new HashMap<>();
+
+  Deployment(Service service, int firstPartition, int partitions) {
+    this.service = service;
+    this.firstPartition = firstPartition;
+    this.partitions = partitions;
+    service.tables().forEach(table -> tables.put(table.name(), tables.size()));
+    service.effects().forEach(kind -> effects.put(kind.name(), kind));
+    for (Handler<?> handler : service.handlers()) {
+      handlers
+          .computeIfAbsent(handler.endpoint().name(), _ -> new TreeMap<>())
+          .put(handler.version(), handler);
+    }
+  }
+
+  public Service service() {
+    return service;
+  }
+
+  public String name() {
+    return service.name();
+  }
+
+  public int firstPartition() {
+    return firstPartition;
+  }
+
+  public int partitions() {
+    return partitions;
+  }
+
+  /** The partition of a row's key or an action's key. */
+  public int partitionOf(String key) {
+    return firstPartition + (partitions == 1 ? 0 : Catalog.shard(key, partitions));
+  }
+
+  public Table table(int number) {
+    return service.tables().get(number);
+  }
+
+  public int tableNumberOrThrow(String table) {
+    Integer number = tables.get(table);
+    if (number == null) {
+      throw new IllegalArgumentException(
+          "%s has no table %s. It has: %s"
+              .formatted(name(), table, new TreeSet<>(tables.keySet())));
+    }
+    return number;
+  }
+
+  /** The version that new actions run. */
+  public @Nullable Handler<?> latest(String handler) {
+    var versions = handlers.get(handler);
+    return versions == null ? null : versions.lastEntry().getValue();
+  }
+
+  public @Nullable Handler<?> handler(String handler, int version) {
+    var versions = handlers.get(handler);
+    return versions == null ? null : versions.get(version);
+  }
+
+  public @Nullable EffectKind<?> effect(String kind) {
+    return effects.get(kind);
+  }
+}

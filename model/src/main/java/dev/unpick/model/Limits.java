@@ -1,0 +1,29 @@
+package dev.unpick.model;
+
+import java.time.Duration;
+
+/** The stated limits on what a client or a handler may ask for. */
+public final class Limits {
+  public static final int KEY_CHARS = 255;
+  public static final int INPUT_CHARS = 256 * 1024;
+  public static final int VALUE_CHARS = 256 * 1024;
+
+  /** Of all values, inputs and payloads that one action writes, sends and answers. */
+  public static final int OUTPUT_CHARS = 4 * 1024 * 1024;
+
+  public static final int DECIMAL_DIGITS = 100;
+  public static final int JSON_DEPTH = 32;
+  public static final int RECEIPTS = 256;
+  public static final int CONTEXT_OPERATIONS = 100_000;
+  public static final int CALLS = 4096;
+  public static final int LOOKUPS = 256;
+  public static final int SCAN_ROWS = 10_000;
+
+  /** How deep a chain of calls that exist only in a replay may go. */
+  public static final int REPLAY_DEPTH = 32;
+
+  public static final Duration IDEMPOTENCY_LIFETIME = Duration.ofHours(24);
+  public static final Duration RECEIPT_LIFETIME = Duration.ofHours(24);
+
+  private Limits() {}
+}

@@ -1,0 +1,110 @@
+package dev.unpick.model;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place in the one serial order of all actions.
+ *
+ * <p>An action that ran live has its partition's clock and no suffix. A call that exists only in a
+ * replay borrows the clock and partition of the live action that it follows, and adds a suffix: its
+ * distance from that action, then the path to it. Ordering by distance first keeps the calls from
+ * one partition to one key in the order of their parents, and the suffix grows by a few units a
+ * hop.
+ */
+public record Position(long clock, int partition, String suffix) implements Comparable<Position> {
+  private static final int LAST_PARTITION = Character.MAX_VALUE;
+  private static final char AFTER_PREDECESSOR = 1;
+  private static final char AFTER_PARENT = 2;
+
+  public static final Position START = new Position(0, 0, "");
+  public static final Position END = after(Long.MAX_VALUE);
+
+  public static Position live(long clock, int partition) {
+    return new Position(clock, partition, "");
+  }
+
+  /** Below every action with this clock value. */
+  public static Position before(long clock) {
+    return new Position(clock, 0, "");
+  }
+
+  /** Above every action with this clock value: the form of a read point. */
+  public static Position after(long clock) {
+    return new Position(clock, LAST_PARTITION, "");
+  }
+
+  /**
+   * Where a replay-only call of this action runs.
+   *
+   * @param index its place among the action's calls
+   * @param identity the hash of its name and target
+   * @param predecessor where the previous live call from this partition to that key ran, if any
+   */
+  public Position child(int index, long identity, @Nullable Position predecessor) {
+    String step = "" + (char) index + (char) (identity >>> 16) + (char) identity;
+    if (predecessor != null && predecessor.compareTo(this) > 0) {
+      var path = new StringBuilder().append((char) 1).append(AFTER_PREDECESSOR);
+      for (int shift = 48; shift >= 0; shift -= 16) {
+        path.append((char) (clock >>> shift));
+      }
+      path.append((char) partition).append(isLive() ? "\0" : suffix).append(step);
+      return new Position(predecessor.clock, predecessor.partition, path.toString());
+    }
+    String path =
+        isLive() ? "\1" + AFTER_PARENT : (char) (suffix.charAt(0) + 1) + suffix.substring(1);
+    return new Position(clock, partition, path + step);
+  }
+
+  public boolean isLive() {
+    return suffix.isEmpty();
+  }
+
+  public boolean isBefore(Position other) {
+    return compareTo(other) < 0;
+  }
+
+  public static Position min(Position one, Position other) {
+    return other.isBefore(one) ? other : one;
+  }
+
+  public static Position max(Position one, Position other) {
+    return one.isBefore(other) ? other : one;
+  }
+
+  public long hash() {
+    return Hashes.of(Hashes.of(clock, partition), suffix);
+  }
+
+  @Override
+  public int compareTo(Position other) {
+    if (clock != other.clock) {
+      return Long.compare(clock, other.clock);
+    }
+    return partition != other.partition
+        ? partition - other.partition
+        : suffix.compareTo(other.suffix);
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    var text = new StringBuilder().append(clock).append('.').append(partition);
+    suffix.chars().forEach(unit -> text.append('.').append(Integer.toHexString(unit)));
+    return text.toString();
+  }
+
+  @JsonCreator
+  public static Position parse(String text) {
+    String[] parts = text.split("\\.", -1);
+    if (parts.length < 2) {
+      throw new IllegalArgumentException("\"" + text + "\" is not a position");
+    }
+    var suffix = new StringBuilder();
+    for (int i = 2; i < parts.length; i++) {
+      suffix.append((char) Integer.parseInt(parts[i], 16));
+    }
+    return new Position(Long.parseLong(parts[0]), Integer.parseInt(parts[1]), suffix.toString());
+  }
+}

@@ -1,0 +1,17 @@
+package dev.unpick.model.api;
+
+import java.util.List;
+
+/**
+ * Who a verified token says is asking.
+ *
+ * @param via the principals and grants that delegated to it; revoking any of them revokes it
+ */
+public record Caller(String principal, List<String> via) {
+  /** Outside effects that go into a service. Only it may invoke internal handlers. */
+  public static final Caller EFFECTS = of("$effects");
+
+  public static Caller of(String principal) {
+    return new Caller(principal, List.of());
+  }
+}

@@ -1,0 +1,36 @@
+package dev.unpick.model.api;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.unpick.model.history.EditInput;
+import java.util.List;
+
+/**
+ * A request to one group. The node has checked the caller's rights and the receipts' signatures.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Command permits Command.Write, Command.Get, Control, Query, OutboxCommand {
+  /** Makes an action. Answered with {@link Reply.Done}. */
+  sealed interface Write extends Command {
+    Caller caller();
+
+    /** Empty for none. */
+    String idempotencyKey();
+
+    List<Receipt> receipts();
+  }
+
+  /** Runs a handler on its JSON input, in the partition of the input's key field. */
+  record Invoke(
+      Caller caller, String idempotencyKey, String handler, String input, List<Receipt> receipts)
+      implements Write {}
+
+  record Edit(Caller caller, String idempotencyKey, EditInput edit, List<Receipt> receipts)
+      implements Write {}
+
+  /**
+   * A linearizable read. Answered with {@link Reply.Read}.
+   *
+   * @param fields empty for all
+   */
+  record Get(String table, String key, List<String> fields) implements Command {}
+}

@@ -1,0 +1,44 @@
+package dev.unpick.model.api;
+
+import dev.unpick.model.history.Ruling;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command to the coordinator. Those that change something are recorded, are answered with a
+ * {@link Reply.Repairs} of the one repair concerned, and change nothing when repeated.
+ */
+public sealed interface Control extends Command {
+  /** Who orders something and why. The same key from the same principal is the same order. */
+  record Author(String principal, String reason, String idempotencyKey) {}
+
+  /** Blocks principals at once and drafts their repair. {@code apply} publishes it as it goes. */
+  record Revoke(Author author, List<Ruling.Revoke> revocations, boolean apply) implements Control {}
+
+  /** Drafts the return of a principal's work. It is unblocked when that repair is done. */
+  record Reinstate(Author author, String principal, boolean apply) implements Control {}
+
+  /**
+   * Approves a plan, or raises its limit.
+   *
+   * @param outsideLimit the most outside effects that it may send or compensate; null for any
+   *     number
+   */
+  record Apply(Author author, long repair, @Nullable Long outsideLimit) implements Control {}
+
+  /** Drops a plan. Its principals stay blocked until they are reinstated. */
+  record Discard(Author author, long repair) implements Control {}
+
+  /**
+   * Decides about actions.
+   *
+   * @param plan the unapplied plan to add the verdicts to; null to apply them in a follow-up repair
+   */
+  record Decide(Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts)
+      implements Control {}
+
+  record Show(long repair) implements Control {}
+
+  /** Newest first, without their verdicts. */
+  record ListRepairs(long beforeRepair, int limit) implements Control {}
+}

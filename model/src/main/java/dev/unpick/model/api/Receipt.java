@@ -1,0 +1,53 @@
+package dev.unpick.model.api;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Reads;
+
+/**
+ * Proof of a read, which the node signs. Citing it makes an action depend on what was read.
+ *
+ * @param clock the read point is just after this clock value
+ * @param repaired the last epoch of repair that the partition knew to be done
+ * @param suspect whether a repair had already found these cells to be wrong
+ */
+public record Receipt(
+    int partition,
+    RowRef row,
+    long clock,
+    long mask,
+    Cells values,
+    long repaired,
+    boolean suspect) {
+  private static final int FORMAT = 1;
+
+  public Reads.Remote citation() {
+    return new Reads.Remote(partition, row, Position.after(clock), mask, values, true);
+  }
+
+  @JsonValue
+  public byte[] toBytes() {
+    return new Encoder()
+        .number(FORMAT)
+        .number(partition)
+        .row(row)
+        .number(clock)
+        .mask(mask)
+        .cells(values)
+        .number(repaired)
+        .flag(suspect)
+        .toBytes();
+  }
+
+  @JsonCreator
+  public static Receipt fromBytes(byte[] bytes) {
+    var in = new Decoder(bytes).expectFormat("receipt", FORMAT);
+    return new Receipt(
+        in.count(), in.row(), in.number(), in.mask(), in.cells(), in.number(), in.flag());
+  }
+}

@@ -1,0 +1,72 @@
+package dev.unpick.model.api;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.unpick.model.history.Ruling;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A repair as the coordinator knows it. Times are microseconds since 1970, and 0 until they happen.
+ *
+ * @param orders every command that shaped it, oldest first
+ * @param order its place among the repairs that are done or publishing, from 1; 0 before that
+ * @param expiredBeforeMicros if not 0, the rulings reach back past this start of retained history
+ * @param frontierMicros everything before this is final (when applying) or drafted (in a plan)
+ * @param notBlocked the partitions that have not confirmed the revocation
+ * @param holdingUp the partitions that the frontier waits for
+ * @param fences how often live actions on rows under repair were paused
+ * @param settled done, with every compensation answered and every follow-up done
+ */
+public record RepairView(
+    long id,
+    State state,
+    List<Ruling> rulings,
+    List<Order> orders,
+    long order,
+    @Nullable Long outsideLimit,
+    long createdMicros,
+    long blockedMicros,
+    long doneMicros,
+    long expiredBeforeMicros,
+    long frontierMicros,
+    List<String> notBlocked,
+    List<Holdup> holdingUp,
+    int fences,
+    boolean settled,
+    List<Share> partitions) {
+
+  /** A repair's stage. */
+  public enum State {
+    /**
+     * Its principals are blocked, and it will be drafted when the repair that publishes is done.
+     */
+    WAITING,
+    DRAFTING,
+    /** The draft has caught up with live traffic, and follows it. */
+    PLANNED,
+    APPLYING,
+    /** It outgrew its outside limit. What is published stands, and the rest waits for approval. */
+    NEEDS_APPROVAL,
+    /** Every stored value is right, every effect is listed and every compensation is queued. */
+    DONE,
+    DISCARDED;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  public record Order(String command, String principal, String reason, long atMicros) {}
+
+  public record Holdup(String partition, String why) {}
+
+  /**
+   * One partition's part, as of its last report.
+   *
+   * @param epoch the draft that it reports on, which queries about a plan name
+   */
+  public record Share(int partition, long epoch, Tally tally) {}
+}

@@ -1,0 +1,35 @@
+package dev.unpick.model.api;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.ActionId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link Command}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Reply
+    permits Reply.Done, Reply.Read, Reply.Refused, Reply.Repairs, Reply.Accepted, Query.Answer {
+  /**
+   * A saved action.
+   *
+   * @param answer JSON, or empty if the handler gave none
+   * @param receipt covers the answer, if there is one
+   */
+  record Done(ActionId action, String answer, @Nullable Receipt receipt) implements Reply {}
+
+  /** The fields are null if the row does not exist. The receipt covers that too. */
+  record Read(@Nullable ObjectNode fields, Receipt receipt) implements Reply {}
+
+  /** The action is set if the refusal was recorded. */
+  record Refused(Problem problem, String detail, @Nullable ActionId action) implements Reply {}
+
+  record Repairs(List<RepairView> repairs) implements Reply {}
+
+  /** A command with nothing to tell has been saved. */
+  record Accepted() implements Reply {}
+
+  static Refused refuse(Problem problem, String detail) {
+    return new Refused(problem, detail, null);
+  }
+}

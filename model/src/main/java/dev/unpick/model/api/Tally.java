@@ -1,0 +1,40 @@
+package dev.unpick.model.api;
+
+import java.util.Map;
+
+/**
+ * Counts for one repair in one partition, drafted and published alike.
+ *
+ * @param actions by handler
+ * @param outside by kind of effect
+ * @param messages by partition, the amendments and notices sent there
+ * @param published how many of the actions are history
+ * @param wouldSucceed refused requests that would now have succeeded
+ */
+public record Tally(
+    Map<String, Actions> actions,
+    Map<String, Outside> outside,
+    Map<Integer, Long> messages,
+    long executions,
+    long published,
+    long wouldSucceed) {
+  public static final Tally EMPTY = new Tally(Map.of(), Map.of(), Map.of(), 0, 0, 0);
+
+  public record Actions(long undone, long reExecuted, long awaitingDecision) {
+    public long total() {
+      return undone + reExecuted + awaitingDecision;
+    }
+  }
+
+  /** What the repair means for outside effects, judged when each action was drafted. */
+  public record Outside(long dropped, long sent, long compensated, long awaitingDecision) {}
+
+  public long actionCount() {
+    return actions.values().stream().mapToLong(Actions::total).sum();
+  }
+
+  /** What an approval's limit counts. */
+  public long outsideCount() {
+    return outside.values().stream().mapToLong(kind -> kind.sent + kind.compensated).sum();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.unpick.model.codec;
+
+import dev.unpick.model.store.Batch;
+
+/** A {@link Batch} as the payload of a log entry. */
+public final class BatchCodec {
+  private static final int FORMAT = 1;
+
+  public static final Codec<Batch> BATCH = new Codec<>(BatchCodec::write, BatchCodec::read);
+
+  private BatchCodec() {}
+
+  private static void write(Encoder out, Batch batch) {
+    out.number(FORMAT)
+        .number(batch.id())
+        .number(batch.follows())
+        .list(
+            batch.puts(),
+            (o, put) ->
+                o.number(put.space()).bytes(put.key()).optional(put.value(), Encoder::bytes))
+        .list(
+            batch.clears(),
+            (o, clear) -> o.number(clear.space()).optional(clear.below(), Encoder::bytes))
+        .list(batch.records(), BatchCodec::writeAppend)
+        .number(batch.expireBefore());
+  }
+
+  private static void writeAppend(Encoder out, Batch.Append append) {
+    long[] postings = append.postings();
+    out.fixed(append.clock()).bytes(append.bytes()).number(postings.length / 2);
+    for (int i = 0; i < postings.length; i += 2) {
+      out.fixed(postings[i]).number(postings[i + 1]);
+    }
+  }
+
+  private static Batch read(Decoder in) {
+    in.expectFormat("batch", FORMAT);
+    return new Batch(
+        in.number(),
+        in.number(),
+        in.list(i -> new Batch.Put(i.count(), i.bytes(), i.optional(Decoder::bytes))),
+        in.list(i -> new Batch.Clear(i.count(), i.optional(Decoder::bytes))),
+        in.list(BatchCodec::readAppend),
+        in.number());
+  }
+
+  private static Batch.Append readAppend(Decoder in) {
+    long clock = in.fixed();
+    byte[] bytes = in.bytes();
+    var postings = new long[2 * in.length()];
+    for (int i = 0; i < postings.length; i += 2) {
+      postings[i] = in.fixed();
+      postings[i + 1] = in.number();
+    }
+    return new Batch.Append(clock, bytes, postings);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.unpick.model.codec;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** How one type is written and read. */
+public record Codec<T>(BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
+  public static final Codec<Long> NUMBER = new Codec<>(Encoder::number, Decoder::number);
+  public static final Codec<Cells> CELLS = new Codec<>(Encoder::cells, Decoder::cells);
+  public static final Codec<byte[]> BYTES = new Codec<>(Encoder::bytes, Decoder::bytes);
+
+  /** For small things that seldom change. */
+  public static <T> Codec<T> json(Class<T> type) {
+    return new Codec<>(
+        (out, value) -> out.text(Json.write(value)), in -> Json.read(in.text(), type));
+  }
+
+  public byte[] encode(T value) {
+    var out = new Encoder();
+    writer.accept(out, value);
+    return out.toBytes();
+  }
+
+  public T decode(byte[] bytes) {
+    return reader.apply(new Decoder(bytes));
+  }
+}

@@ -1,0 +1,150 @@
+package dev.unpick.model.codec;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Trigger;
+import java.util.List;
+
+/** The stored forms of actions and their revisions. */
+public final class HistoryCodec {
+  private static final int FORMAT = 1;
+  private static final List<Doubt.Cause> CAUSES = List.of(Doubt.Cause.values());
+  private static final List<Ruling.Choice> CHOICES = List.of(Ruling.Choice.values());
+
+  public static final Codec<Action> ACTION =
+      new Codec<>(HistoryCodec::writeAction, HistoryCodec::readAction);
+  public static final Codec<Revision> REVISION =
+      new Codec<>(HistoryCodec::writeRevision, HistoryCodec::readRevision);
+  public static final Codec<Ruling.Verdict> VERDICT =
+      new Codec<>(HistoryCodec::writeVerdict, HistoryCodec::readVerdict);
+  public static final Codec<Origin> ORIGIN =
+      new Codec<>(HistoryCodec::writeOrigin, HistoryCodec::readOrigin);
+
+  /** It repeats the action, so that one read gives all that is known about it. */
+  public static final Codec<Revised> REVISED =
+      new Codec<>(
+          (out, revised) -> {
+            writeAction(out, revised.action());
+            out.list(revised.revisions(), HistoryCodec::writeRevision)
+                .optional(revised.writes(), (o, writes) -> o.list(writes, RunCodec::writeWrite));
+          },
+          in ->
+              new Revised(
+                  readAction(in),
+                  in.list(HistoryCodec::readRevision),
+                  in.optional(i -> i.list(RunCodec::readWrite))));
+
+  private HistoryCodec() {}
+
+  private static void writeAction(Encoder out, Action action) {
+    out.number(FORMAT)
+        .position(action.position())
+        .signed(action.position().clock() - action.wallMicros());
+    writeOrigin(out, action.origin());
+    out.text(action.key()).text(action.handler()).number(action.version());
+    RunCodec.write(out, action.run());
+  }
+
+  private static Action readAction(Decoder in) {
+    Position position = in.expectFormat("action", FORMAT).position();
+    return new Action(
+        position,
+        position.clock() - in.signed(),
+        readOrigin(in),
+        in.text(),
+        in.text(),
+        in.count(),
+        RunCodec.read(in));
+  }
+
+  private static void writeOrigin(Encoder out, Origin origin) {
+    switch (origin) {
+      case Origin.Request r ->
+          out.number(0)
+              .text(r.principal())
+              .list(r.via(), Encoder::text)
+              .text(r.idempotencyKey())
+              .signed(r.fingerprint());
+      case Origin.Called c ->
+          out.number(1)
+              .number(c.source())
+              .position(c.parent())
+              .text(c.name())
+              .number(c.index())
+              .number(c.depth());
+      case Origin.Result r -> out.number(2).position(r.action()).text(r.effect());
+    }
+  }
+
+  private static Origin readOrigin(Decoder in) {
+    int tag = in.count();
+    return switch (tag) {
+      case 0 -> new Origin.Request(in.text(), in.list(Decoder::text), in.text(), (int) in.signed());
+      case 1 -> new Origin.Called(in.count(), in.position(), in.text(), in.count(), in.count());
+      case 2 -> new Origin.Result(in.position(), in.text());
+      default -> throw Decoder.unknown("origin", tag);
+    };
+  }
+
+  private static void writeRevision(Encoder out, Revision revision) {
+    out.number(revision.repair())
+        .optional(revision.offered(), Encoder::text)
+        .optional(revision.verdict(), HistoryCodec::writeVerdict);
+    RunCodec.write(out, revision.run());
+    out.optional(
+            revision.doubt(),
+            (o, d) ->
+                o.constant(d.cause())
+                    .text(d.subject())
+                    .text(d.detail())
+                    .fixed(d.seen())
+                    .flag(d.kept()))
+        .flag(revision.wouldSucceed());
+    switch (revision.trigger()) {
+      case Trigger.Ruled _ -> out.number(0);
+      case Trigger.Amended _ -> out.number(1);
+      case Trigger.Read r ->
+          out.number(2).number(r.partition()).row(r.row()).number(r.cell()).position(r.point());
+    }
+  }
+
+  private static Revision readRevision(Decoder in) {
+    return new Revision(
+        in.number(),
+        in.optional(Decoder::text),
+        in.optional(HistoryCodec::readVerdict),
+        RunCodec.read(in),
+        in.optional(i -> new Doubt(i.constant(CAUSES), i.text(), i.text(), i.fixed(), i.flag())),
+        in.flag(),
+        readTrigger(in));
+  }
+
+  private static Trigger readTrigger(Decoder in) {
+    int tag = in.count();
+    return switch (tag) {
+      case 0 -> new Trigger.Ruled();
+      case 1 -> new Trigger.Amended();
+      case 2 -> new Trigger.Read(in.count(), in.row(), in.count(), in.position());
+      default -> throw Decoder.unknown("trigger", tag);
+    };
+  }
+
+  private static void writeVerdict(Encoder out, Ruling.Verdict verdict) {
+    out.number(verdict.action().partition())
+        .position(verdict.action().position())
+        .constant(verdict.choice())
+        .text(verdict.input())
+        .fixed(verdict.seen());
+  }
+
+  private static Ruling.Verdict readVerdict(Decoder in) {
+    return new Ruling.Verdict(
+        new ActionId(in.count(), in.position()), in.constant(CHOICES), in.text(), in.fixed());
+  }
+}

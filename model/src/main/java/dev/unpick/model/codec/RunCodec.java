@@ -1,0 +1,94 @@
+package dev.unpick.model.codec;
+
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import java.util.List;
+
+/** The stored form of a {@link Run}. */
+public final class RunCodec {
+  private static final List<Run.Status> STATUSES = List.of(Run.Status.values());
+
+  private RunCodec() {}
+
+  public static void write(Encoder out, Run run) {
+    out.constant(run.status()).text(run.input()).text(run.answer());
+    writeReads(out, run.reads());
+    out.list(run.writes(), RunCodec::writeWrite)
+        .list(run.calls(), RunCodec::writeCall)
+        .list(
+            run.effects(),
+            (o, e) -> o.text(e.name()).text(e.kind()).text(e.reference()).text(e.payload()))
+        .list(run.serials(), (o, s) -> o.text(s.sequence()).text(s.name()).number(s.number()));
+  }
+
+  public static Run read(Decoder in) {
+    return new Run(
+        in.constant(STATUSES),
+        in.text(),
+        in.text(),
+        readReads(in),
+        in.list(RunCodec::readWrite),
+        in.list(RunCodec::readCall),
+        in.list(i -> new Run.Effect(i.text(), i.text(), i.text(), i.text())),
+        in.list(i -> new Run.Serial(i.text(), i.text(), i.number())));
+  }
+
+  public static void writeReads(Encoder out, Reads reads) {
+    out.list(reads.rows(), (o, r) -> o.row(r.row()).mask(r.mask()).cells(r.values()))
+        .list(
+            reads.guards(),
+            (o, g) -> o.row(g.row()).number(g.cell()).signed(g.floor()).flag(g.held()))
+        .list(
+            reads.scans(),
+            (o, s) -> o.number(s.table()).text(s.from()).text(s.to()).list(s.keys(), Encoder::text))
+        .list(
+            reads.remotes(),
+            (o, r) ->
+                o.number(r.partition())
+                    .row(r.row())
+                    .position(r.point())
+                    .mask(r.mask())
+                    .cells(r.values())
+                    .flag(r.cited()));
+  }
+
+  private static Reads readReads(Decoder in) {
+    return new Reads(
+        in.list(i -> new Reads.Local(i.row(), i.mask(), i.cells())),
+        in.list(i -> new Reads.Guard(i.row(), i.count(), i.signed(), i.flag())),
+        in.list(i -> new Reads.Scan(i.count(), i.text(), i.text(), i.list(Decoder::text))),
+        in.list(
+            i ->
+                new Reads.Remote(i.count(), i.row(), i.position(), i.mask(), i.cells(), i.flag())));
+  }
+
+  public static void writeWrite(Encoder out, Write write) {
+    out.row(write.row())
+        .mask(write.setMask())
+        .mask(write.addMask())
+        .cells(write.values())
+        .cells(write.before())
+        .flag(write.dormant());
+  }
+
+  public static Write readWrite(Decoder in) {
+    return new Write(in.row(), in.mask(), in.mask(), in.cells(), in.cells(), in.flag());
+  }
+
+  public static void writeCall(Encoder out, Call call) {
+    out.text(call.name())
+        .text(call.service())
+        .text(call.handler())
+        .text(call.key())
+        .text(call.input())
+        .number(call.index())
+        .signed(call.after());
+  }
+
+  public static Call readCall(Decoder in) {
+    return new Call(
+        in.text(), in.text(), in.text(), in.text(), in.text(), in.count(), (int) in.signed());
+  }
+}

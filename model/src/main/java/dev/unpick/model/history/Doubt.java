@@ -1,0 +1,29 @@
+package dev.unpick.model.history;
+
+/**
+ * Why an action could not be replayed safely, and keeps its recorded results.
+ *
+ * @param subject the field that changed, as {@code service.table.field}, or empty
+ * @param detail a sentence for the decider, such as the handler's reason for rejecting it
+ * @param seen a hash of the replay's input and reads; a decision to keep holds only for these
+ * @param kept whether somebody has decided to keep it
+ */
+public record Doubt(Cause cause, String subject, String detail, long seen, boolean kept) {
+  /** The only reasons for which an action waits for a person, in the order that they are tried. */
+  public enum Cause {
+    /** A chain of replay-only calls passed the depth limit. */
+    TOO_DEEP,
+    /** A cell that its author read and cited has changed. */
+    CITED_READ_CHANGED,
+    /** The handler version that ran it is not loaded. */
+    HANDLER_MISSING,
+    /** It records a fact, and its input or reads have changed. */
+    FACT_CHANGED,
+    /** It is an edit of a row that no longer exists. */
+    ROW_MISSING,
+    /** It succeeded and would now be rejected. */
+    NOW_REJECTED,
+    /** It would now throw. */
+    NOW_THROWS
+  }
+}

@@ -1,0 +1,33 @@
+package dev.unpick.model.history;
+
+import dev.unpick.model.Position;
+import java.util.List;
+
+/** Why an action ran. */
+public sealed interface Origin {
+  /**
+   * A client asked.
+   *
+   * @param via the principals and grants through which the principal got its authority
+   * @param idempotencyKey empty if there was none
+   * @param fingerprint the hash of the request as sent, for a key's reuse
+   */
+  record Request(String principal, List<String> via, String idempotencyKey, int fingerprint)
+      implements Origin {
+    public boolean isBy(String name) {
+      return principal.equals(name) || via.contains(name);
+    }
+  }
+
+  /**
+   * Another action called it.
+   *
+   * @param source the parent's partition
+   * @param index its place among the parent's calls
+   * @param depth how many replay-only calls lead to it, itself included; 0 if it was sent live
+   */
+  record Called(int source, Position parent, String name, int index, int depth) implements Origin {}
+
+  /** The receiver of an outside effect of this partition answered. */
+  record Result(Position action, String effect) implements Origin {}
+}

@@ -1,0 +1,53 @@
+package dev.unpick.model.history;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Everything that a run saw. It is re-executed when any of this differs at its position. */
+public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List<Remote> remotes) {
+  public static final Reads NONE = new Reads(List.of(), List.of(), List.of(), List.of());
+
+  /** The cells of a mask in one of the partition's own rows. */
+  public record Local(RowRef row, long mask, Cells values) {}
+
+  public record Guard(RowRef row, int cell, long floor, boolean held) {}
+
+  /** The keys that existed in the range that a scan really covered, {@code to} excluded. */
+  public record Scan(int table, String from, String to, List<String> keys) {}
+
+  /**
+   * Cells that were read at an earlier point, usually in another partition.
+   *
+   * @param cited whether a client cited them from a receipt; otherwise the handler looked them up
+   */
+  public record Remote(
+      int partition, RowRef row, Position point, long mask, Cells values, boolean cited) {
+    public Remote with(long otherMask, Cells other) {
+      return new Remote(partition, row, point, otherMask, other, cited);
+    }
+  }
+
+  public List<Remote> citations() {
+    return remotes.isEmpty() ? remotes : remotes.stream().filter(Remote::cited).toList();
+  }
+
+  /** These reads and those of another that are not among them. */
+  public Reads plus(Reads other) {
+    return new Reads(
+        union(rows, other.rows),
+        union(guards, other.guards),
+        union(scans, other.scans),
+        union(remotes, other.remotes));
+  }
+
+  public Reads citing(List<Remote> citations) {
+    return citations.isEmpty() ? this : new Reads(rows, guards, scans, union(remotes, citations));
+  }
+
+  private static <T> List<T> union(List<T> one, List<T> other) {
+    return other.isEmpty() ? one : Stream.concat(one.stream(), other.stream()).distinct().toList();
+  }
+}

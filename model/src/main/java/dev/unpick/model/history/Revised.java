@@ -1,0 +1,53 @@
+package dev.unpick.model.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An action that repairs have touched.
+ *
+ * @param action as first recorded, or as first called in a replay
+ * @param revisions oldest first
+ * @param writes the writes that now count, with their before-images kept right; null if they are
+ *     those of the last run as it stands
+ */
+public record Revised(Action action, List<Revision> revisions, @Nullable List<Write> writes) {
+  public static Revised never(Action action) {
+    return new Revised(action, List.of(), null);
+  }
+
+  public @Nullable Revision latest() {
+    return revisions.isEmpty() ? null : revisions.getLast();
+  }
+
+  /** The run that now counts. */
+  public Run current() {
+    Run run = revisions.isEmpty() ? action.run() : revisions.getLast().run();
+    return writes == null ? run : run.withWrites(writes);
+  }
+
+  /** The last run that really executed: what a doubt keeps. Cancelled if there is none. */
+  public Run lastExecuted() {
+    for (Revision revision : revisions.reversed()) {
+      if (revision.doubt() == null && !revision.run().isCancelled()) {
+        return revision.run();
+      }
+    }
+    return action.run();
+  }
+
+  /** The input that its client or parent now gives it, or null if it is withdrawn. */
+  public @Nullable String offered() {
+    if (!revisions.isEmpty()) {
+      return revisions.getLast().offered();
+    }
+    return action.run().isCancelled() ? null : action.run().input();
+  }
+
+  public Revised plus(Revision revision) {
+    var all = new ArrayList<>(revisions);
+    all.add(revision);
+    return new Revised(action, all, null);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.unpick.model.history;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one repair made of an action.
+ *
+ * @param offered the input that its client or parent gives it; null if its parent withdrew it
+ * @param verdict the decision about it that is in force
+ * @param run what now counts. Under a doubt, that is the last real run's results, with the input
+ *     and the reads of the replay
+ * @param wouldSucceed whether a request that stays refused would have succeeded
+ * @param trigger the first difference that brought it into the repair
+ */
+public record Revision(
+    long repair,
+    @Nullable String offered,
+    Ruling.@Nullable Verdict verdict,
+    Run run,
+    @Nullable Doubt doubt,
+    boolean wouldSucceed,
+    Trigger trigger) {
+
+  public boolean awaitsDecision() {
+    return doubt != null && !doubt.kept();
+  }
+
+  public Status status() {
+    if (awaitsDecision()) {
+      return Status.AWAITING_DECISION;
+    }
+    return run.isCancelled() ? Status.UNDONE : Status.RE_EXECUTED;
+  }
+
+  public Revision with(Run other) {
+    return new Revision(repair, offered, verdict, other, doubt, wouldSucceed, trigger);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.unpick.model.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.unpick.model.ActionId;
+
+/** An order about recorded actions. A repair applies a list of them on top of all earlier ones. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Ruling {
+  /**
+   * Cancels the requests by or through a principal or grant, with {@code since <= time < until}.
+   */
+  record Revoke(String principal, long sinceMicros, long untilMicros) implements Ruling {
+    public boolean covers(Action action) {
+      return action.origin() instanceof Origin.Request request
+          && request.isBy(principal)
+          && sinceMicros <= action.wallMicros()
+          && action.wallMicros() < untilMicros;
+    }
+  }
+
+  /** Ends every earlier revocation of a principal. */
+  record Reinstate(String principal) implements Ruling {}
+
+  /**
+   * A decision about one action, replacing any earlier one. It does not bring back an action that
+   * is revoked or withdrawn.
+   *
+   * @param input for {@link Choice#REPLACE}; otherwise empty
+   * @param seen for {@link Choice#KEEP}, the {@link Doubt#seen} that was shown; otherwise 0
+   */
+  record Verdict(ActionId action, Choice choice, String input, long seen) implements Ruling {}
+
+  /** What a decision does. Replacing the input also drops the citations: the decider vouches. */
+  enum Choice {
+    KEEP,
+    UNDO,
+    REPLACE
+  }
+}

@@ -1,0 +1,80 @@
+package dev.unpick.model.history;
+
+import static dev.unpick.model.Value.Missing.ABSENT;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of an action. Inputs, answers and payloads are JSON. A run that is not done keeps
+ * its reads, and has no writes, calls or effects.
+ *
+ * @param answer the handler's answer (empty if it has none), or why it was rejected or failed
+ */
+public record Run(
+    Status status,
+    String input,
+    String answer,
+    Reads reads,
+    List<Write> writes,
+    List<Call> calls,
+    List<Effect> effects,
+    List<Serial> serials) {
+  public static final Run CANCELLED = refused(Status.CANCELLED, "", "", Reads.NONE);
+
+  /** How a run ended. */
+  public enum Status {
+    DONE,
+    REJECTED,
+    FAILED,
+    CANCELLED
+  }
+
+  /** A requested outside effect. Its name is unique in its action. */
+  public record Effect(String name, String kind, String reference, String payload) {}
+
+  public record Serial(String sequence, String name, long number) {}
+
+  public static Run refused(Status status, String input, String reason, Reads reads) {
+    return new Run(status, input, reason, reads, List.of(), List.of(), List.of(), List.of());
+  }
+
+  public boolean isDone() {
+    return status == Status.DONE;
+  }
+
+  public boolean isCancelled() {
+    return status == Status.CANCELLED;
+  }
+
+  /** The write that takes effect on a row, if any. */
+  public @Nullable Write write(RowRef row) {
+    for (Write write : writes) {
+      if (write.row().equals(row)) {
+        return write.dormant() ? null : write;
+      }
+    }
+    return null;
+  }
+
+  /** The row that a receipt for the answer covers. */
+  public Cells answerCells() {
+    return isDone() ? Cells.of(ABSENT, new Value.Whole(Hashes.of(0, answer))) : Cells.EMPTY;
+  }
+
+  public Run withReads(String otherInput, Reads other) {
+    return new Run(status, otherInput, answer, other, writes, calls, effects, serials);
+  }
+
+  public Run withWrites(List<Write> other) {
+    return new Run(status, input, answer, reads, other, calls, effects, serials);
+  }
+
+  public Run withCalls(List<Call> other) {
+    return new Run(status, input, answer, reads, writes, other, effects, serials);
+  }
+}

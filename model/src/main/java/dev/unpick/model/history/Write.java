@@ -1,0 +1,49 @@
+package dev.unpick.model.history;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a run did to one row. An insert or a delete sets {@link Cells#ALL}.
+ *
+ * @param values the new values of the set cells, and the deltas of the added ones
+ * @param before the values that the set cells had, since their own writes may have expired
+ * @param dormant kept for a decision, but without effect because its row does not exist
+ */
+public record Write(
+    RowRef row, long setMask, long addMask, Cells values, Cells before, boolean dormant) {
+  public boolean sets(int cell) {
+    return Cells.has(setMask, cell);
+  }
+
+  public boolean isWholeRow() {
+    return setMask == Cells.ALL;
+  }
+
+  public Value applyTo(int cell, Value old) {
+    return sets(cell) ? values.get(cell) : old.plus(values.get(cell).count());
+  }
+
+  public Cells applyTo(Cells old) {
+    return isWholeRow()
+        ? values
+        : Cells.gather(
+            Cells.below(Math.max(old.width(), values.width())),
+            cell -> applyTo(cell, old.get(cell)));
+  }
+
+  public Write withBefore(Cells other) {
+    return new Write(row, setMask, addMask, values, other, dormant);
+  }
+
+  /** The cells that two writes to one row treat differently. Null is no write. */
+  public static long differences(@Nullable Write one, @Nullable Write other) {
+    if (one == null || other == null) {
+      Write only = one == null ? other : one;
+      return only == null ? 0 : only.setMask | only.addMask;
+    }
+    return (one.setMask ^ other.setMask) | one.values.differences(other.values);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.unpick.model.store;
+
+/** The numbered spaces of a {@link Store}. Only those marked as ordered are ever scanned. */
+public final class Spaces {
+  /** Small single values: the clock, links, directives. */
+  public static final int META = 0;
+
+  /** Ordered. Current cells by row. */
+  public static final int ROWS = 1;
+
+  /** Ordered. For scannable tables, the keys that are or may be rows at some other position. */
+  public static final int GRAVES = 2;
+
+  /** Ordered. Actions that repairs have touched, by position. */
+  public static final int REVISED = 3;
+
+  /** Postings that only a replay made, and the actions of each repair. */
+  public static final int POSTINGS = 4;
+
+  /** Packets to other partitions, until they are acknowledged. */
+  public static final int PACKETS = 5;
+
+  /** Ordered. Calls that have arrived and wait to run. */
+  public static final int INBOX = 6;
+
+  /** Sequences, and the numbers that replays took. */
+  public static final int SERIALS = 7;
+
+  /** The coordinator's repairs by id. */
+  public static final int REPAIRS = 8;
+
+  /** The coordinator's idempotency keys, and the last idle report of each partition. */
+  public static final int CONTROL = 9;
+
+  /** The first of eight spaces that belong to the outbox. */
+  public static final int OUTBOX = 16;
+
+  private static final int FIRST_DRAFT = 32;
+
+  private Spaces() {}
+
+  /** Everything that one epoch of repair drafts. It is cleared whole, and never used again. */
+  public static int ofEpoch(long epoch) {
+    return Math.toIntExact(FIRST_DRAFT + epoch);
+  }
+}

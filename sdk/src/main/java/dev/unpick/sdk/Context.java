@@ -1,0 +1,58 @@
+package dev.unpick.sdk;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Everything that a handler may learn or do. A handler can run more than once for one action, so it
+ * must not read clocks, random sources, files, sockets or mutable static state, nor catch what
+ * these methods throw.
+ *
+ * <p>A name tells apart the calls, effects and values of one action, and lines them up in a replay.
+ * Derive it from what it is for (a line number, a product), never from a loop's count.
+ */
+public interface Context {
+  /** The partition key that this action runs for. */
+  String key();
+
+  /** The principal of a request, or the name of the service whose action called this one. */
+  String caller();
+
+  /** A row of this service whose key is {@link #key} or starts with {@code key() + "/"}. */
+  Row row(Table table, String key);
+
+  /**
+   * The first rows with {@code from <= key < to}, in key order. Both bounds start with {@code key()
+   * + "/"}, and the table is {@link Table#scannable scannable}.
+   */
+  List<Row> scan(Table table, String from, String to, int limit);
+
+  /** The first rows whose keys start with a prefix, which starts with {@code key() + "/"}. */
+  default List<Row> scan(Table table, String prefix, int limit) {
+    return scan(table, prefix, prefix + Character.MAX_VALUE, limit);
+  }
+
+  /** Any row of any service, as it was committed just before this action. Costs a round trip. */
+  RowView lookUp(Table table, String key);
+
+  /** Calls a handler exactly once after this action commits, in order with calls to that key. */
+  <I extends Record> void call(String name, Endpoint<I> endpoint, I input);
+
+  /**
+   * Requests an outside effect, sent after this action commits.
+   *
+   * @param reference what the receiver knows it by: a recipient's address, a parcel, an account
+   */
+  <P extends Record> void effect(String name, EffectKind<P> kind, String reference, P payload);
+
+  /** When the action first ran. */
+  Instant now();
+
+  long random(String name);
+
+  UUID id(String name);
+
+  /** A number from a sequence, unique in this service. A replay gets the same one by its name. */
+  long serial(String sequence, String name);
+}

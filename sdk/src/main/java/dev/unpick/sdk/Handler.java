@@ -1,0 +1,61 @@
+package dev.unpick.sdk;
+
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of the code behind an endpoint. New actions run the highest version, and a repair
+ * runs the version that was recorded, so keep old versions loaded while their history is retained.
+ */
+public record Handler<I extends Record>(
+    Endpoint<I> endpoint,
+    int version,
+    Body<I> body,
+    boolean isFact,
+    boolean isInternal,
+    String description) {
+
+  /** A handler's code. What it returns goes to the client as JSON. */
+  @FunctionalInterface
+  public interface Body<I> {
+    @Nullable Object run(Context context, I input);
+  }
+
+  public Handler {
+    if (version < 1) {
+      throw new IllegalArgumentException(endpoint + " needs a version of 1 or more");
+    }
+  }
+
+  /** A handler with no answer. */
+  public static <I extends Record> Handler<I> of(
+      Endpoint<I> endpoint, int version, BiConsumer<Context, I> body) {
+    return answering(
+        endpoint,
+        version,
+        (context, input) -> {
+          body.accept(context, input);
+          return null;
+        });
+  }
+
+  public static <I extends Record> Handler<I> answering(
+      Endpoint<I> endpoint, int version, Body<I> body) {
+    return new Handler<>(endpoint, version, body, false, false, "");
+  }
+
+  /** It records something that happened in the world. If its reads change, a person decides. */
+  public Handler<I> fact() {
+    return new Handler<>(endpoint, version, body, true, isInternal, description);
+  }
+
+  /** Only calls and outside effects reach it, never clients. */
+  public Handler<I> internal() {
+    return new Handler<>(endpoint, version, body, isFact, true, description);
+  }
+
+  /** Says what it does, for people and for agents that get it as a tool. */
+  public Handler<I> described(String text) {
+    return new Handler<>(endpoint, version, body, isFact, isInternal, text);
+  }
+}
