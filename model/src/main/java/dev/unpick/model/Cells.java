@@ -48,7 +48,7 @@ public final class Cells {
   }
 
   public static boolean has(long mask, int cell) {
-    return (mask >>> cell & 1) != 0;
+    return ((mask >>> cell) & 1) != 0;
   }
 
   /** The lowest cell of a mask. Loop with {@code for (long m = mask; m != 0; m &= m - 1)}. */

@@ -15,12 +15,12 @@ public final class Hashes {
     long hash = seed;
     long word = 0;
     for (int i = 0; i < text.length(); i++) {
-      word = word << 16 | text.charAt(i);
+      word = (word << 16) | text.charAt(i);
       if ((i & 3) == 3) {
         hash = of(hash, word);
         word = 0;
       }
     }
-    return of(hash, word ^ (long) text.length() << 48);
+    return of(hash, word ^ ((long) text.length() << 48));
   }
 }

@@ -70,7 +70,7 @@ public final class Decoder {
 
   public long signed() {
     long value = number();
-    return value >>> 1 ^ -(value & 1);
+    return (value >>> 1) ^ -(value & 1);
   }
 
   public long mask() {
@@ -80,7 +80,7 @@ public final class Decoder {
   public long fixed() {
     long value = 0;
     for (int i = available(Long.BYTES); i > 0; i--) {
-      value = value << 8 | (bytes[offset++] & 0xFF);
+      value = (value << 8) | (bytes[offset++] & 0xFF);
     }
     return value;
   }

@@ -42,7 +42,7 @@ public final class Encoder {
   }
 
   public Encoder signed(long value) {
-    return number(value << 1 ^ value >> 63);
+    return number((value << 1) ^ (value >> 63));
   }
 
   /** Short both for a few low cells and for all of them. */
@@ -88,7 +88,7 @@ public final class Encoder {
     size += length;
     if (all >= 0x80) {
       size = start;
-      number((long) length << 1 | 1);
+      number(((long) length << 1) | 1);
       for (int i = 0; i < length; i++) {
         number(value.charAt(i));
       }

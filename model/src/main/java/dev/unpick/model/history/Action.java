@@ -38,7 +38,7 @@ public record Action(
 
   /** What {@code Context.id} returns. */
   public UUID id(String name) {
-    long high = random(name + "#high") & ~0xF000L | 0x8000L;
-    return new UUID(high, random(name + "#low") >>> 2 | Long.MIN_VALUE);
+    long high = (random(name + "#high") & ~0xF000L) | 0x8000L;
+    return new UUID(high, (random(name + "#low") >>> 2) | Long.MIN_VALUE);
   }
 }
