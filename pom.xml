@@ -13,6 +13,7 @@
     <module>replication</module>
     <module>connectors</module>
     <module>client</module>
+    <module>terminal</module>
     <module>console</module>
     <module>node</module>
     <module>testkit</module>
@@ -91,4 +92,14 @@
         </arguments></configuration></execution></executions>
       <dependencies><dependency><groupId>com.google.googlejavaformat</groupId><artifactId>google-java-format</artifactId><version>${gjf.version}</version></dependency></dependencies></plugin>
   </plugins></build>
+  <profiles>
+    <!-- What ./unpick builds: no checks or tests, and in its own folder, so that a full build never takes unchecked classes as up to date. -->
+    <profile><id>quick</id>
+      <activation><property><name>quick</name></property></activation>
+      <properties><maven.test.skip>true</maven.test.skip><exec.skip>true</exec.skip></properties>
+      <build><directory>${project.basedir}/target/quick</directory><plugins>
+        <plugin><artifactId>maven-compiler-plugin</artifactId>
+          <configuration combine.self="override"><proc>none</proc></configuration></plugin>
+      </plugins></build></profile>
+  </profiles>
 </project>

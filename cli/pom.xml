@@ -3,9 +3,27 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>dev.unpick</groupId><artifactId>unpick-parent</artifactId><version>0.1.0</version></parent>
   <artifactId>unpick-cli</artifactId>
+  <properties>
+    <distribution.name>unpick-${project.version}</distribution.name>
+    <distribution.format>tar.gz</distribution.format>
+  </properties>
   <dependencies>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-lab</artifactId><version>${project.version}</version></dependency>
   </dependencies>
+  <build><plugins>
+    <plugin><artifactId>maven-assembly-plugin</artifactId><version>3.8.0</version>
+      <configuration>
+        <descriptors><descriptor>src/main/assembly/distribution.xml</descriptor></descriptors>
+        <appendAssemblyId>false</appendAssemblyId><attach>false</attach>
+      </configuration>
+      <executions><execution><id>distribution</id><phase>package</phase><goals><goal>single</goal></goals>
+        <configuration><finalName>${distribution.name}</finalName><formats><format>${distribution.format}</format></formats></configuration></execution></executions></plugin>
+  </plugins></build>
+  <profiles>
+    <profile><id>quick</id>
+      <activation><property><name>quick</name></property></activation>
+      <properties><distribution.name>distribution</distribution.name><distribution.format>dir</distribution.format></properties></profile>
+  </profiles>
 </project>

@@ -4,6 +4,7 @@
   <parent><groupId>dev.unpick</groupId><artifactId>unpick-parent</artifactId><version>0.1.0</version></parent>
   <artifactId>unpick-lab</artifactId>
   <dependencies>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-terminal</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testkit</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-storage</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-client</artifactId><version>${project.version}</version></dependency>
