@@ -5,5 +5,6 @@
   <artifactId>unpick-connectors</artifactId>
   <dependencies>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-model</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.eclipse.angus</groupId><artifactId>angus-mail</artifactId><version>2.0.5</version></dependency>
   </dependencies>
 </project>

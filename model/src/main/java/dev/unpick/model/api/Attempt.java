@@ -1,4 +1,58 @@
 package dev.unpick.model.api;
 
-/** One committed try at an outside effect, for a connector to carry out. */
-public record Attempt(String key) {}
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/**
+ * One committed try at an outside effect. The host carries it out at most once, and submits what it
+ * learned, as {@link #ended}, to the partition that dispatched it. If that report is lost, the
+ * outbox takes the outcome to be unknown.
+ *
+ * @param number tells this attempt from the effect's others
+ * @param key the idempotency key: the same in every attempt at one operation, and in its look-ups
+ * @param payload JSON; for a void, that of the effect to be voided
+ * @param amends the keys of the sends that this voids, reverses or corrects
+ * @param notAfterMicros the wall time after which it must not be started
+ */
+public record Attempt(
+    EffectId effect,
+    int number,
+    Verb verb,
+    Target target,
+    String kind,
+    String key,
+    String reference,
+    String payload,
+    List<String> amends,
+    long notAfterMicros) {
+  /** A host gives up on an attempt this long after its deadline at the latest. */
+  public static final long MAX_DURATION_MICROS = 60_000_000;
+
+  /** What the receiver is asked. */
+  public enum Verb {
+    /** To act on the payload: an effect, a reversal or a correction. */
+    SEND,
+    /** To take back the one send in {@link Attempt#amends}. */
+    VOID,
+    /** What became of the key. This changes nothing. */
+    LOOK_UP
+  }
+
+  /** Who receives it. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  public sealed interface Target {}
+
+  /** A connector of the cluster file. */
+  public record Outside(String connector) implements Target {}
+
+  /** A handler. Submit {@link #invocation} to the partition, and report {@link Outcome#of}. */
+  public record Inside(int partition, String handler) implements Target {}
+
+  public Command.Invoke invocation(Inside inside) {
+    return new Command.Invoke(Caller.EFFECTS, key, inside.handler(), payload, List.of());
+  }
+
+  public OutboxCommand.Attempted ended(Outcome outcome) {
+    return new OutboxCommand.Attempted(effect, number, outcome);
+  }
+}

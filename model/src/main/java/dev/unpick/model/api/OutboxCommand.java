@@ -1,7 +1,31 @@
 package dev.unpick.model.api;
 
-/** A command to a partition's outbox. Answered with {@link Reply.Accepted}. */
+import java.util.List;
+
+/** A command to a partition's outbox. Answered with {@link Reply.Accepted}, or refused. */
 public sealed interface OutboxCommand extends Command {
-  /** What a connector learned from an {@link Attempt}. */
-  record Attempted(String key) implements OutboxCommand {}
+  /** What a host learned from an {@link Attempt}. Late and repeated reports are safe. */
+  record Attempted(EffectId effect, int number, Outcome outcome) implements OutboxCommand {}
+
+  /**
+   * A person settles effects of one partition that await a decision: all of them, or none.
+   * Repeating it under the same idempotency key changes nothing.
+   *
+   * @param answer for {@link Resolution#HAPPENED}, the receiver's JSON answer; otherwise empty
+   */
+  record Resolve(
+      Control.Author author, List<EffectId> effects, Resolution resolution, String answer)
+      implements OutboxCommand {
+    public static final int MAX_EFFECTS = 10_000;
+  }
+
+  /** What a person can say about a send, void or correction that Unpick could not finish. */
+  enum Resolution {
+    /** It has been carried out, by Unpick or by hand. Go on from there. */
+    HAPPENED,
+    /** It has not been carried out. Try it, or try again. */
+    SEND,
+    /** Leave the receiver as it is. */
+    LEAVE
+  }
 }

@@ -1,0 +1,155 @@
+package dev.unpick.connectors;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.sdk.Compensation;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Mail;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's connectors. Thread-safe. What waits here is bounded by the outboxes' windows, and no
+ * attempt waits past its deadline.
+ */
+public final class Connectors implements AutoCloseable {
+  private record Gate(Connector connector, Semaphore permits) {}
+
+  private final Map<String, Gate> gates = new HashMap<>();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final InstantSource clock;
+
+  private Connectors(InstantSource clock) {
+    this.clock = clock;
+  }
+
+  /** Connects to nothing yet. Throws if a secret is missing from the environment. */
+  public static Connectors open(Map<String, ConnectorConfig> configs) {
+    return open(configs, System.getenv(), InstantSource.system());
+  }
+
+  /** The clock must be the one whose time the host gives to its machines. */
+  public static Connectors open(
+      Map<String, ConnectorConfig> configs, Map<String, String> environment, InstantSource clock) {
+    var connectors = new Connectors(clock);
+    configs.forEach(
+        (name, config) -> {
+          Connector connector =
+              switch (config) {
+                case ConnectorConfig.Smtp smtp ->
+                    new SmtpConnector(
+                        smtp,
+                        secret(name, smtp.passwordEnv(), environment),
+                        connectors::microsLeft);
+                case ConnectorConfig.Http http ->
+                    new HttpConnector(http, secret(name, http.tokenEnv(), environment), clock);
+              };
+          connectors.gates.put(
+              name, new Gate(connector, new Semaphore(connector.concurrency(), true)));
+        });
+    return connectors;
+  }
+
+  private static @Nullable String secret(
+      String connector, @Nullable String variable, Map<String, String> environment) {
+    if (variable != null && !environment.containsKey(variable)) {
+      throw new IllegalArgumentException(
+          "The connector %s needs the environment variable %s".formatted(connector, variable));
+    }
+    return variable == null ? null : environment.get(variable);
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless every kind of effect has a way out. */
+  public static void check(Catalog catalog, Map<String, ConnectorConfig> configs) {
+    for (Deployment deployment : catalog.services()) {
+      for (EffectKind<?> kind : deployment.service().effects()) {
+        if (kind.route() instanceof EffectKind.Outside<?> route) {
+          String misfit = misfit(kind, configs.get(route.connector()));
+          if (misfit != null) {
+            throw new IllegalArgumentException(
+                "The effect %s.%s leaves through the connector %s, but %s"
+                    .formatted(deployment.name(), kind.name(), route.connector(), misfit));
+          }
+        }
+      }
+    }
+  }
+
+  private static @Nullable String misfit(EffectKind<?> kind, @Nullable ConnectorConfig config) {
+    if (config == null) {
+      return "the cluster file does not define it";
+    }
+    if (config instanceof ConnectorConfig.Http) {
+      return null;
+    }
+    if (kind.payload() != Mail.class) {
+      return "SMTP carries only the payload " + Mail.class.getName();
+    }
+    boolean asksTooMuch =
+        kind.isSearchable()
+            || !kind.deduplication().isZero()
+            || kind.resultHandler().isPresent()
+            || kind.compensation() instanceof Compensation.Voiding;
+    return asksTooMuch ? "SMTP cannot deduplicate, search, void or answer" : null;
+  }
+
+  /**
+   * Starts an attempt whose target is {@link Attempt.Outside}, and returns at once. The report is
+   * made once, from any thread.
+   */
+  public void dispatch(Attempt attempt, Consumer<OutboxCommand.Attempted> report) {
+    String name = ((Attempt.Outside) attempt.target()).connector();
+    Gate gate = gates.get(name);
+    if (gate == null) {
+      report.accept(attempt.ended(Outcome.notSent("This node has no connector " + name, 0)));
+      return;
+    }
+    try {
+      threads.execute(() -> report.accept(attempt.ended(carryOut(gate, attempt))));
+    } catch (RejectedExecutionException _) {
+      report.accept(attempt.ended(Outcome.notSent("The node was stopping", 0)));
+    }
+  }
+
+  private Outcome carryOut(Gate gate, Attempt attempt) {
+    boolean admitted = false;
+    try {
+      admitted = gate.permits().tryAcquire(microsLeft(attempt), TimeUnit.MICROSECONDS);
+      return admitted && microsLeft(attempt) >= 0
+          ? gate.connector().carryOut(attempt)
+          : Outcome.notSent("Its deadline passed before it could start", 0);
+    } catch (InterruptedException _) {
+      String reason = "The node was stopping";
+      return admitted ? Outcome.unknown(reason) : Outcome.notSent(reason, 0);
+    } catch (RuntimeException e) {
+      return Outcome.unknown(Connector.reason("The connector failed: " + e));
+    } finally {
+      if (admitted) {
+        gate.permits().release();
+      }
+    }
+  }
+
+  private long microsLeft(Attempt attempt) {
+    return attempt.notAfterMicros() - ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    gates.values().forEach(gate -> gate.connector().close());
+  }
+}

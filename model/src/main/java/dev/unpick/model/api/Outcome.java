@@ -1,0 +1,60 @@
+package dev.unpick.model.api;
+
+/**
+ * What one {@link Attempt} showed.
+ *
+ * @param text the receiver's JSON answer (or empty) if it is done, and otherwise a reason
+ * @param retryAfterMicros how long the receiver asked to be left alone, or 0
+ */
+public record Outcome(Kind kind, String text, long retryAfterMicros) {
+  /** What is known about the operation. */
+  public enum Kind {
+    /** The receiver has acted on the key. */
+    DONE,
+    /** The receiver has not acted on the key, and never will. */
+    REFUSED,
+    /** The receiver has taken the request, and will decide later. */
+    PENDING,
+    /** This attempt certainly had no effect. It says nothing about earlier ones. */
+    NOT_SENT,
+    /** This attempt may have had its effect. */
+    UNKNOWN,
+    /** A look-up found nothing, which may only mean that the receiver's search is lagging. */
+    NOT_FOUND
+  }
+
+  public static Outcome done(String answer) {
+    return new Outcome(Kind.DONE, answer, 0);
+  }
+
+  public static Outcome refused(String reason) {
+    return new Outcome(Kind.REFUSED, reason, 0);
+  }
+
+  public static Outcome pending(long retryAfterMicros) {
+    return new Outcome(Kind.PENDING, "The receiver has not decided yet", retryAfterMicros);
+  }
+
+  public static Outcome notSent(String reason, long retryAfterMicros) {
+    return new Outcome(Kind.NOT_SENT, reason, retryAfterMicros);
+  }
+
+  public static Outcome unknown(String reason) {
+    return new Outcome(Kind.UNKNOWN, reason, 0);
+  }
+
+  public static Outcome notFound() {
+    return new Outcome(Kind.NOT_FOUND, "The receiver does not know the key", 0);
+  }
+
+  /** What a partition's reply to an {@link Attempt#invocation} means. */
+  public static Outcome of(Reply reply) {
+    return switch (reply) {
+      case Reply.Done done -> done(done.answer());
+      case Reply.Refused refusal when !refusal.problem().retryable() -> refused(refusal.detail());
+      // A host may have tried several leaders, so even a plain "busy" proves nothing.
+      case Reply.Refused refusal -> unknown(refusal.detail());
+      default -> throw new IllegalArgumentException("An invocation was answered with " + reply);
+    };
+  }
+}
