@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class MemoryStore implements Store {
     return true;
   }
 
-  private TreeMap<byte[], byte[]> space(int space) {
+  private NavigableMap<byte[], byte[]> space(int space) {
     return spaces.computeIfAbsent(space, _ -> new TreeMap<>(Arrays::compareUnsigned));
   }
 
