@@ -1,0 +1,17 @@
+package dev.unpick.model.view;
+
+import dev.unpick.model.ActionId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What tells one action from another.
+ *
+ * @param principal who asked; null for a call or an outside effect's result
+ */
+public record ActionLabel(
+    ActionId id,
+    String service,
+    String handler,
+    String key,
+    long atMicros,
+    @Nullable String principal) {}

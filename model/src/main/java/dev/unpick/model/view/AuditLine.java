@@ -1,0 +1,4 @@
+package dev.unpick.model.view;
+
+/** One line of a repair's audit report. */
+public sealed interface AuditLine permits RepairSummary, AffectedAction, OutsideEffect {}

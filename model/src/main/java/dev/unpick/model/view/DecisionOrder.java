@@ -1,0 +1,50 @@
+package dev.unpick.model.view;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One choice for a whole group, or for some decisions by id. Give exactly one of the two.
+ *
+ * @param choice one of the group's options: {@code keep}, {@code undo} or {@code replace} for
+ *     actions
+ * @param plan the unapplied plan to decide on; null to apply the choice in a follow-up repair
+ * @param input for {@code replace}: a JSON merge patch (RFC 7396) to each action's input
+ * @param seen from the group or the one decision as it was shown. The order then leaves out members
+ *     that came later, and is refused if those shown have changed
+ * @param idempotencyKey makes a retry safe; the client fills it in
+ */
+public record DecisionOrder(
+    String choice,
+    String reason,
+    @Nullable Long plan,
+    @Nullable String group,
+    @Nullable List<String> ids,
+    @Nullable ObjectNode input,
+    @Nullable String seen,
+    @Nullable String idempotencyKey) {
+  public static DecisionOrder ofGroup(String choice, String reason, String group) {
+    return new DecisionOrder(choice, reason, null, group, null, null, null, null);
+  }
+
+  public static DecisionOrder of(String choice, String reason, List<String> ids) {
+    return new DecisionOrder(choice, reason, null, null, ids, null, null, null);
+  }
+
+  public DecisionOrder onPlan(@Nullable Long other) {
+    return new DecisionOrder(choice, reason, other, group, ids, input, seen, idempotencyKey);
+  }
+
+  public DecisionOrder withInput(@Nullable ObjectNode patch) {
+    return new DecisionOrder(choice, reason, plan, group, ids, patch, seen, idempotencyKey);
+  }
+
+  public DecisionOrder asSeen(@Nullable String other) {
+    return new DecisionOrder(choice, reason, plan, group, ids, input, other, idempotencyKey);
+  }
+
+  public DecisionOrder withKey(String key) {
+    return new DecisionOrder(choice, reason, plan, group, ids, input, seen, key);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.unpick.model.view;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Query;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Questions about a whole cluster, and decisions. Nodes and the test kit answer them from the
+ * partitions, and the client asks a node. Times are microseconds since 1970.
+ */
+public interface Inspector {
+  /** A plan or a repair by service, with examples. */
+  RepairSummary summary(long repair);
+
+  /** The actions that a repair affects, by partition and then in position order. */
+  Page<AffectedAction> effects(long repair, EffectFilter filter, Paging paging);
+
+  /** The outside effects that a repair affects. The filter's handler names a kind of effect. */
+  Page<OutsideEffect> outside(long repair, EffectFilter filter, Paging paging);
+
+  /** Everything that awaits a decision, by cause, largest group first. */
+  List<DecisionGroup> decisionGroups(DecisionFilter filter);
+
+  Page<Decision> decisions(DecisionFilter filter, Paging paging);
+
+  /** Keeps, undoes or replaces actions, or resolves outside effects. */
+  Decided decide(DecisionOrder order);
+
+  /**
+   * The path from an action back to a ruling.
+   *
+   * @param repair null for the last published repair that touched the action
+   */
+  Why why(ActionId action, @Nullable Long repair);
+
+  /** The path from the last repaired write of a cell, or of any cell of a row, to a ruling. */
+  Why why(CellName cell, @Nullable Long repair);
+
+  /** The writes of a cell or a row, newest first, with those that repairs took back. */
+  Page<Version> history(CellName cell, Paging paging);
+
+  /** One action's whole record. */
+  ActionRecord action(ActionId action);
+
+  /** Who was most active, judged from a sample, among the principals whose name has the text. */
+  List<PrincipalShare> principals(String nameContains, TimeRange range);
+
+  /** How many requests were made by or through a principal, in equal steps of time. */
+  Activity activity(String principal, TimeRange range, int buckets);
+
+  /** The requests made by or through a principal, oldest first. */
+  Page<ActionRecord> requests(String principal, TimeRange range, Paging paging);
+
+  /** A table's rows, by partition and then by key. Each page is read at its own moment. */
+  Page<Query.KeyedRow> exportRows(String service, String table, Paging paging);
+
+  /** A service's actions, by partition and then in position order. */
+  Page<ActionRecord> exportHistory(String service, TimeRange range, Paging paging);
+
+  /** A repair's audit report: its summary, then each affected action, then each outside effect. */
+  default void audit(long repair, Consumer<AuditLine> sink) {
+    sink.accept(summary(repair));
+    Page.forEach(paging -> effects(repair, EffectFilter.ALL.detailed(), paging), sink);
+    Page.forEach(paging -> outside(repair, EffectFilter.ALL, paging), sink);
+  }
+}
