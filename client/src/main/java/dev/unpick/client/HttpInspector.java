@@ -1,0 +1,181 @@
+package dev.unpick.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.view.ActionRecord;
+import dev.unpick.model.view.Activity;
+import dev.unpick.model.view.AffectedAction;
+import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Decided;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.OutsideEffect;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.RepairSummary;
+import dev.unpick.model.view.TimeRange;
+import dev.unpick.model.view.Version;
+import dev.unpick.model.view.Why;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a node's inspection routes. */
+public final class HttpInspector implements Inspector {
+  private final Exchange exchange;
+
+  /** One request to any node, with the client's credentials and retries. */
+  @FunctionalInterface
+  public interface Exchange {
+    /** Returns the JSON body of a successful answer, and throws for any other. */
+    String send(String method, String pathAndQuery, @Nullable String body);
+  }
+
+  public HttpInspector(Exchange exchange) {
+    this.exchange = exchange;
+  }
+
+  @Override
+  public RepairSummary summary(long repair) {
+    return new Get("repairs/" + repair + "/summary").as(RepairSummary.class);
+  }
+
+  @Override
+  public Page<AffectedAction> effects(long repair, EffectFilter filter, Paging paging) {
+    return new Get("repairs/" + repair + "/effects")
+        .with(filter)
+        .page(paging, AffectedAction.class);
+  }
+
+  @Override
+  public Page<OutsideEffect> outside(long repair, EffectFilter filter, Paging paging) {
+    return new Get("repairs/" + repair + "/outside").with(filter).page(paging, OutsideEffect.class);
+  }
+
+  @Override
+  public List<DecisionGroup> decisionGroups(DecisionFilter filter) {
+    return List.of(new Get("decisions/groups").with(filter).as(DecisionGroup[].class));
+  }
+
+  @Override
+  public Page<Decision> decisions(DecisionFilter filter, Paging paging) {
+    return new Get("decisions").with(filter).page(paging, Decision.class);
+  }
+
+  @Override
+  public Decided decide(DecisionOrder order) {
+    var keyed =
+        order.idempotencyKey() == null ? order.withKey(UUID.randomUUID().toString()) : order;
+    return Json.read(exchange.send("POST", "/v1/decisions", Json.write(keyed)), Decided.class);
+  }
+
+  @Override
+  public Why why(ActionId action, @Nullable Long repair) {
+    return new Get("actions/" + action + "/why").with("repair", repair).as(Why.class);
+  }
+
+  @Override
+  public Why why(CellName cell, @Nullable Long repair) {
+    return new Get("cells/why").with(cell).with("repair", repair).as(Why.class);
+  }
+
+  @Override
+  public Page<Version> history(CellName cell, Paging paging) {
+    return new Get("cells/history").with(cell).page(paging, Version.class);
+  }
+
+  @Override
+  public ActionRecord action(ActionId action) {
+    return new Get("actions/" + action).as(ActionRecord.class);
+  }
+
+  @Override
+  public List<PrincipalShare> principals(String nameContains, TimeRange range) {
+    return List.of(
+        new Get("principals")
+            .with("contains", nameContains)
+            .with(range)
+            .as(PrincipalShare[].class));
+  }
+
+  @Override
+  public Activity activity(String principal, TimeRange range, int buckets) {
+    return new Get("principals/activity")
+        .with("principal", principal)
+        .with("buckets", buckets)
+        .with(range)
+        .as(Activity.class);
+  }
+
+  @Override
+  public Page<ActionRecord> requests(String principal, TimeRange range, Paging paging) {
+    return new Get("principals/requests")
+        .with("principal", principal)
+        .with(range)
+        .page(paging, ActionRecord.class);
+  }
+
+  @Override
+  public Page<Query.KeyedRow> exportRows(String service, String table, Paging paging) {
+    return new Get("export/rows")
+        .with("service", service)
+        .with("table", table)
+        .page(paging, Query.KeyedRow.class);
+  }
+
+  @Override
+  public Page<ActionRecord> exportHistory(String service, TimeRange range, Paging paging) {
+    return new Get("export/history")
+        .with("service", service)
+        .with(range)
+        .page(paging, ActionRecord.class);
+  }
+
+  private final class Get {
+    private final StringJoiner target;
+
+    Get(String path) {
+      target = new StringJoiner("&", "/v1/" + path + "?", "").setEmptyValue("/v1/" + path);
+    }
+
+    Get with(String name, @Nullable Object value) {
+      if (value != null) {
+        target.add(name + "=" + URLEncoder.encode(value.toString(), StandardCharsets.UTF_8));
+      }
+      return this;
+    }
+
+    /** A record's components are the route's parameters. */
+    Get with(Record parameters) {
+      JsonNode members = Json.MAPPER.valueToTree(parameters);
+      members.properties().forEach(member -> with(member.getKey(), member.getValue().asText()));
+      return this;
+    }
+
+    <T> T as(Class<T> type) {
+      return Json.read(exchange.send("GET", target.toString(), null), type);
+    }
+
+    <T> Page<T> page(Paging paging, Class<T> item) {
+      String body = exchange.send("GET", with(paging).target.toString(), null);
+      try {
+        return Json.MAPPER.readValue(
+            body, Json.MAPPER.getTypeFactory().constructParametricType(Page.class, item));
+      } catch (JsonProcessingException e) {
+        throw new UncheckedIOException("The node's answer is not a page", e);
+      }
+    }
+  }
+}
