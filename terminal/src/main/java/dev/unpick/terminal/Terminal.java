@@ -1,8 +1,10 @@
 package dev.unpick.terminal;
 
 import dev.unpick.model.Json;
+import java.io.Console;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
 
@@ -32,7 +34,9 @@ public final class Terminal implements AutoCloseable {
   }
 
   public static Terminal of(CommandLine line, boolean json) {
-    return new Terminal(line.getOut(), line.getErr(), json, System.console() != null);
+    boolean interactive =
+        Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+    return new Terminal(line.getOut(), line.getErr(), json, interactive);
   }
 
   /** Prints lines. Control characters, which stored values may hold, cannot reach the terminal. */
