@@ -1,0 +1,254 @@
+package dev.unpick.storage;
+
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Store;
+import dev.unpick.storage.error.StoreException;
+import dev.unpick.storage.file.Background;
+import dev.unpick.storage.file.Folders;
+import dev.unpick.storage.history.History;
+import dev.unpick.storage.history.HistoryState;
+import dev.unpick.storage.values.Values;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Store} on disk. The host's log is its write-ahead log: {@link #apply} makes nothing
+ * durable, and however the process ends, the store reopens exactly at its latest {@link
+ * #checkpoint}.
+ *
+ * <p>One thread at a time calls it. Files are written in the background, and a call waits only when
+ * that work has fallen behind. Any call may throw a {@link StoreException}. Once background work
+ * has failed, every write does, until the store is closed and opened again.
+ */
+public final class DiskStore implements Store, AutoCloseable {
+  private static final int MAX_CHECKPOINTS_IN_FLIGHT = 4;
+
+  private final StoreFolder folder;
+  private final boolean readOnly;
+  private final Path workspace;
+  private final Background background = new Background();
+  private final Background.Lane checkpointing = background.lane("checkpoint", 1);
+  private final Semaphore checkpointPermits = new Semaphore(MAX_CHECKPOINTS_IN_FLIGHT);
+  private final CheckpointFiles checkpointFiles = new CheckpointFiles();
+  private final Values values;
+  private final History history;
+  private long lastBatch;
+  private boolean closed;
+  private volatile long checkpointIndex;
+
+  private DiskStore(StoreFolder folder, Path workspace, StoreOptions options, boolean readOnly) {
+    this.folder = folder;
+    this.workspace = workspace;
+    this.readOnly = readOnly;
+    Path historyFolder = Folders.create(workspace.resolve("history"));
+    Path valuesFolder = Folders.create(workspace.resolve("values"));
+    Path latest = folder.latestCheckpoint();
+    Manifest manifest = latest == null ? Manifest.EMPTY : Manifest.read(Manifest.locate(latest));
+    if (latest != null) {
+      checkpointFiles.restore(latest, manifest.files(), historyFolder, valuesFolder, readOnly);
+    }
+    lastBatch = manifest.lastBatch();
+    checkpointIndex = manifest.logIndex();
+    values = new Values(valuesFolder, options.values(), readOnly, background);
+    history = new History(historyFolder, manifest.history(), options.history(), background);
+  }
+
+  /** Opens the folder's latest checkpoint, or an empty store if it has none. */
+  public static DiskStore open(Path path, StoreOptions options) {
+    RocksLibrary.load();
+    StoreFolder folder = StoreFolder.create(path);
+    try {
+      List<Path> leftovers = folder.leftovers();
+      try {
+        var store = new DiskStore(folder, folder.newScratch(), options, false);
+        // Freeing large files takes long, and a restart should not wait for it.
+        store.checkpointing.run(() -> leftovers.forEach(Folders::delete));
+        return store;
+      } catch (RuntimeException e) {
+        // If the disk is full, this is also what makes room for the next attempt.
+        folder.leftovers().forEach(Folders::delete);
+        throw e;
+      }
+    } catch (RuntimeException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  /** Opens a stopped replica at its latest checkpoint, and changes none of its data. */
+  public static DiskStore openReadOnly(Path path) {
+    RocksLibrary.load();
+    StoreFolder folder = StoreFolder.lock(path);
+    Path workspace = null;
+    try {
+      if (folder.latestCheckpoint() == null) {
+        throw new StoreException("There is no checkpoint in " + path, null);
+      }
+      workspace = Folders.get(path, () -> Files.createTempDirectory("unpick-store"));
+      return new DiskStore(folder, workspace, StoreOptions.DEFAULT, true);
+    } catch (RuntimeException e) {
+      folder.close();
+      if (workspace != null) {
+        Folders.delete(workspace);
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Makes a checkpoint the state of a store that is not open, atomically and whatever the folder
+   * held. It does not {@link Checkpoint#verify} the source.
+   */
+  public static void install(Checkpoint source, Path path) {
+    try (StoreFolder folder = StoreFolder.create(path)) {
+      Checkpoint staged = source.linkInto(folder.newScratch());
+      // Files that arrived over the network may not have been synced.
+      staged.files().forEach(file -> Folders.sync(staged.directory().resolve(file.name())));
+      folder.commit(staged.directory());
+      folder.deleteOlderCheckpoints();
+    }
+  }
+
+  /** The log index of the latest durable checkpoint, or 0. Any thread may ask. */
+  public long checkpointIndex() {
+    return checkpointIndex;
+  }
+
+  /**
+   * Starts a checkpoint of the store as it is now. The result completes when it is durable, on the
+   * thread that makes checkpoints. Its files stay until the next one completes, so to keep them,
+   * {@link Checkpoint#linkInto link them} elsewhere before that.
+   */
+  public CompletableFuture<Checkpoint> checkpoint(long logIndex) {
+    requireWritable();
+    Path staging = folder.newScratch();
+    try {
+      background.throwIfFailed();
+      Folders.create(staging);
+    } catch (StoreException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    checkpointPermits.acquireUninterruptibly();
+    long batch = lastBatch;
+    Path rocks = staging.resolve("values");
+    CompletableFuture<?> valuesWritten = values.checkpoint(rocks);
+    CompletableFuture<HistoryState> historyLinked = history.linkInto(staging);
+    CompletableFuture<Checkpoint> durable =
+        checkpointing.supply(
+            () -> {
+              Background.await(valuesWritten);
+              HistoryState state = Background.await(historyLinked);
+              List<Checkpoint.File> files = checkpointFiles.gather(staging, state, rocks);
+              new Manifest(logIndex, batch, state, files).write(staging);
+              Path committed = folder.commit(staging);
+              checkpointIndex = logIndex;
+              folder.deleteOlderCheckpoints();
+              return Checkpoint.read(committed);
+            });
+    return durable.whenComplete((_, _) -> checkpointPermits.release());
+  }
+
+  /** Waits until the history is in files and those are merged, as after a bulk load. */
+  public void settle() {
+    requireWritable();
+    history.settle();
+    background.throwIfFailed();
+  }
+
+  @Override
+  public long lastBatch() {
+    return lastBatch;
+  }
+
+  @Override
+  public boolean apply(Batch batch) {
+    requireWritable();
+    if (batch.follows() != lastBatch) {
+      return false;
+    }
+    // All that can fail comes before the first change.
+    background.throwIfFailed();
+    history.validate(batch.records());
+    values.makeRoom();
+    history.makeRoom();
+    values.apply(batch.puts(), batch.clears());
+    history.append(batch.records(), batch.expireBefore());
+    lastBatch = batch.id();
+    return true;
+  }
+
+  @Override
+  public byte @Nullable [] get(int space, byte[] key) {
+    requireOpen();
+    return values.get(space, key);
+  }
+
+  @Override
+  public List<Entry> scan(int space, byte[] from, byte @Nullable [] to, int limit) {
+    requireOpen();
+    return values.scan(space, from, to, limit);
+  }
+
+  @Override
+  public byte @Nullable [] record(long clock) {
+    requireOpen();
+    return history.record(clock);
+  }
+
+  @Override
+  public List<byte[]> records(long afterClock, int limit) {
+    requireOpen();
+    return history.records(afterClock, limit);
+  }
+
+  @Override
+  public long recordCount() {
+    return history.recordCount();
+  }
+
+  @Override
+  public long next(long term, long mask, long afterClock) {
+    requireOpen();
+    return history.next(term, mask, afterClock);
+  }
+
+  @Override
+  public long previous(long term, long mask, long beforeClock) {
+    requireOpen();
+    return history.previous(term, mask, beforeClock);
+  }
+
+  /** Finishes the checkpoints that have been started, and drops all that was applied after them. */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    checkpointPermits.acquireUninterruptibly(MAX_CHECKPOINTS_IN_FLIGHT);
+    try (folder) {
+      background.close();
+      history.close();
+      values.close();
+      (readOnly ? List.of(workspace) : folder.leftovers()).forEach(Folders::delete);
+    }
+  }
+
+  private void requireOpen() {
+    // A call into a closed RocksDB would take the whole process down.
+    if (closed) {
+      throw new IllegalStateException("The store is closed");
+    }
+  }
+
+  private void requireWritable() {
+    requireOpen();
+    if (readOnly) {
+      throw new IllegalStateException("The store is open for reading only");
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package dev.unpick.storage;
+
+import dev.unpick.storage.history.History;
+import dev.unpick.storage.values.Values;
+
+/** How much memory one store may use. Three quarters of it is on the heap. */
+public record StoreOptions(Values.Budget values, History.Budget history) {
+  private static final long MIN_BYTES = 1 << 20;
+  private static final long MAX_BYTES = 8L << 30;
+
+  public static final StoreOptions DEFAULT = ofMemory(96 << 20);
+
+  /** Shares out one total. A store takes it only as it fills. */
+  public static StoreOptions ofMemory(long bytes) {
+    if (bytes < MIN_BYTES || bytes > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "A store needs between 1 MiB and 8 GiB of memory, not " + bytes + " bytes");
+    }
+    long percent = bytes / 100;
+    return new StoreOptions(
+        new Values.Budget(28 * percent, 4 * percent, 25 * percent),
+        new History.Budget(19 * percent, 20 * percent, 4 * percent));
+  }
+}

@@ -1,0 +1,12 @@
+package dev.unpick.storage.error;
+
+import java.nio.file.Path;
+
+/** The disk is full. Close the store, and open it again once there is room. */
+public final class DiskFullException extends StoreException {
+  private static final long serialVersionUID = 1;
+
+  public DiskFullException(Path path, Throwable cause) {
+    super("The disk that holds " + path + " is full", cause);
+  }
+}

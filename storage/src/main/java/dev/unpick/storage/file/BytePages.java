@@ -1,0 +1,52 @@
+package dev.unpick.storage.file;
+
+import java.util.Arrays;
+
+/**
+ * Room for many small byte strings in a few arrays. Buffered data lives for seconds, and the
+ * garbage collector would otherwise trace and copy each string in its pauses.
+ */
+public final class BytePages {
+  private static final int OFFSET_BITS = 14;
+  private static final int PAGE_BYTES = 1 << OFFSET_BITS;
+  private static final int MAX_PAGES = 1 << (Integer.SIZE - 1 - OFFSET_BITS);
+
+  private byte[][] pages = new byte[4][];
+  private int pageCount;
+  private int used = PAGE_BYTES;
+  private long bytes;
+
+  /** Returns the address of {@code length} contiguous bytes. */
+  public int allocate(int length) {
+    if (length >= PAGE_BYTES - used) {
+      addPage(Math.max(PAGE_BYTES, length));
+    }
+    int address = (pageCount - 1) << OFFSET_BITS | used;
+    used += length;
+    return address;
+  }
+
+  public byte[] page(int address) {
+    return pages[address >>> OFFSET_BITS];
+  }
+
+  public static int offset(int address) {
+    return address & (PAGE_BYTES - 1);
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  private void addPage(int length) {
+    if (pageCount == MAX_PAGES) {
+      throw new IllegalStateException("A buffer has outgrown " + MAX_PAGES + " pages");
+    }
+    if (pageCount == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageCount);
+    }
+    pages[pageCount++] = new byte[length];
+    used = 0;
+    bytes += length;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.unpick.storage.history;
+
+import dev.unpick.storage.file.Background;
+import dev.unpick.storage.file.Folders;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The history that is in files, and all the background work on it. Sealing, expiry and linking
+ * share one thread, so a checkpoint holds exactly what was handed over before it.
+ */
+final class Archive {
+  /** A node with pointers takes up to 1.6 KB, a full leaf 1.1 KB, and most roots 0.1 KB. */
+  private static final int BYTES_PER_CACHED_NODE = 1024;
+
+  final Shelf<Segment> segments;
+  final Shelf<IndexRun> runs;
+  final RecordFinder records;
+
+  private final Path folder;
+  private final long filterBytes;
+  private final ReadCache<Node> nodes;
+  private final SegmentSealer sealer;
+  private final Background.Lane sealing;
+
+  /** Loads filters and deletes files, so that no file goes while its filter is being read. */
+  private final Background.Lane upkeep;
+
+  /** As of the last seal, so that no checkpoint yet to be linked needs anything below it. */
+  private volatile long expireBefore;
+
+  Archive(Path folder, HistoryState state, History.Budget budget, Background background) {
+    this.folder = folder;
+    filterBytes = budget.filterBytes();
+    nodes = new ReadCache<>((int) (budget.cacheBytes() / BYTES_PER_CACHED_NODE) + 1);
+    records = new RecordFinder(nodes);
+    sealer = new SegmentSealer(folder);
+    sealing = background.lane("seal", 1);
+    upkeep = background.lane("upkeep", 1);
+    expireBefore = state.expireBefore();
+    segments =
+        new Shelf<>(
+            state.segments().stream().map(part -> new Segment(folder, part)).toList(),
+            MergePolicy.SEGMENTS,
+            background.lane("join", MergePolicy.SEGMENTS.threads()),
+            inputs -> new Segment(folder, Segment.merge(folder, inputs)),
+            () -> {});
+    runs =
+        new Shelf<>(
+            state.runs().stream().map(part -> new IndexRun(folder, part, nodes)).toList(),
+            MergePolicy.RUNS,
+            background.lane("merge", MergePolicy.RUNS.threads()),
+            inputs -> new IndexRun(folder, IndexRun.merge(folder, inputs, expireBefore), nodes),
+            this::loadFilters);
+    if (!segments.files().isEmpty()) {
+      sealing.run(() -> sealer.resume(segments.files().getLast()));
+    }
+    loadFilters();
+  }
+
+  /** Completes once the shelves hold all that the buffer does. */
+  CompletableFuture<?> seal(HistoryBuffer buffer, long expiry) {
+    List<RecordBlock> blocks = buffer.freeze();
+    return sealing.start(
+        () -> {
+          long first = buffer.firstClock();
+          long last = buffer.lastClock();
+          segments.add(new Segment(folder, sealer.seal(blocks, last, segments.files())));
+          Part run = RunWriter.write(folder, buffer.postings.cursors(), first, last, 0);
+          runs.add(new IndexRun(folder, run, nodes));
+          expire(expiry);
+          loadFilters();
+        });
+  }
+
+  CompletableFuture<HistoryState> linkInto(
+      Path checkpoint, long recordCount, long lastClock, long expiry) {
+    return sealing.supply(
+        () -> {
+          expire(expiry);
+          return new HistoryState(
+              recordCount,
+              lastClock,
+              expiry,
+              segments.linkInto(checkpoint),
+              runs.linkInto(checkpoint));
+        });
+  }
+
+  void settle() {
+    Background.await(sealing.start(() -> {}));
+    segments.settle();
+    runs.settle();
+    deleteRetired();
+    Background.await(upkeep.start(() -> {}));
+  }
+
+  /** Called by the owning thread between reads, when it holds no list of files. */
+  void deleteRetired() {
+    for (Segment file = segments.takeRetired(); file != null; file = segments.takeRetired()) {
+      records.forget(file);
+      delete(file);
+    }
+    for (IndexRun file = runs.takeRetired(); file != null; file = runs.takeRetired()) {
+      delete(file);
+    }
+  }
+
+  void releaseAll() {
+    segments.releaseAll();
+    runs.releaseAll();
+  }
+
+  private void expire(long expiry) {
+    expireBefore = expiry;
+    segments.expire(expiry);
+    runs.expire(expiry);
+  }
+
+  private void loadFilters() {
+    upkeep.run(() -> RunFilters.load(runs.files(), filterBytes));
+  }
+
+  private void delete(HistoryFile file) {
+    // Closing is quick while the file has a name. Freeing its blocks is what takes long.
+    file.release();
+    Path path = file.path;
+    upkeep.run(() -> Folders.delete(path));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.unpick.storage.history;
+
+import dev.unpick.model.store.Batch;
+import dev.unpick.storage.file.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The newest history, in memory. Once frozen, it is shared with the thread that seals it. */
+final class HistoryBuffer {
+  /** Small, because a repair wants about one record of each block that it decompresses. */
+  static final int BLOCK_BYTES = Integer.getInteger("block", 1024);
+
+  final PostingBuffer postings = new PostingBuffer();
+  private final List<RecordBlock> blocks = new ArrayList<>();
+  private final Encoder openBlock = new Encoder();
+  private long[] blockClocks = new long[16];
+  private long lastClock = -1;
+  private long blockBytes;
+
+  void append(Batch.Append record) {
+    if (openBlock.size() == 0) {
+      if (blocks.size() == blockClocks.length) {
+        blockClocks = Arrays.copyOf(blockClocks, 2 * blocks.size());
+      }
+      blockClocks[blocks.size()] = record.clock();
+      lastClock = record.clock();
+    }
+    openBlock.number(record.clock() - lastClock);
+    openBlock.sized(record.bytes());
+    lastClock = record.clock();
+    if (openBlock.size() >= BLOCK_BYTES) {
+      endBlock();
+    }
+    long[] pairs = record.postings();
+    for (int pair = 0; pair < pairs.length; pair += 2) {
+      postings.add(TermCursor.keyOf(pairs[pair]), pairs[pair + 1], lastClock);
+    }
+  }
+
+  /** Ends the open block, and returns them all. */
+  List<RecordBlock> freeze() {
+    if (openBlock.size() > 0) {
+      endBlock();
+    }
+    return blocks;
+  }
+
+  byte @Nullable [] record(long clock) {
+    int index = Clocks.floor(blockClocks, blockCount(), clock);
+    return index < 0 ? null : block(index).record(clock);
+  }
+
+  void collect(long afterClock, int limit, List<byte[]> found) {
+    int index = Math.max(0, Clocks.floor(blockClocks, blockCount(), afterClock));
+    for (; index < blockCount() && found.size() < limit; index++) {
+      block(index).collect(afterClock, limit, found);
+    }
+  }
+
+  boolean isEmpty() {
+    return lastClock < 0;
+  }
+
+  long firstClock() {
+    return isEmpty() ? Long.MAX_VALUE : blockClocks[0];
+  }
+
+  long lastClock() {
+    return lastClock;
+  }
+
+  long bytes() {
+    return blockBytes + postings.bytes();
+  }
+
+  private int blockCount() {
+    return blocks.size() + Integer.signum(openBlock.size());
+  }
+
+  private RecordBlock block(int index) {
+    return index < blocks.size()
+        ? blocks.get(index)
+        : new RecordBlock(blockClocks[index], openBlock.array(), openBlock.size());
+  }
+
+  private void endBlock() {
+    int length = openBlock.size();
+    byte[] bytes = Arrays.copyOf(openBlock.array(), length);
+    blocks.add(new RecordBlock(blockClocks[blocks.size()], bytes, length));
+    blockBytes += length;
+    openBlock.clear();
+  }
+}

@@ -1,0 +1,39 @@
+package dev.unpick.storage.history;
+
+import dev.unpick.storage.file.Decoder;
+import dev.unpick.storage.file.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A history as a checkpoint describes it. Files are listed oldest first. */
+public record HistoryState(
+    long recordCount, long lastClock, long expireBefore, List<Part> segments, List<Part> runs) {
+  public static final HistoryState EMPTY = new HistoryState(0, -1, 0, List.of(), List.of());
+
+  public static HistoryState read(Decoder in) {
+    return new HistoryState(in.number(), in.number(), in.number(), readParts(in), readParts(in));
+  }
+
+  public void write(Encoder out) {
+    out.number(recordCount);
+    out.number(lastClock);
+    out.number(expireBefore);
+    for (List<Part> parts : List.of(segments, runs)) {
+      out.number(parts.size());
+      parts.forEach(part -> part.write(out));
+    }
+  }
+
+  public List<String> fileNames() {
+    return Stream.concat(segments.stream(), runs.stream()).map(Part::name).toList();
+  }
+
+  private static List<Part> readParts(Decoder in) {
+    var parts = new ArrayList<Part>();
+    for (int left = in.count(); left > 0; left--) {
+      parts.add(Part.read(in));
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.unpick.storage.history;
+
+import dev.unpick.storage.file.Hashing;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The postings of one stretch of clock values. */
+final class IndexRun extends HistoryFile {
+  private final ReadCache<Node> nodes;
+  private final LongFunction<Node> children = this::child;
+  private @Nullable RunReader reader;
+
+  /** Set and dropped in the background by {@link RunFilters}. */
+  volatile long @Nullable [] filter;
+
+  IndexRun(Path folder, Part part, ReadCache<Node> nodes) {
+    super(folder, part);
+    this.nodes = nodes;
+  }
+
+  /** Writes one run in place of neighbouring ones, without their expired postings. */
+  static Part merge(Path folder, List<IndexRun> inputs, long expireBefore) {
+    var readers = new ArrayList<RunReader>();
+    try {
+      inputs.forEach(input -> readers.add(new RunReader(input.path)));
+      return RunWriter.write(
+          folder,
+          () -> new MergingCursor(readers.stream().map(RunReader::cursor).toList()),
+          inputs.getFirst().part.firstClock(),
+          inputs.getLast().part.lastClock(),
+          expireBefore);
+    } finally {
+      readers.forEach(RunReader::close);
+    }
+  }
+
+  long next(long key, long mask, long afterClock) {
+    return root(key).next(mask, afterClock, children);
+  }
+
+  long previous(long key, long mask, long beforeClock) {
+    return root(key).previous(mask, beforeClock, children);
+  }
+
+  @Override
+  void release() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  private Node root(long key) {
+    long[] words = filter;
+    if (words != null && !Hashing.mayContain(words, TermCursor.hashOf(key))) {
+      return Node.EMPTY;
+    }
+    // Roots are cached by key and other nodes by pointer, so the two get different owners.
+    Node root = nodes.get(-id, key);
+    if (root == null) {
+      root = reader().find(key);
+      nodes.put(-id, key, root);
+    }
+    return root;
+  }
+
+  private Node child(long pointer) {
+    Node node = nodes.get(id, pointer);
+    if (node == null) {
+      node = reader().node(pointer);
+      nodes.put(id, pointer, node);
+    }
+    return node;
+  }
+
+  private RunReader reader() {
+    if (reader == null) {
+      reader = new RunReader(path);
+    }
+    return reader;
+  }
+}

@@ -1,0 +1,23 @@
+package dev.unpick.storage.history;
+
+import dev.unpick.storage.file.Decoder;
+import dev.unpick.storage.file.Encoder;
+
+/**
+ * What is known about a history file without opening it.
+ *
+ * @param family only neighbours of one family are merged: segments must share their dictionary
+ */
+public record Part(String name, long bytes, long firstClock, long lastClock, long family) {
+  static Part read(Decoder in) {
+    return new Part(in.text(), in.number(), in.number(), in.number(), in.number());
+  }
+
+  void write(Encoder out) {
+    out.text(name);
+    out.number(bytes);
+    out.number(firstClock);
+    out.number(lastClock);
+    out.number(family);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.unpick.storage.history;
+
+import dev.unpick.storage.file.Decoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A few neighbouring records, which are compressed together.
+ *
+ * <pre>
+ * block = (clock minus the previous one or the block's first, length, bytes)*
+ * </pre>
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record RecordBlock(long firstClock, byte[] bytes, int length) {
+  byte @Nullable [] record(long wanted) {
+    var in = new Decoder(bytes, 0, length);
+    for (long clock = firstClock; in.hasMore() && clock <= wanted; in.skipSized()) {
+      clock += in.number();
+      if (clock == wanted) {
+        return in.sized();
+      }
+    }
+    return null;
+  }
+
+  /** Adds the records after a clock value, until there are {@code limit}. */
+  void collect(long afterClock, int limit, List<byte[]> found) {
+    var in = new Decoder(bytes, 0, length);
+    for (long clock = firstClock; in.hasMore() && found.size() < limit; ) {
+      clock += in.number();
+      if (clock > afterClock) {
+        found.add(in.sized());
+      } else {
+        in.skipSized();
+      }
+    }
+  }
+}

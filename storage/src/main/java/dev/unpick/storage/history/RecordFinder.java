@@ -1,0 +1,77 @@
+package dev.unpick.storage.history;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads records from segments for the store's owning thread, with few of them open at a time. */
+final class RecordFinder {
+  private static final int MAX_OPEN_SEGMENTS = 64;
+  private static final int CACHED_BLOCKS = 512;
+  private static final int MAX_CACHED_BLOCK_BYTES = 4 * HistoryBuffer.BLOCK_BYTES;
+
+  private final ReadCache<Node> nodes;
+  private final ReadCache<RecordBlock> blocks = new ReadCache<>(CACHED_BLOCKS);
+  private final ArrayDeque<Segment> open = new ArrayDeque<>();
+
+  RecordFinder(ReadCache<Node> nodes) {
+    this.nodes = nodes;
+  }
+
+  /** The clock value must be within the segment's. */
+  byte @Nullable [] record(Segment segment, long clock) {
+    SegmentReader reader = open(segment);
+    Node node = reader.root;
+    while (true) {
+      int index = Clocks.floor(node.clocks(), node.clocks().length, clock);
+      long pointer = node.pointers()[index];
+      if (node.level() == 1) {
+        return block(segment, reader, node.clocks()[index], pointer).record(clock);
+      }
+      Node child = nodes.get(segment.id, pointer);
+      if (child == null) {
+        child = reader.node(pointer);
+        nodes.put(segment.id, pointer, child);
+      }
+      node = child;
+    }
+  }
+
+  void collect(Segment segment, long afterClock, int limit, List<byte[]> found) {
+    SegmentReader reader = open(segment);
+    reader.visitBlocks(
+        reader.root,
+        afterClock,
+        (firstClock, pointer) -> {
+          reader.block(firstClock, pointer).collect(afterClock, limit, found);
+          return found.size() < limit;
+        });
+  }
+
+  /** Gives up a segment, so that another thread may release it. */
+  void forget(Segment segment) {
+    open.remove(segment);
+  }
+
+  private RecordBlock block(Segment segment, SegmentReader reader, long firstClock, long pointer) {
+    RecordBlock block = blocks.get(segment.id, pointer);
+    if (block == null) {
+      block = reader.block(firstClock, pointer);
+      if (block.length() <= MAX_CACHED_BLOCK_BYTES) {
+        blocks.put(segment.id, pointer, block);
+      }
+    }
+    return block;
+  }
+
+  private SegmentReader open(Segment segment) {
+    if (segment.reader == null) {
+      if (open.size() == MAX_OPEN_SEGMENTS) {
+        open.remove().release();
+      }
+      segment.reader = new SegmentReader(segment.path);
+      open.add(segment);
+    }
+    return segment.reader;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.unpick.storage.history;
+
+import dev.unpick.storage.file.Decoder;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The records of one stretch of clock values. */
+final class Segment extends HistoryFile {
+  /** Set by {@link RecordFinder}, which bounds how many segments are open. */
+  @Nullable SegmentReader reader;
+
+  Segment(Path folder, Part part) {
+    super(folder, part);
+  }
+
+  /** Joins neighbours that share a dictionary, without decompressing them. */
+  static Part merge(Path folder, List<Segment> inputs) {
+    try (var writer = new SegmentWriter(folder, inputs.getFirst().part.firstClock())) {
+      byte[] dictionary = {};
+      for (Segment input : inputs) {
+        try (var reader = new SegmentReader(input.path)) {
+          dictionary = reader.dictionary;
+          reader.visitBlocks(
+              reader.root,
+              0,
+              (firstClock, pointer) -> {
+                Decoder stored = reader.stored(pointer);
+                writer.addBlock(firstClock, stored.array(), stored.position(), stored.remaining());
+                return true;
+              });
+        }
+      }
+      Part last = inputs.getLast().part;
+      return writer.finish(last.lastClock(), dictionary, last.family());
+    }
+  }
+
+  @Override
+  void release() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+}

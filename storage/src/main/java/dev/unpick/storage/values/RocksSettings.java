@@ -1,0 +1,70 @@
+package dev.unpick.storage.values;
+
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.WriteOptions;
+
+/** How RocksDB is set up, and the native objects that this takes. */
+final class RocksSettings implements AutoCloseable {
+  private static final int FILTER_BITS_PER_KEY = 10;
+  private static final int MAX_OPEN_FILES = 512;
+
+  /** Each checkpoint copies RocksDB's own manifest. */
+  private static final long MAX_MANIFEST_BYTES = 1 << 20;
+
+  final Options options;
+  final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
+
+  private final LRUCache cache;
+  private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+
+  RocksSettings(long memoryBytes) {
+    cache = new LRUCache(memoryBytes / 2, 0, false, 0.8);
+    // Indexes and filters are partitioned and cached, or their memory would grow with the rows.
+    var tables =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(filter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setTableFormatConfig(tables)
+            .setWriteBufferSize(memoryBytes / 4)
+            .setMaxWriteBufferNumber(2)
+            .setMemtableWholeKeyFiltering(true)
+            .setMemtablePrefixBloomSizeRatio(0.03)
+            .setAllowConcurrentMemtableWrite(false)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setMaxBytesForLevelBase(64 << 20)
+            .setTargetFileSizeBase(16 << 20)
+            .setBytesPerSync(1 << 20)
+            .setCompactionReadaheadSize(256 << 10)
+            .setMaxOpenFiles(MAX_OPEN_FILES)
+            .setMaxFileOpeningThreads(2)
+            .setSkipStatsUpdateOnDbOpen(true)
+            .setMaxManifestFileSize(MAX_MANIFEST_BYTES)
+            .setAllowFAllocate(false)
+            .setAvoidFlushDuringShutdown(true)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0);
+  }
+
+  @Override
+  public void close() {
+    List.of(options, withoutLog, filter, cache).forEach(object -> object.close());
+  }
+}

@@ -1,0 +1,192 @@
+package dev.unpick.storage.values;
+
+import dev.unpick.storage.error.CorruptStoreException;
+import dev.unpick.storage.error.DiskFullException;
+import dev.unpick.storage.error.StoreException;
+import dev.unpick.storage.values.SpaceBuffer.Change;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+
+/**
+ * The flushed values. A stored key is its space, in four big-endian bytes, and then the key. The
+ * owning thread reads, and one background thread writes.
+ */
+final class RocksValues implements AutoCloseable {
+  private static final int MAX_WRITE_BYTES = 256 << 10;
+
+  private final Path folder;
+  private final RocksSettings settings;
+  private final RocksDB database;
+  private final StoredKeys storedKeys;
+
+  RocksValues(Path folder, Values.Budget budget, boolean readOnly) {
+    this.folder = folder;
+    storedKeys = new StoredKeys(budget.filterBytes());
+    settings = new RocksSettings(budget.rocksBytes());
+    try {
+      database =
+          readOnly
+              ? RocksDB.openReadOnly(settings.options, folder.toString())
+              : RocksDB.open(settings.options, folder.toString());
+    } catch (RocksDBException e) {
+      settings.close();
+      throw failure(e);
+    }
+    try {
+      findSpaces();
+    } catch (RocksDBException e) {
+      close();
+      throw failure(e);
+    }
+  }
+
+  boolean mayHold(int space, long hash) {
+    return storedKeys.mayHold(space, hash);
+  }
+
+  byte @Nullable [] get(int space, byte[] key) {
+    try {
+      return database.get(stored(space, key));
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** The first entries of a range. */
+  List<Change> page(int space, byte[] from, byte @Nullable [] to, int limit) {
+    var page = new ArrayList<Change>();
+    if (storedKeys.isEmpty(space)) {
+      return page;
+    }
+    try (var bound = new Slice(to == null ? endOf(space) : stored(space, to));
+        var range = new ReadOptions().setIterateUpperBound(bound);
+        RocksIterator entries = database.newIterator(range)) {
+      for (entries.seek(stored(space, from)); entries.isValid(); entries.next()) {
+        byte[] key = entries.key();
+        page.add(new Change(Arrays.copyOfRange(key, Integer.BYTES, key.length), entries.value()));
+        if (page.size() == limit) {
+          break;
+        }
+      }
+      entries.status();
+      return page;
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Not atomic: the generation goes on hiding these keys from readers until this returns. */
+  void write(Generation generation) {
+    try (var batch = new WriteBatch()) {
+      for (var space : new TreeMap<>(generation.spaces).entrySet()) {
+        clear(space.getKey(), space.getValue());
+        writeEntries(space.getKey(), space.getValue(), batch);
+      }
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Creates a folder of durable files that hold all that has been written. */
+  void checkpoint(Path target) {
+    try (var checkpoint = Checkpoint.create(database)) {
+      checkpoint.createCheckpoint(target.toString());
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    settings.close();
+  }
+
+  private void findSpaces() throws RocksDBException {
+    try (RocksIterator entries = database.newIterator()) {
+      for (entries.seekToFirst(); entries.isValid(); ) {
+        int space = ByteBuffer.wrap(entries.key()).getInt();
+        storedKeys.addUnknownKeys(space);
+        entries.seek(endOf(space));
+      }
+      entries.status();
+    }
+  }
+
+  private void clear(int space, SpaceBuffer buffer) throws RocksDBException {
+    if (storedKeys.isEmpty(space)) {
+      return;
+    }
+    byte[] start = stored(space, Keys.LEAST);
+    if (buffer.clearedWhole) {
+      database.deleteRange(settings.withoutLog, start, endOf(space));
+      storedKeys.clear(space);
+    } else if (buffer.clearedBelow().length > 0) {
+      database.deleteRange(settings.withoutLog, start, stored(space, buffer.clearedBelow()));
+    }
+  }
+
+  private void writeEntries(int space, SpaceBuffer buffer, WriteBatch batch)
+      throws RocksDBException {
+    long bytes = 0;
+    for (SpaceBuffer.DirtyKey dirty : buffer.dirtyKeys()) {
+      byte[] key = stored(space, dirty.key());
+      byte[] value = buffer.table.value(dirty.entry());
+      long hash = Keys.hash(dirty.key());
+      if (value != null) {
+        storedKeys.add(space, hash);
+        batch.put(key, value);
+        bytes += key.length + value.length;
+      } else if (storedKeys.mayHold(space, hash) && database.keyMayExist(key, null)) {
+        // Most deleted keys were never stored, and their tombstones would slow every scan.
+        batch.delete(key);
+        bytes += key.length;
+      }
+      if (bytes >= MAX_WRITE_BYTES) {
+        send(batch);
+        bytes = 0;
+      }
+    }
+    if (bytes > 0) {
+      send(batch);
+    }
+  }
+
+  private void send(WriteBatch batch) throws RocksDBException {
+    database.write(settings.withoutLog, batch);
+    batch.clear();
+  }
+
+  private static byte[] stored(int space, byte[] key) {
+    return ByteBuffer.allocate(Integer.BYTES + key.length).putInt(space).put(key).array();
+  }
+
+  /** After the last space this overflows to 0x80000000, which still sorts above it. */
+  private static byte[] endOf(int space) {
+    return stored(space + 1, Keys.LEAST);
+  }
+
+  private StoreException failure(RocksDBException cause) {
+    Status status = cause.getStatus();
+    if (status != null && status.getCode() == Status.Code.Corruption) {
+      return new CorruptStoreException(folder, String.valueOf(cause.getMessage()), cause);
+    }
+    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+      return new DiskFullException(folder, cause);
+    }
+    return new StoreException("RocksDB failed in " + folder + ": " + cause.getMessage(), cause);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.unpick.storage.values;
+
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Store;
+import dev.unpick.storage.file.Background;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Keyed values as the store's owning thread sees them: a few generations on top of RocksDB. */
+public final class Values implements AutoCloseable {
+  private static final int GENERATIONS = 3;
+
+  /**
+   * Memory for values, in bytes.
+   *
+   * @param cacheBytes all generations together
+   * @param filterBytes Bloom filters of repairs' spaces
+   * @param rocksBytes RocksDB's memtables and block cache, which are outside the heap
+   */
+  public record Budget(long cacheBytes, long filterBytes, long rocksBytes) {}
+
+  private final RocksValues rocks;
+  private final Background.Lane flushing;
+  private final long bytesPerGeneration;
+
+  /** Newest first. All but the first are frozen. */
+  private final List<Generation> generations = new ArrayList<>(List.of(new Generation()));
+
+  /** How much reads have added to the newest generation since its size was last looked at. */
+  private long cachedBytes;
+
+  /** RocksDB's native library must have been loaded. */
+  public Values(Path folder, Budget budget, boolean readOnly, Background background) {
+    rocks = new RocksValues(folder, budget, readOnly);
+    flushing = background.lane("flush", 1);
+    bytesPerGeneration = budget.cacheBytes() / GENERATIONS;
+  }
+
+  /** Waits if flushing has fallen behind. */
+  public void makeRoom() {
+    cachedBytes = 0;
+    if (generations.getFirst().bytes() >= bytesPerGeneration) {
+      freeze();
+    }
+    while (generations.size() > GENERATIONS) {
+      Background.await(Objects.requireNonNull(generations.getLast().flush));
+      generations.removeLast();
+    }
+  }
+
+  public void apply(List<Batch.Put> puts, List<Batch.Clear> clears) {
+    Generation newest = generations.getFirst();
+    for (Batch.Put put : puts) {
+      newest.space(put.space()).put(put.key(), Keys.hash(put.key()), put.value(), true);
+    }
+    for (Batch.Clear clear : clears) {
+      byte[] below = clear.below();
+      if (below == null) {
+        newest.spaces.put(clear.space(), new SpaceBuffer(true));
+      } else {
+        newest.space(clear.space()).clearBelow(below);
+      }
+    }
+  }
+
+  public byte @Nullable [] get(int space, byte[] key) {
+    long hash = Keys.hash(key);
+    for (int age = 0; age < generations.size(); age++) {
+      SpaceBuffer buffer = generations.get(age).spaces.get(space);
+      if (buffer == null) {
+        continue;
+      }
+      int entry = buffer.table.find(key, hash);
+      if (entry != ValueTable.MISSING) {
+        byte[] value = buffer.table.value(entry);
+        return age < GENERATIONS - 1 ? value : cache(space, key, hash, value);
+      }
+      if (buffer.hides(key)) {
+        return null;
+      }
+    }
+    return rocks.mayHold(space, hash) ? cache(space, key, hash, rocks.get(space, key)) : null;
+  }
+
+  public List<Store.Entry> scan(int space, byte[] from, byte @Nullable [] to, int limit) {
+    var layers = new ArrayList<SpaceBuffer>();
+    for (Generation generation : generations) {
+      if (generation.isFlushed()) {
+        break;
+      }
+      SpaceBuffer buffer = generation.spaces.get(space);
+      if (buffer != null) {
+        layers.add(buffer);
+      }
+    }
+    return new RangeScan(layers, rocks, space, to).run(from, limit);
+  }
+
+  /** Creates a folder of durable RocksDB files that hold exactly the present values. */
+  public CompletableFuture<?> checkpoint(Path target) {
+    freeze();
+    return flushing.start(() -> rocks.checkpoint(target));
+  }
+
+  /** Background work must have ended. */
+  @Override
+  public void close() {
+    rocks.close();
+  }
+
+  private byte @Nullable [] cache(int space, byte[] key, long hash, byte @Nullable [] value) {
+    generations.getFirst().space(space).put(key, hash, value, false);
+    cachedBytes += key.length + (value == null ? 0 : value.length) + Long.BYTES;
+    if (cachedBytes > bytesPerGeneration / 32) {
+      makeRoom();
+    }
+    return value;
+  }
+
+  private void freeze() {
+    Generation frozen = generations.getFirst();
+    if (!frozen.spaces.isEmpty()) {
+      frozen.flush = flushing.start(() -> rocks.write(frozen));
+      generations.addFirst(new Generation());
+    }
+  }
+}
