@@ -1,0 +1,156 @@
+package dev.unpick.node.services;
+
+import static java.lang.constant.ConstantDescs.CD_Throwable;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Rewrites a class so that every way of running for ever spends {@link Fuel}. */
+final class Metering {
+  private static final ClassDesc FUEL = ClassDesc.of(Fuel.class.getName());
+  private static final List<Opcode.Kind> UNLOCK_AND_THROW =
+      List.of(
+          Opcode.Kind.STORE,
+          Opcode.Kind.LOAD,
+          Opcode.Kind.MONITOR,
+          Opcode.Kind.LOAD,
+          Opcode.Kind.THROW_EXCEPTION);
+
+  private final ClassFile classFile;
+
+  /** The resolver must not load classes: it is asked about ones that are being loaded. */
+  Metering(ClassHierarchyResolver hierarchy) {
+    classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
+  }
+
+  byte[] apply(byte[] original) {
+    return classFile.transformClass(
+        classFile.parse(original),
+        (builder, element) -> {
+          if (element instanceof MethodModel method && method.code().isPresent()) {
+            builder.transformMethod(
+                method,
+                MethodTransform.transformingCode(
+                    CodeTransform.ofStateful(() -> new MeteredCode(method))));
+          } else {
+            builder.with(element);
+          }
+        });
+  }
+
+  private static final class MeteredCode implements CodeTransform {
+    private final boolean initializer;
+    private final Set<Label> unlockingBlocks;
+    private final Set<Label> passed = new HashSet<>();
+    private final Map<Label, Label> gatesByCatchBlock = new LinkedHashMap<>();
+    private int interruptedFuel;
+
+    MeteredCode(MethodModel method) {
+      initializer = method.methodName().equalsString(CLASS_INIT_NAME);
+      unlockingBlocks = unlockingBlocks(method.code().orElseThrow());
+    }
+
+    @Override
+    public void atStart(CodeBuilder code) {
+      if (initializer) {
+        interruptedFuel = code.allocateLocal(TypeKind.REFERENCE);
+        code.invokestatic(FUEL, "beginSetUp", MethodTypeDesc.of(FUEL)).astore(interruptedFuel);
+      } else {
+        // Even in a method that calls nothing: it may be the lambda of an endless stream.
+        spend(code);
+      }
+    }
+
+    @Override
+    public void accept(CodeBuilder code, CodeElement element) {
+      if (element instanceof ExceptionCatch block && !unlockingBlocks.contains(block.handler())) {
+        Label gate = gatesByCatchBlock.computeIfAbsent(block.handler(), _ -> code.newLabel());
+        code.exceptionCatch(block.tryStart(), block.tryEnd(), gate, block.catchType());
+        return;
+      }
+      if (element instanceof LabelTarget target) {
+        passed.add(target.label());
+      } else if (jumpsBack(element)) {
+        spend(code);
+      } else if (initializer && element instanceof ReturnInstruction) {
+        code.aload(interruptedFuel)
+            .invokestatic(FUEL, "endSetUp", MethodTypeDesc.of(CD_void, FUEL));
+      }
+      code.with(element);
+    }
+
+    /** The gates stand after the code, outside every try block, so what they throw gets out. */
+    @Override
+    public void atEnd(CodeBuilder code) {
+      gatesByCatchBlock.forEach(
+          (block, gate) ->
+              code.labelBinding(gate)
+                  .dup()
+                  .invokestatic(FUEL, "caught", MethodTypeDesc.of(CD_void, CD_Throwable))
+                  .goto_(block));
+    }
+
+    /** The hidden catch blocks of {@code synchronized}, which only unlock and throw again. */
+    private static Set<Label> unlockingBlocks(CodeModel code) {
+      List<CodeElement> elements = code.elementList();
+      var blocks = new HashSet<Label>();
+      for (int i = 0; i < elements.size(); i++) {
+        if (elements.get(i) instanceof LabelTarget target
+            && elements.subList(i, elements.size()).stream()
+                .filter(Instruction.class::isInstance)
+                .map(element -> ((Instruction) element).opcode().kind())
+                .limit(UNLOCK_AND_THROW.size())
+                .toList()
+                .equals(UNLOCK_AND_THROW)) {
+          blocks.add(target.label());
+        }
+      }
+      return blocks;
+    }
+
+    private boolean jumpsBack(CodeElement element) {
+      return switch (element) {
+        case BranchInstruction branch -> passed.contains(branch.target());
+        case TableSwitchInstruction table -> anyPassed(table.defaultTarget(), table.cases());
+        case LookupSwitchInstruction table -> anyPassed(table.defaultTarget(), table.cases());
+        default -> false;
+      };
+    }
+
+    private boolean anyPassed(Label otherwise, List<SwitchCase> cases) {
+      return passed.contains(otherwise)
+          || cases.stream().map(SwitchCase::target).anyMatch(passed::contains);
+    }
+
+    private static void spend(CodeBuilder code) {
+      code.invokestatic(FUEL, "spend", MTD_void);
+    }
+  }
+}

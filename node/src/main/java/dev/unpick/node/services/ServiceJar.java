@@ -1,0 +1,62 @@
+package dev.unpick.node.services;
+
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.ServiceProvider;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.jar.JarFile;
+
+/** Loads the services of a jar. Their code is metered: see {@link Fuel}. */
+public final class ServiceJar {
+  private static final String PROVIDERS = "META-INF/services/" + ServiceProvider.class.getName();
+
+  private ServiceJar() {}
+
+  /**
+   * Loads a jar, or a folder of classes, in a class loader of its own that stays open.
+   *
+   * @param settings passed to each of its providers
+   * @throws IllegalArgumentException naming the jar and what is wrong with it
+   */
+  public static List<Service> load(Path jar, Map<String, String> settings) {
+    if (!Files.exists(jar)) {
+      throw new IllegalArgumentException("The service jar " + jar + " does not exist");
+    }
+    var services = new ArrayList<Service>();
+    Fuel interrupted = Fuel.beginSetUp();
+    try {
+      if (!Files.isDirectory(jar)) {
+        // A class loader takes a damaged jar for an empty one.
+        new JarFile(jar.toFile()).close();
+      }
+      for (var provider : ServiceLoader.load(ServiceProvider.class, new ServiceClassLoader(jar))) {
+        services.addAll(provider.services(settings));
+      }
+    } catch (IOException | RuntimeException | LinkageError | ServiceConfigurationError e) {
+      throw new IllegalArgumentException(
+          "The service jar " + jar + " cannot be loaded: " + describe(e), e);
+    } finally {
+      Fuel.endSetUp(interrupted);
+    }
+    if (services.isEmpty()) {
+      throw new IllegalArgumentException(
+          "The jar %s has no services. It must name its ServiceProvider class in %s"
+              .formatted(jar, PROVIDERS));
+    }
+    return List.copyOf(services);
+  }
+
+  private static String describe(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause != null
+        ? describe(cause)
+        : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+  }
+}

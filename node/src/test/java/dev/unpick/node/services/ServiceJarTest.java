@@ -1,0 +1,114 @@
+package dev.unpick.node.services;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@SuppressWarnings("NullAway") // The handlers use neither their context nor their input.
+class ServiceJarTest {
+  @TempDir Path folder;
+  private Path jar;
+  private Service service;
+  private Fuel outside;
+
+  @BeforeEach
+  void load() throws IOException {
+    jar = folder.resolve("unruly.jar");
+    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
+      for (Class<?> type : Unruly.class.getNestMembers()) {
+        String name = type.getName().replace('.', '/') + ".class";
+        out.putNextEntry(new JarEntry(name));
+        try (var in = type.getClassLoader().getResourceAsStream(name)) {
+          in.transferTo(out);
+        }
+      }
+      out.putNextEntry(new JarEntry("META-INF/services/dev.unpick.sdk.ServiceProvider"));
+      out.write(Unruly.class.getName().getBytes(StandardCharsets.UTF_8));
+    }
+    service = ServiceJar.load(jar, Map.of()).getFirst();
+    outside = Fuel.beginSetUp();
+  }
+
+  @AfterEach
+  void leaveTheThreadUnmetered() {
+    Fuel.endSetUp(outside);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"loop", "swallow", "locked", "stream", "branch"})
+  void endlessCodeIsStoppedAndTheNextHandlerRuns(String handler) {
+    assertThatThrownBy(() -> run(handler))
+        .isInstanceOf(Fuel.Exhausted.class)
+        .hasMessageContaining("2000000 calls");
+    assertThat(run("ordinary")).isEqualTo("1;?;3;");
+  }
+
+  @Test
+  void aLoopStopsAtTheSameTurnEveryTime() {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(() -> run("loop")).isInstanceOf(Fuel.Exhausted.class);
+      assertThat(run("turns")).isEqualTo((int) Fuel.STEPS - 1);
+    }
+  }
+
+  @Test
+  void aStackOverflowCannotBeCaught() {
+    assertThatThrownBy(() -> run("overflow")).isInstanceOf(StackOverflowError.class);
+  }
+
+  @Test
+  void aLoopCannotFillTheHeap() {
+    assertThatThrownBy(() -> run("hoard")).hasMessageContaining("allocating 128 MB");
+  }
+
+  @Test
+  void theFirstUserOfAClassDoesNotPayForItsInitializer() {
+    assertThat(run("table")).isEqualTo(25_000_000_000_000L);
+  }
+
+  @Test
+  void aJarHasItsOwnClassesAndCannotSeeTheNodes() {
+    Class<?> input = service.handlers().getFirst().endpoint().input();
+    assertThat(input).isNotEqualTo(Unruly.Input.class);
+    assertThatThrownBy(() -> input.getClassLoader().loadClass("dev.unpick.core.Machine"))
+        .isInstanceOf(ClassNotFoundException.class);
+  }
+
+  @Test
+  void mistakesAreNamed() throws IOException {
+    assertThatThrownBy(() -> ServiceJar.load(folder.resolve("none.jar"), Map.of()))
+        .hasMessageContaining("none.jar does not exist");
+    Path text = Files.writeString(folder.resolve("text.jar"), "not a jar");
+    assertThatThrownBy(() -> ServiceJar.load(text, Map.of()))
+        .hasMessageContaining("text.jar cannot be loaded");
+    assertThatThrownBy(() -> ServiceJar.load(folder, Map.of()))
+        .hasMessageContaining("META-INF/services/dev.unpick.sdk.ServiceProvider");
+    assertThatThrownBy(() -> ServiceJar.load(jar, Map.of("name", "no spaces")))
+        .hasMessageContaining("must start with a letter");
+  }
+
+  private Object run(String name) {
+    Handler<?> handler =
+        service.handlers().stream()
+            .filter(one -> one.endpoint().name().equals(name))
+            .findFirst()
+            .orElseThrow();
+    Fuel.refill();
+    return handler.body().run(null, null);
+  }
+}
