@@ -5,5 +5,6 @@
   <artifactId>unpick-client</artifactId>
   <dependencies>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-model</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.vertx</groupId><artifactId>vertx-core</artifactId></dependency>
   </dependencies>
 </project>

@@ -4,6 +4,13 @@
   <parent><groupId>dev.unpick</groupId><artifactId>unpick-parent</artifactId><version>0.1.0</version></parent>
   <artifactId>unpick-node</artifactId>
   <dependencies>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.vertx</groupId><artifactId>vertx-web</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId></dependency>
+    <dependency><groupId>com.nimbusds</groupId><artifactId>nimbus-jose-jwt</artifactId><version>10.10</version></dependency>
+    <dependency><groupId>io.micrometer</groupId><artifactId>micrometer-registry-prometheus</artifactId><version>1.18.0</version></dependency>
+    <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version></dependency>
+    <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-storage</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-replication</artifactId><version>${project.version}</version></dependency>

@@ -1,0 +1,107 @@
+package dev.unpick.node.auth;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Problem;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** What a token says. No identity can name one of Unpick's own principals, which start with $. */
+public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
+  private static final Pattern PRINCIPAL =
+      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_.:@+/-]{0,254}");
+  private static final int MAX_VIA = 16;
+
+  public Identity {
+    checkPrincipal(caller.principal());
+    caller.via().forEach(Identity::checkPrincipal);
+    if (caller.via().size() > MAX_VIA) {
+      throw new IllegalArgumentException(
+          "Authority can pass through at most " + MAX_VIA + " principals and grants");
+    }
+    // A repair spans services, so a narrower scope would promise what the API does not enforce.
+    if (role.may(Permission.INSPECT) && !scope.equals(Scope.EVERYTHING)) {
+      throw new IllegalArgumentException(
+          "An " + role + " sees every service, so it takes no scope");
+    }
+  }
+
+  /** A principal with its role's rights in every service. */
+  public static Identity of(String principal, Role role, Duration lifetime) {
+    if (!lifetime.isPositive()) {
+      throw new IllegalArgumentException("A token's lifetime must be above zero");
+    }
+    return new Identity(Caller.of(principal), role, Scope.EVERYTHING, Instant.now().plus(lifetime));
+  }
+
+  public static void checkPrincipal(String name) {
+    if (!PRINCIPAL.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "The principal \"%.300s\" must start with a letter or digit and have at most 255 letters, digits or _.:@+/-"
+              .formatted(name));
+    }
+  }
+
+  public String principal() {
+    return caller.principal();
+  }
+
+  public Identity withScope(Scope other) {
+    return new Identity(caller, role, other, expires);
+  }
+
+  public Identity withVia(List<String> via) {
+    return new Identity(new Caller(principal(), List.copyOf(via)), role, scope, expires);
+  }
+
+  /**
+   * An agent that acts for this principal, with no more rights and no longer a life. Its name
+   * starts with this one's, so that delegating cannot impersonate anybody else.
+   */
+  public Identity delegate(String name, String grant, Scope narrower, Instant until) {
+    checkPrincipal(name);
+    if (!scope.includes(narrower)) {
+      throw new RefusedException(
+          Problem.FORBIDDEN,
+          "%s has %s, and cannot delegate %s".formatted(principal(), scope, narrower));
+    }
+    var via = new ArrayList<>(caller.via());
+    via.add(principal());
+    via.add(grant);
+    return new Identity(
+        new Caller(principal() + "/" + name, List.copyOf(via)),
+        Role.AGENT,
+        narrower,
+        until.isBefore(expires) ? until : expires);
+  }
+
+  public boolean may(Permission permission) {
+    return role.may(permission);
+  }
+
+  public boolean may(Permission permission, String service) {
+    boolean changes = permission == Permission.WRITE || permission == Permission.DECIDE_OWN;
+    return may(permission) && (changes ? scope.writes(service) : scope.reads(service));
+  }
+
+  public void require(Permission permission) {
+    if (!may(permission)) {
+      throw new RefusedException(
+          Problem.FORBIDDEN,
+          "%s has the role %s, which may not %s".formatted(principal(), role, permission.phrase()));
+    }
+  }
+
+  public void require(Permission permission, String service) {
+    if (!may(permission, service)) {
+      require(permission);
+      throw new RefusedException(
+          Problem.FORBIDDEN,
+          "%s may not %s in %s. Its token has: %s"
+              .formatted(principal(), permission.phrase(), service, scope));
+    }
+  }
+}

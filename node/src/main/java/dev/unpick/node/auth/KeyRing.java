@@ -1,0 +1,112 @@
+package dev.unpick.node.auth;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.OctetSequenceKey;
+import com.nimbusds.jose.jwk.gen.OctetSequenceKeyGenerator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A cluster's signing keys, oldest first, kept as a JWK set. The newest signs tokens. The oldest
+ * signs receipts, since it is the one that every node has while a rotation spreads.
+ */
+public record KeyRing(List<OctetSequenceKey> keys) {
+  private static final String FILE = "keys.json";
+  private static final int KEY_BITS = 256;
+
+  public static KeyRing open(Path secrets) {
+    Path file = secrets.resolve(FILE);
+    try {
+      List<JWK> keys = JWKSet.parse(Files.readString(file)).getKeys();
+      if (keys.isEmpty() || !keys.stream().allMatch(KeyRing::isUsable)) {
+        throw new ParseException("each key must be symmetric, with an id and 256 bits or more", 0);
+      }
+      return new KeyRing(keys.stream().map(JWK::toOctetSequenceKey).toList());
+    } catch (NoSuchFileException e) {
+      throw new IllegalArgumentException(
+          "There are no keys at %s. Make them once with `unpick up`, and give every machine the same"
+              .formatted(file),
+          e);
+    } catch (IOException | ParseException e) {
+      throw new IllegalArgumentException(
+          "Cannot read the keys at " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  public static KeyRing createIfMissing(Path secrets) {
+    try {
+      if (!Files.exists(secrets.resolve(FILE))) {
+        SecretFiles.create(secrets.resolve(FILE), text(List.of(generate())));
+      }
+    } catch (FileAlreadyExistsException _) {
+      // Another process won, and its keys are the cluster's.
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write keys in " + secrets, e);
+    }
+    return open(secrets);
+  }
+
+  /** Adds a key for new tokens. Tokens that the older keys signed stay valid. */
+  public static KeyRing rotate(Path secrets) {
+    var keys = new ArrayList<>(open(secrets).keys);
+    keys.add(generate());
+    return save(secrets, keys);
+  }
+
+  /** Ends every token and receipt that the oldest key signed. */
+  public static KeyRing retireOldest(Path secrets) {
+    List<OctetSequenceKey> keys = open(secrets).keys;
+    if (keys.size() == 1) {
+      throw new IllegalArgumentException("There is only one key. Rotate before you retire it");
+    }
+    return save(secrets, keys.subList(1, keys.size()));
+  }
+
+  Optional<OctetSequenceKey> find(String id) {
+    return keys.stream().filter(key -> key.getKeyID().equals(id)).findFirst();
+  }
+
+  private static boolean isUsable(JWK key) {
+    return key instanceof OctetSequenceKey && key.getKeyID() != null && key.size() >= KEY_BITS;
+  }
+
+  private static KeyRing save(Path secrets, List<OctetSequenceKey> keys) {
+    try {
+      SecretFiles.replace(secrets.resolve(FILE), text(keys));
+      return new KeyRing(List.copyOf(keys));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write keys in " + secrets, e);
+    }
+  }
+
+  private static String text(List<OctetSequenceKey> keys) {
+    return new JWKSet(List.<JWK>copyOf(keys)).toString(false) + "\n";
+  }
+
+  private static OctetSequenceKey generate() {
+    try {
+      String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+      return new OctetSequenceKeyGenerator(KEY_BITS).keyID(id).generate();
+    } catch (JOSEException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** The keys' ids, and nothing secret. */
+  @Override
+  public String toString() {
+    return keys.stream().map(JWK::getKeyID).toList().toString();
+  }
+}

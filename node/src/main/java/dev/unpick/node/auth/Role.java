@@ -1,0 +1,38 @@
+package dev.unpick.node.auth;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** What kind of principal a token names. */
+public enum Role {
+  AGENT,
+  STAFF,
+  OPERATOR,
+  AUDITOR;
+
+  public boolean may(Permission permission) {
+    return switch (permission) {
+      case SIGN_IN, READ -> true;
+      case WRITE, DELEGATE, DECIDE_OWN -> this != AUDITOR;
+      case HISTORY -> this != AGENT;
+      case INSPECT -> this == OPERATOR || this == AUDITOR;
+      case OPERATE -> this == OPERATOR;
+    };
+  }
+
+  public static Role parse(String name) {
+    return Arrays.stream(values())
+        .filter(role -> role.toString().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "There is no role %s. The roles are: %s"
+                        .formatted(name, Arrays.toString(values()))));
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.unpick.node.config;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.Catalog;
+import dev.unpick.sdk.Service;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A checked cluster file, with its defaults filled in and its paths absolute.
+ *
+ * @param groups by number: the coordinator, then each service's partitions
+ * @param secrets the folder of keys, certificates and connectors' passwords
+ * @param requestsPerSecond the most that one principal may send to one node; 0 for no limit
+ */
+public record Cluster(
+    Path file,
+    String name,
+    List<Jar> jars,
+    List<ServiceSpec> services,
+    List<NodeSpec> nodes,
+    List<GroupSpec> groups,
+    Map<String, ObjectNode> connectors,
+    Path secrets,
+    boolean tls,
+    Duration retention,
+    int requestsPerSecond) {
+
+  public record Jar(Path path, Map<String, String> settings) {}
+
+  public record ServiceSpec(String name, int partitions) {}
+
+  public NodeSpec nodeOrThrow(String node) {
+    return nodes.stream()
+        .filter(candidate -> candidate.name().equals(node))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "%s has no node %s. It has: %s"
+                        .formatted(file, node, nodes.stream().map(NodeSpec::name).toList())));
+  }
+
+  public List<GroupSpec> groupsOn(NodeSpec node) {
+    return groups.stream().filter(group -> group.replicas().contains(node)).toList();
+  }
+
+  /** Where clients reach a node. */
+  public URI url(NodeSpec node) {
+    try {
+      return new URI(tls ? "https" : "http", null, node.host(), node.port(), null, null, null);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(
+          "The host of %s, \"%s\", is not a name or an address".formatted(node.name(), node.host()),
+          e);
+    }
+  }
+
+  public List<URI> urls() {
+    return nodes.stream().map(this::url).toList();
+  }
+
+  /** The certificate that clients and nodes trust. */
+  public Path authority() {
+    return secrets.resolve("tls/authority.pem");
+  }
+
+  public TlsFiles tlsFiles(NodeSpec node) {
+    Path folder = secrets.resolve("tls/nodes");
+    return new TlsFiles(
+        authority(), folder.resolve(node.name() + ".pem"), folder.resolve(node.name() + ".key"));
+  }
+
+  /** Numbers the partitions of the listed services, given all that the jars provide. */
+  public Catalog catalog(List<Service> provided) {
+    var catalog = new Catalog();
+    for (ServiceSpec spec : services) {
+      List<Service> matches =
+          provided.stream().filter(service -> service.name().equals(spec.name())).toList();
+      if (matches.size() != 1) {
+        throw new IllegalArgumentException(
+            "%s: exactly one jar must provide the service %s. The jars provide: %s"
+                .formatted(file, spec.name(), provided.stream().map(Service::name).toList()));
+      }
+      catalog.add(matches.getFirst(), spec.partitions());
+    }
+    return catalog;
+  }
+}

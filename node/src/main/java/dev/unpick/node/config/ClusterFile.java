@@ -1,0 +1,216 @@
+package dev.unpick.node.config;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import dev.unpick.model.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Reads and checks a cluster file. It touches nothing else. */
+public final class ClusterFile {
+  private static final int MAX_PARTITIONS = 4096;
+  private static final int DEFAULT_REQUESTS_PER_SECOND = 100_000;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,62}");
+  private static final ObjectMapper YAML = yaml();
+
+  private ClusterFile() {}
+
+  /** Throws an {@link IllegalArgumentException} that names the file and the mistake. */
+  public static Cluster read(Path file) {
+    try {
+      Document document = YAML.readValue(Files.readAllBytes(file), Document.class);
+      check(document != null, "it is empty");
+      return resolve(file.toAbsolutePath().normalize(), requireNonNull(document));
+    } catch (NoSuchFileException e) {
+      throw new IllegalArgumentException("There is no cluster file at " + file, e);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(file + ": " + explain(e), e);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static ObjectMapper yaml() {
+    ObjectMapper mapper =
+        new ObjectMapper(
+                YAMLFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build())
+            .setAnnotationIntrospector(
+                Json.MAPPER.getDeserializationConfig().getAnnotationIntrospector())
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
+    mapper.setDefaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL));
+    return mapper;
+  }
+
+  private static String explain(JsonProcessingException error) {
+    if (!(error instanceof JsonMappingException mapping)) {
+      return error.getOriginalMessage();
+    }
+    String path =
+        mapping.getPath().stream()
+            .map(
+                step ->
+                    step.getFieldName() == null
+                        ? "[" + step.getIndex() + "]"
+                        : "." + step.getFieldName())
+            .collect(joining())
+            .replaceFirst("^\\.", "");
+    if (error instanceof UnrecognizedPropertyException unknown) {
+      return "%s is not a setting. The settings there are: %s"
+          .formatted(
+              path, unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList());
+    }
+    return (path.isEmpty() ? "" : path + ": ") + error.getOriginalMessage();
+  }
+
+  private static Cluster resolve(Path file, Document document) {
+    Path folder = requireNonNull(file.getParent());
+    checkName("cluster", document.name());
+    List<Site> sites =
+        document.nodes().stream().flatMap(entry -> Site.expand(entry, folder).stream()).toList();
+    List<GroupSpec> groups = place(document, sites);
+    List<NodeSpec> nodes = sites.stream().flatMap(site -> site.processes().stream()).toList();
+    checkApart(nodes);
+    int retentionDays = requireNonNullElse(document.retentionDays(), 30);
+    check(retentionDays >= 1, "retentionDays must be 1 or more");
+    Document.Limits limits = requireNonNullElse(document.limits(), new Document.Limits(null));
+    int rate = requireNonNullElse(limits.requestsPerSecond(), DEFAULT_REQUESTS_PER_SECOND);
+    check(rate >= 0, "limits.requestsPerSecond must be 0, for no limit, or more");
+    boolean local =
+        nodes.stream().allMatch(node -> isLoopback(node.host()) && isLoopback(node.listen()));
+    var cluster =
+        new Cluster(
+            file,
+            document.name(),
+            requireNonNullElse(document.jars(), List.<Document.Jar>of()).stream()
+                .map(
+                    jar ->
+                        new Cluster.Jar(
+                            folder.resolve(jar.path()).normalize(),
+                            requireNonNullElse(jar.settings(), Map.of())))
+                .toList(),
+            document.services().stream()
+                .map(service -> new Cluster.ServiceSpec(service.name(), partitions(service)))
+                .toList(),
+            nodes,
+            groups,
+            requireNonNullElse(document.connectors(), Map.of()),
+            folder.resolve(requireNonNullElse(document.secrets(), "secrets")).normalize(),
+            requireNonNullElse(document.tls(), !local),
+            Duration.ofDays(retentionDays),
+            rate);
+    nodes.forEach(cluster::url);
+    return cluster;
+  }
+
+  private static List<GroupSpec> place(Document document, List<Site> sites) {
+    int replicas = requireNonNullElse(document.replicas(), 3);
+    check(
+        Set.of(1, 3, 5).contains(replicas),
+        "replicas must be 3 or 5 (or 1, for development), not %d",
+        replicas);
+    check(!document.services().isEmpty(), "services must list at least one");
+    var placement = new Placement(sites, replicas);
+    var coordinator =
+        requireNonNullElse(document.coordinator(), new Document.Coordinator(null, null));
+    placement.add("coordinator", coordinator.nodes(), coordinator.placement());
+    var names = new ArrayList<String>();
+    for (Document.Service service : document.services()) {
+      checkName("service", service.name());
+      check(!names.contains(service.name()), "the service %s is listed twice", service.name());
+      names.add(service.name());
+      int partitions = partitions(service);
+      List<List<String>> exactly = service.placement();
+      check(
+          exactly == null || exactly.size() == partitions,
+          "the placement of %s must have one list of nodes for each of its %d partitions",
+          service.name(),
+          partitions);
+      for (int shard = 0; shard < partitions; shard++) {
+        placement.add(
+            service.name() + "/" + shard,
+            service.nodes(),
+            exactly == null ? null : exactly.get(shard));
+      }
+    }
+    return placement.groups();
+  }
+
+  private static int partitions(Document.Service service) {
+    int partitions = requireNonNullElse(service.partitions(), 1);
+    check(
+        partitions >= 1 && partitions <= MAX_PARTITIONS,
+        "the partitions of %s must be from 1 to %d",
+        service.name(),
+        MAX_PARTITIONS);
+    return partitions;
+  }
+
+  private static void checkApart(List<NodeSpec> nodes) {
+    var owners = new HashMap<String, String>();
+    for (NodeSpec node : nodes) {
+      String host = node.host().equals("localhost") ? "127.0.0.1" : node.host();
+      var claims = new ArrayList<>(List.of("the name " + node.name()));
+      claims.add(
+          "the data folder %s on %s"
+              .formatted(node.data(), isLoopback(host) ? "this machine" : host));
+      for (int port : List.of(node.port(), node.raftPort(), node.peerPort())) {
+        check(
+            port >= 1 && port <= 65_535,
+            "%s would use the port %d, which does not exist",
+            node.name(),
+            port);
+        claims.add("the port %d on %s (a process takes three ports)".formatted(port, host));
+      }
+      for (String claim : claims) {
+        String other = owners.putIfAbsent(claim, node.name());
+        check(other == null, "%s and %s both have %s", String.valueOf(other), node.name(), claim);
+      }
+    }
+  }
+
+  /** Judged without a name server, so that every machine reads the file alike. */
+  private static boolean isLoopback(String host) {
+    try {
+      return host.equals("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  static void checkName(String what, String name) {
+    check(
+        NAME.matcher(name).matches(),
+        "the %s name \"%s\" must start with a letter and have at most 63 letters, digits, _ or -",
+        what,
+        name);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  static void check(boolean holds, String mistake, Object... details) {
+    if (!holds) {
+      throw new IllegalArgumentException(mistake.formatted(details));
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.unpick.node.config;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster file as it is written. Null stands for a default. */
+record Document(
+    String name,
+    @Nullable Integer replicas,
+    @Nullable List<Jar> jars,
+    List<Service> services,
+    @Nullable Coordinator coordinator,
+    List<Machine> nodes,
+    @Nullable Map<String, ObjectNode> connectors,
+    @Nullable String secrets,
+    @Nullable Boolean tls,
+    @Nullable Integer retentionDays,
+    @Nullable Limits limits) {
+
+  record Jar(String path, @Nullable Map<String, String> settings) {}
+
+  record Service(
+      String name,
+      @Nullable Integer partitions,
+      @Nullable List<String> nodes,
+      @Nullable List<List<String>> placement) {}
+
+  record Coordinator(@Nullable List<String> nodes, @Nullable List<String> placement) {}
+
+  /** An entry under {@code nodes}, which stands for one process or many. */
+  record Machine(
+      String name,
+      int port,
+      @Nullable Integer count,
+      @Nullable Boolean processPerReplica,
+      @Nullable String host,
+      @Nullable String listen,
+      @Nullable Integer raftPort,
+      @Nullable Integer peerPort,
+      @Nullable String data,
+      @Nullable String memory) {}
+
+  record Limits(@Nullable Integer requestsPerSecond) {}
+}

@@ -1,0 +1,124 @@
+package dev.unpick.node.config;
+
+import static dev.unpick.node.config.ClusterFile.check;
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** A place for replicas: one process that holds them all, or one process for each. */
+final class Site {
+  private static final int PORTS_PER_PROCESS = 3;
+  private static final int MAX_COUNT = 1000;
+  private static final int LEAST_MEGABYTES = 64;
+  private static final Pattern MEMORY = Pattern.compile("(\\d{1,6})([mMgG])");
+
+  private final Document.Machine entry;
+  private final Path folder;
+  private final String name;
+  private final int index;
+  private final List<NodeSpec> processes = new ArrayList<>();
+  private int replicas;
+  private int leaders;
+
+  private Site(Document.Machine entry, Path folder, int index) {
+    this.entry = entry;
+    this.folder = folder;
+    this.index = index;
+    name = entry.count() == null ? entry.name() : entry.name() + (index + 1);
+    if (!isSplit()) {
+      startProcess(name);
+    }
+  }
+
+  /** The sites of one entry. Relative data folders start from {@code folder}. */
+  static List<Site> expand(Document.Machine entry, Path folder) {
+    ClusterFile.checkName("node", entry.name());
+    int count = requireNonNullElse(entry.count(), 1);
+    check(
+        count >= 1 && count <= MAX_COUNT,
+        "the count of %s must be from 1 to %d",
+        entry.name(),
+        MAX_COUNT);
+    return IntStream.range(0, count).mapToObj(index -> new Site(entry, folder, index)).toList();
+  }
+
+  String name() {
+    return name;
+  }
+
+  /** Whether a name in a list of nodes means this site, by itself or by its entry. */
+  boolean answersTo(String reference) {
+    return name.equals(reference) || entry.name().equals(reference);
+  }
+
+  String host() {
+    return requireNonNullElse(entry.host(), "127.0.0.1");
+  }
+
+  int replicas() {
+    return replicas;
+  }
+
+  int leaders() {
+    return leaders;
+  }
+
+  List<NodeSpec> processes() {
+    return processes;
+  }
+
+  /** Takes a replica, and returns the process that holds it. */
+  NodeSpec place(String group, boolean leads) {
+    replicas++;
+    leaders += leads ? 1 : 0;
+    if (isSplit()) {
+      startProcess(name + "-" + group.replace('/', '-'));
+    }
+    return processes.getLast();
+  }
+
+  private boolean isSplit() {
+    return Boolean.TRUE.equals(entry.processPerReplica());
+  }
+
+  private void startProcess(String process) {
+    boolean alone = entry.count() == null && !isSplit();
+    check(
+        alone || (entry.raftPort() == null && entry.peerPort() == null),
+        "%s stands for several processes, so it cannot set raftPort or peerPort",
+        entry.name());
+    // An entry's sites take turns, so that a new service's processes move no earlier one's ports.
+    int turn = processes.size() * requireNonNullElse(entry.count(), 1) + index;
+    int port = entry.port() + PORTS_PER_PROCESS * turn;
+    Path data = folder.resolve(requireNonNullElse(entry.data(), "data")).normalize();
+    processes.add(
+        new NodeSpec(
+            process,
+            host(),
+            requireNonNullElse(entry.listen(), host()),
+            port,
+            requireNonNullElse(entry.raftPort(), port + 1),
+            requireNonNullElse(entry.peerPort(), port + 2),
+            alone && entry.data() != null ? data : data.resolve(process),
+            megabytes()));
+  }
+
+  private int megabytes() {
+    String text = requireNonNullElse(entry.memory(), "512m");
+    Matcher size = MEMORY.matcher(text);
+    check(size.matches(), "the memory of %s must be such as 512m or 2g, not \"%s\"", name, text);
+    int megabytes =
+        Integer.parseInt(size.group(1)) * (size.group(2).equalsIgnoreCase("g") ? 1024 : 1);
+    check(
+        megabytes >= LEAST_MEGABYTES,
+        "the memory of %s must be %dm or more",
+        name,
+        LEAST_MEGABYTES);
+    return megabytes;
+  }
+}
