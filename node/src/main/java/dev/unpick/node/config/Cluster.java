@@ -1,6 +1,6 @@
 package dev.unpick.node.config;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.model.Catalog;
 import dev.unpick.sdk.Service;
 import java.net.URI;
@@ -24,7 +24,7 @@ public record Cluster(
     List<ServiceSpec> services,
     List<NodeSpec> nodes,
     List<GroupSpec> groups,
-    Map<String, ObjectNode> connectors,
+    Map<String, ConnectorConfig> connectors,
     Path secrets,
     boolean tls,
     Duration retention,

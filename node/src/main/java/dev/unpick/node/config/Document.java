@@ -1,6 +1,6 @@
 package dev.unpick.node.config;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.connectors.ConnectorConfig;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ record Document(
     List<Service> services,
     @Nullable Coordinator coordinator,
     List<Machine> nodes,
-    @Nullable Map<String, ObjectNode> connectors,
+    @Nullable Map<String, ConnectorConfig> connectors,
     @Nullable String secrets,
     @Nullable Boolean tls,
     @Nullable Integer retentionDays,
