@@ -1,0 +1,211 @@
+package dev.unpick.core.state;
+
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A typed table over the store, with a cache of decoded values. A value is encoded once a batch,
+ * however often it changes. A mutable value must be put again after each change, and must not be
+ * kept across a drain, when the cache may let it go.
+ */
+public final class Shelf<K, V> {
+  /** What an entry is taken to weigh beside its encoded bytes, and on average in all. */
+  private static final int OVERHEAD_BYTES = 64;
+
+  private static final int AVERAGE_BYTES = 128;
+
+  private final Staging staging;
+  private final int space;
+  private final Function<K, byte[]> keyBytes;
+  private final Codec<V> codec;
+  private final long capacityBytes;
+
+  // Two generations make eviction cheap: what was not used for a whole generation goes.
+  private Map<K, Slot<K, V>> young = new HashMap<>();
+  private Map<K, Slot<K, V>> old = new HashMap<>();
+  private long youngBytes;
+  private List<Slot<K, V>> dirty = new ArrayList<>();
+  private final ArrayDeque<Flushed<K, V>> uncommitted = new ArrayDeque<>();
+
+  private static final class Slot<K, V> {
+    final K key;
+    final byte[] bytes;
+    @Nullable V value;
+    int weight = OVERHEAD_BYTES;
+    boolean dirty;
+
+    /** False only if the store and the batches on their way certainly lack the key. */
+    boolean stored = true;
+
+    Slot(K key, byte[] bytes) {
+      this.key = key;
+      this.bytes = bytes;
+    }
+  }
+
+  private record Flushed<K, V>(long batch, List<Slot<K, V>> slots) {}
+
+  /** An entry that a scan found. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Found<V>(byte[] key, V value) {}
+
+  Shelf(Staging staging, int space, Function<K, byte[]> keyBytes, Codec<V> codec, int entries) {
+    this.staging = staging;
+    this.space = space;
+    this.keyBytes = keyBytes;
+    this.codec = codec;
+    capacityBytes = (long) entries * AVERAGE_BYTES;
+  }
+
+  int space() {
+    return space;
+  }
+
+  public @Nullable V get(K key) {
+    Slot<K, V> slot = cached(key);
+    if (slot == null) {
+      slot = admit(key);
+      byte[] bytes = staging.store().get(space, slot.bytes);
+      slot.stored = bytes != null;
+      if (bytes != null) {
+        slot.value = codec.decode(bytes);
+        weigh(slot, bytes);
+      }
+    }
+    return slot.value;
+  }
+
+  /** Sets a key, or deletes it if the value is null. */
+  public void put(K key, @Nullable V value) {
+    putLazily(key, value);
+    staging.markChanged();
+  }
+
+  /** Sets a key that is known to be missing, so deleting it in the same batch costs nothing. */
+  public void create(K key, V value) {
+    if (cached(key) == null) {
+      admit(key).stored = false;
+    }
+    put(key, value);
+  }
+
+  /** A change that is safe to lose. It joins the next batch, but does not cause one. */
+  public void putLazily(K key, @Nullable V value) {
+    Slot<K, V> slot = cached(key);
+    if (slot == null) {
+      slot = admit(key);
+    }
+    slot.value = value;
+    if (!slot.dirty) {
+      slot.dirty = true;
+      dirty.add(slot);
+    }
+  }
+
+  /**
+   * The first entries with {@code from <= key < to}, uncommitted changes included. The bounds are
+   * whole store keys, with the tag if the shelf has one. It costs a pass over those changes.
+   */
+  public List<Found<V>> scan(byte[] from, byte @Nullable [] to, int limit) {
+    var merged = new TreeMap<byte[], Optional<V>>(Arrays::compareUnsigned);
+    forEachUncommitted(
+        slot -> {
+          if (Arrays.compareUnsigned(slot.bytes, from) >= 0
+              && (to == null || Arrays.compareUnsigned(slot.bytes, to) < 0)) {
+            merged.put(slot.bytes, Optional.ofNullable(slot.value));
+          }
+        });
+    int deleted = (int) merged.values().stream().filter(Optional::isEmpty).count();
+    int wanted = (int) Math.min(Integer.MAX_VALUE, (long) limit + deleted);
+    for (Store.Entry entry : staging.store().scan(space, from, to, wanted)) {
+      merged.computeIfAbsent(entry.key(), _ -> Optional.of(codec.decode(entry.value())));
+    }
+    var found = new ArrayList<Found<V>>();
+    for (var entry : merged.entrySet()) {
+      if (found.size() == limit) {
+        break;
+      }
+      entry.getValue().ifPresent(value -> found.add(new Found<>(entry.getKey(), value)));
+    }
+    return found;
+  }
+
+  /** Every entry of a tagged shelf. Only for those whose size has a bound. */
+  public List<Found<V>> all(char tag) {
+    return scan(new byte[] {(byte) tag}, new byte[] {(byte) (tag + 1)}, Integer.MAX_VALUE);
+  }
+
+  private @Nullable Slot<K, V> cached(K key) {
+    Slot<K, V> slot = young.get(key);
+    if (slot == null && (slot = old.remove(key)) != null) {
+      young.put(key, slot);
+      youngBytes += slot.weight;
+    }
+    return slot;
+  }
+
+  private Slot<K, V> admit(K key) {
+    var slot = new Slot<K, V>(key, keyBytes.apply(key));
+    young.put(key, slot);
+    youngBytes += slot.weight;
+    return slot;
+  }
+
+  private void weigh(Slot<K, V> slot, byte @Nullable [] bytes) {
+    int weight = OVERHEAD_BYTES + (bytes == null ? 0 : bytes.length);
+    youngBytes += weight - slot.weight;
+    slot.weight = weight;
+  }
+
+  private void forEachUncommitted(Consumer<Slot<K, V>> visitor) {
+    forgetCommitted();
+    uncommitted.forEach(flushed -> flushed.slots.forEach(visitor));
+    dirty.forEach(visitor);
+  }
+
+  private void forgetCommitted() {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().batch <= staging.committedBatch()) {
+      uncommitted.removeFirst();
+    }
+  }
+
+  void flush(List<Batch.Put> puts) {
+    if (dirty.isEmpty()) {
+      return;
+    }
+    for (Slot<K, V> slot : dirty) {
+      byte[] bytes = slot.value == null ? null : codec.encode(slot.value);
+      if (bytes != null || slot.stored) {
+        puts.add(new Batch.Put(space, slot.bytes, bytes));
+      }
+      slot.stored = bytes != null;
+      slot.dirty = false;
+      weigh(slot, bytes);
+    }
+    forgetCommitted();
+    uncommitted.add(new Flushed<>(staging.openBatch(), dirty));
+    dirty = new ArrayList<>();
+  }
+
+  void trim() {
+    if (youngBytes > capacityBytes) {
+      old = young;
+      young = HashMap.newHashMap(old.size());
+      youngBytes = 0;
+      // The store cannot yet answer for these, so they stay whatever their age.
+      forEachUncommitted(slot -> old.putIfAbsent(slot.key, slot));
+    }
+  }
+}

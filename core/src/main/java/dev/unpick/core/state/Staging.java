@@ -1,0 +1,125 @@
+package dev.unpick.core.state;
+
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store as the leader sees it: what is committed, plus its own batches that are not yet.
+ * Everything changed between two calls of {@link #seal} commits together.
+ */
+public final class Staging {
+  private static final int BATCH_BITS = 40;
+
+  private final Store store;
+  private final int cacheEntries;
+  private final List<Shelf<?, ?>> shelves = new ArrayList<>();
+  private List<Batch.Clear> clears = new ArrayList<>();
+  private List<Batch.Append> records = new ArrayList<>();
+  private long expireBefore;
+  private long sealed;
+  private long open;
+  private long committed;
+  private boolean changed;
+
+  public Staging(Store store, long term, int cacheEntries) {
+    this.store = store;
+    this.cacheEntries = cacheEntries;
+    sealed = store.lastBatch();
+    committed = sealed;
+    open = Math.max(term << BATCH_BITS, sealed) + 1;
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  /** A table in a space of its own. */
+  public <K, V> Shelf<K, V> shelf(int space, Function<K, byte[]> key, Codec<V> codec) {
+    var shelf = new Shelf<>(this, space, key, codec, cacheEntries);
+    shelves.add(shelf);
+    return shelf;
+  }
+
+  /** One of several tables in a space, told apart by a tag before each key. */
+  public <K, V> Shelf<K, V> shelf(int space, char tag, Function<K, byte[]> key, Codec<V> codec) {
+    return shelf(space, k -> tagged(tag, key.apply(k)), codec);
+  }
+
+  /** A single value. */
+  public <V> Register<V> register(int space, char tag, Codec<V> codec, V initial) {
+    return new Register<>(shelf(space, tag, _ -> new byte[0], codec), initial);
+  }
+
+  public static byte[] tagged(char tag, byte[] key) {
+    var tagged = new byte[key.length + 1];
+    tagged[0] = (byte) tag;
+    System.arraycopy(key, 0, tagged, 1, key.length);
+    return tagged;
+  }
+
+  /** Deletes a whole space. Its shelves must not be used again. */
+  public void drop(int space) {
+    shelves.removeIf(shelf -> shelf.space() == space);
+    clears.add(new Batch.Clear(space, null));
+    changed = true;
+  }
+
+  /** Deletes the keys below a bound. Caches may still show them, so nobody asks for them again. */
+  public void clearBelow(int space, byte[] bound) {
+    clears.add(new Batch.Clear(space, bound));
+    changed = true;
+  }
+
+  public void append(Batch.Append record) {
+    records.add(record);
+    changed = true;
+  }
+
+  public void expireRecordsBefore(long clock) {
+    expireBefore = clock;
+    changed = true;
+  }
+
+  void markChanged() {
+    changed = true;
+  }
+
+  public boolean hasChanges() {
+    return changed;
+  }
+
+  /** The id that the next batch will have. */
+  public long openBatch() {
+    return open;
+  }
+
+  public long committedBatch() {
+    return committed;
+  }
+
+  /** The changes since the last call, or null if there are none that need a log entry. */
+  public @Nullable Batch seal() {
+    Batch batch = null;
+    if (changed) {
+      var puts = new ArrayList<Batch.Put>();
+      shelves.forEach(shelf -> shelf.flush(puts));
+      batch = new Batch(open, sealed, puts, clears, records, expireBefore);
+      sealed = open++;
+      clears = new ArrayList<>();
+      records = new ArrayList<>();
+      expireBefore = 0;
+      changed = false;
+    }
+    shelves.forEach(Shelf::trim);
+    return batch;
+  }
+
+  public void committed(long batch) {
+    committed = batch;
+  }
+}
