@@ -20,6 +20,7 @@ public interface Machine {
    * @param term higher than that of every earlier machine of this group
    * @throws IllegalStateException if the catalog contradicts what the store was written with
    */
+  @SuppressWarnings("DoNotCallSuggester")
   static Machine open(
       int group, Catalog catalog, Settings settings, Store store, long term, long now) {
     throw new UnsupportedOperationException("not yet");
