@@ -1,0 +1,31 @@
+package dev.unpick.testkit;
+
+/** How long things take in a {@link MemoryCluster}, in microseconds. Each is asked anew. */
+public interface Conditions {
+  /** A fast network that loses nothing. */
+  Conditions CALM = new Conditions() {};
+
+  /** The delay of each copy of a message that arrives: none loses it, and two duplicate it. */
+  default long[] messageDelays(int from, int to) {
+    return new long[] {200};
+  }
+
+  /** From a proposal to its commit. Commits stay in order, whatever this says. */
+  default long commitDelay(int group) {
+    return 1000;
+  }
+
+  /** From an input, or from one slice of repair, to the leader's next slice and drain. */
+  default long turnDelay(int group) {
+    return 100;
+  }
+
+  default long tickDelay(int group) {
+    return 10_000;
+  }
+
+  /** Each way between a partition and the receiver of an outside effect. */
+  default long receiverDelay(int group) {
+    return 1000;
+  }
+}

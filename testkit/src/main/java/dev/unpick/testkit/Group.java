@@ -1,0 +1,193 @@
+package dev.unpick.testkit;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Ready;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.BatchCodec;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.model.store.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replicated group: a committed log, at most one leader that can extend it, and its faults. */
+public final class Group {
+  private final MemoryCluster cluster;
+  private final int number;
+  private final List<Batch> log = new ArrayList<>();
+  private final List<Leader> deposed = new ArrayList<>();
+  private Store store = new MemoryStore();
+  private @Nullable Leader leader;
+  private long term;
+  private long skewMicros;
+  private boolean commitsHeld;
+  private boolean repairHeld;
+
+  Group(MemoryCluster cluster, int number) {
+    this.cluster = cluster;
+    this.number = number;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  /** What is committed. Ask again after {@link #depose}, which moves to another replica. */
+  public Store store() {
+    return store;
+  }
+
+  public boolean isUp() {
+    return leader != null;
+  }
+
+  /** What the group's machines take for the time. */
+  public long wallClock() {
+    return cluster.timeline().now() + skewMicros;
+  }
+
+  /** Sets how far the group's wall clock is ahead. A negative one is behind. */
+  public void skew(Duration ahead) {
+    skewMicros = TimeUnit.MICROSECONDS.convert(ahead);
+  }
+
+  /** Hands a command to the leader. The answer is {@code UNAVAILABLE} if it stops first. */
+  public void submit(Command command, Consumer<Reply> onReply) {
+    if (leader == null) {
+      Reply refusal = Reply.refuse(Problem.UNAVAILABLE, this + " has no leader");
+      cluster.timeline().after(0, () -> onReply.accept(refusal));
+    } else {
+      leader.submit(command, onReply);
+    }
+  }
+
+  /** Hands a command to a leader that does not know it has been replaced, if there is one. */
+  public void submitToDeposed(Command command, Consumer<Reply> onReply) {
+    if (deposed.isEmpty()) {
+      submit(command, onReply);
+    } else {
+      deposed.getLast().submit(command, onReply);
+    }
+  }
+
+  /** Elects a leader, unless there is one. */
+  public void start() {
+    if (leader == null) {
+      Machine machine =
+          Machine.open(number, cluster.catalog(), cluster.settings(), store, ++term, wallClock());
+      leader = new Leader(cluster, this, machine);
+    }
+  }
+
+  /**
+   * Kills the leader. The group stays down until {@link #start}.
+   *
+   * @param surviving how many of its uncommitted batches commit nonetheless
+   */
+  public void stop(int surviving) {
+    if (leader != null) {
+      proposals().stream().limit(surviving).forEach(this::commit);
+      leader.end();
+      leader = null;
+    }
+  }
+
+  /** Kills the leader, with all that it had not committed, and elects another. */
+  public void restart() {
+    stop(0);
+    start();
+  }
+
+  /** Loses the oldest proposal and commits the later ones, which must then be void. */
+  public void loseProposal() {
+    if (proposals().stream().skip(1).anyMatch(store::apply)) {
+      throw new IllegalStateException(this + " applied a batch without the one before it");
+    }
+    restart();
+  }
+
+  /**
+   * Elects another leader, while the old one goes on unaware on its own replica. It still gets
+   * every message, and whatever it releases without a quorum gets out.
+   *
+   * @param surviving how many of its uncommitted batches commit nonetheless
+   * @param unaware how long it goes on
+   */
+  public void depose(int surviving, Duration unaware) {
+    Leader old = leader;
+    if (old == null) {
+      return;
+    }
+    store = new MemoryStore();
+    log.forEach(store::apply);
+    proposals().stream().limit(surviving).forEach(this::commit);
+    old.depose();
+    deposed.add(old);
+    leader = null;
+    start();
+    Runnable findOut =
+        () -> {
+          deposed.remove(old);
+          old.end();
+        };
+    cluster.timeline().after(TimeUnit.MICROSECONDS.convert(unaware), findOut);
+  }
+
+  /** While held, the leader executes ahead, but nothing commits and so nothing gets out. */
+  public void holdCommits(boolean held) {
+    commitsHeld = held;
+    if (leader != null) {
+      leader.commitLater();
+    }
+  }
+
+  /** While held, the leader takes commands and messages but gets no slices for repair. */
+  public void holdRepair(boolean held) {
+    repairHeld = held;
+  }
+
+  /** The batches that the leader has proposed and that are not committed, oldest first. */
+  public List<Batch> proposals() {
+    return leader == null
+        ? List.of()
+        : leader.uncommitted().stream().map(Ready::batch).filter(Objects::nonNull).toList();
+  }
+
+  boolean areCommitsHeld() {
+    return commitsHeld;
+  }
+
+  boolean isRepairHeld() {
+    return repairHeld;
+  }
+
+  void receive(byte[] message) {
+    if (leader != null) {
+      leader.receive(message);
+    }
+    deposed.forEach(old -> old.receive(message));
+  }
+
+  void commit(Batch proposed) {
+    Batch batch = BatchCodec.BATCH.decode(BatchCodec.BATCH.encode(proposed));
+    if (batch.id() <= store.lastBatch() || !store.apply(batch)) {
+      throw new IllegalStateException(
+          "%s proposed batch %d after %d, but the log ends at %d"
+              .formatted(this, batch.id(), batch.follows(), store.lastBatch()));
+    }
+    log.add(batch);
+    cluster.committed(number, batch);
+  }
+
+  @Override
+  public String toString() {
+    return cluster.catalog().groupName(number);
+  }
+}

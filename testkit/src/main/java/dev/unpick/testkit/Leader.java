@@ -1,0 +1,160 @@
+package dev.unpick.testkit;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.core.Ready;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Hosts one {@link Machine} for one term, by the rules that a node follows. */
+final class Leader {
+  private final MemoryCluster cluster;
+  private final Group group;
+  private final Machine machine;
+  private final ArrayDeque<Ready> uncommitted = new ArrayDeque<>();
+  private final Map<Long, Consumer<Reply>> tickets = new LinkedHashMap<>();
+  private long lastTicket;
+  private boolean turnDue;
+  private boolean commitDue;
+  private boolean deposed;
+  private boolean ended;
+
+  Leader(MemoryCluster cluster, Group group, Machine machine) {
+    this.cluster = cluster;
+    this.group = group;
+    this.machine = machine;
+    tickLater();
+    turnLater();
+  }
+
+  void submit(Command command, Consumer<Reply> onReply) {
+    tickets.put(++lastTicket, onReply);
+    machine.submit(lastTicket, command, group.wallClock());
+    turnLater();
+  }
+
+  void receive(byte[] message) {
+    machine.receive(message, group.wallClock());
+    turnLater();
+  }
+
+  /** What it has proposed and not seen committed, oldest first. */
+  List<Ready> uncommitted() {
+    return List.copyOf(uncommitted);
+  }
+
+  /** From now on it commits nothing and passes no barrier, and is not told so. */
+  void depose() {
+    deposed = true;
+  }
+
+  void end() {
+    ended = true;
+    var unanswered = List.copyOf(tickets.values());
+    tickets.clear();
+    Reply lost = Reply.refuse(Problem.UNAVAILABLE, "The leader of " + group + " stopped");
+    unanswered.forEach(onReply -> cluster.timeline().after(0, () -> onReply.accept(lost)));
+  }
+
+  private void later(long delay, Runnable task) {
+    cluster
+        .timeline()
+        .after(
+            delay,
+            () -> {
+              if (!ended) {
+                task.run();
+              }
+            });
+  }
+
+  private void tickLater() {
+    later(
+        cluster.conditions().tickDelay(group.number()),
+        () -> {
+          machine.tick(group.wallClock());
+          turnLater();
+          tickLater();
+        });
+  }
+
+  private void turnLater() {
+    if (!turnDue) {
+      turnDue = true;
+      later(cluster.conditions().turnDelay(group.number()), this::turn);
+    }
+  }
+
+  private void turn() {
+    turnDue = false;
+    if (!group.isRepairHeld() && machine.work(group.wallClock())) {
+      turnLater();
+    }
+    Ready ready = machine.drain(group.wallClock());
+    if (needsQuorum(ready) || !ready.outputs().isEmpty()) {
+      uncommitted.add(ready);
+      releaseWhatNeedsNoQuorum();
+    }
+  }
+
+  private static boolean needsQuorum(Ready ready) {
+    return ready.batch() != null || ready.needsBarrier();
+  }
+
+  private void releaseWhatNeedsNoQuorum() {
+    while (!ended && !uncommitted.isEmpty() && !needsQuorum(uncommitted.getFirst())) {
+      uncommitted.remove().outputs().forEach(this::release);
+    }
+    commitLater();
+  }
+
+  void commitLater() {
+    if (!commitDue && !uncommitted.isEmpty()) {
+      commitDue = true;
+      int proposed = uncommitted.size();
+      later(cluster.conditions().commitDelay(group.number()), () -> commit(proposed));
+    }
+  }
+
+  /** Commits what had been proposed when the round trip to the followers began. */
+  private void commit(int proposed) {
+    commitDue = false;
+    if (deposed || group.areCommitsHeld()) {
+      return;
+    }
+    for (int i = 0; i < proposed && !ended; i++) {
+      Ready ready = uncommitted.remove();
+      if (ready.batch() != null) {
+        group.commit(ready.batch());
+        machine.committed(ready.batch().id());
+      }
+      ready.outputs().forEach(this::release);
+    }
+    turnLater();
+    releaseWhatNeedsNoQuorum();
+  }
+
+  private void release(Output output) {
+    switch (output) {
+      case Output.Respond(long ticket, Reply reply) -> {
+        Consumer<Reply> onReply = tickets.remove(ticket);
+        if (onReply == null) {
+          throw new IllegalStateException(group + " answered the ticket " + ticket + " twice");
+        }
+        cluster.timeline().after(0, () -> onReply.accept(reply));
+      }
+      case Output.Send send -> cluster.network().send(group.number(), send.group(), send.message());
+      case Output.Dispatch dispatch ->
+          cluster.dispatch(
+              group.number(),
+              dispatch.attempt(),
+              outcome -> later(0, () -> submit(outcome, _ -> {})));
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.unpick.testkit;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.store.Batch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The coordinator and every partition of a catalog, on one thread. Nothing happens until the {@link
+ * #timeline} runs, and the same inputs always give the same history.
+ *
+ * <p>To test a service, start with {@link TestCluster}.
+ */
+public final class MemoryCluster {
+  /** How long {@link #call} and {@link #settle} wait, in fake time. */
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** Longer than a machine waits before it resends. */
+  private static final long QUIET_MICROS = 1_000_000;
+
+  /** Sees each batch just after it has been applied to its group's store. */
+  @FunctionalInterface
+  public interface CommitListener {
+    void committed(int group, Batch batch);
+  }
+
+  private final Timeline timeline = new Timeline();
+  private final Network network = new Network(this);
+  private final List<Group> groups = new ArrayList<>();
+  private final List<CommitListener> listeners = new ArrayList<>();
+  private final Settings settings;
+  private Catalog catalog;
+  private Conditions conditions = Conditions.CALM;
+  private final FakeReceivers receivers = new FakeReceivers(this);
+  private Receiver receiver = receivers;
+  private long lastActivity;
+
+  private MemoryCluster(Catalog catalog, Settings settings) {
+    this.catalog = catalog;
+    this.settings = settings;
+  }
+
+  /** A cluster with a leader in every group. */
+  public static MemoryCluster start(Catalog catalog, Settings settings) {
+    var cluster = new MemoryCluster(catalog, settings);
+    cluster.deploy(catalog);
+    return cluster;
+  }
+
+  /** Gives every leader that starts from now on this catalog, and starts any new partitions. */
+  public void deploy(Catalog next) {
+    catalog = next;
+    while (groups.size() <= next.partitionCount()) {
+      groups.add(new Group(this, groups.size()));
+      groups.getLast().start();
+    }
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public Group group(int number) {
+    return groups.get(number);
+  }
+
+  public Group coordinator() {
+    return group(Catalog.COORDINATOR);
+  }
+
+  /** The partition that holds a key of a service. */
+  public Group partitionOf(String service, String key) {
+    return group(catalog.serviceOrThrow(service).partitionOf(key));
+  }
+
+  /** The coordinator, then the partitions. */
+  public List<Group> groups() {
+    return List.copyOf(groups);
+  }
+
+  public List<Group> partitions() {
+    return groups().subList(1, groups.size());
+  }
+
+  public Conditions conditions() {
+    return conditions;
+  }
+
+  public void setConditions(Conditions next) {
+    conditions = next;
+  }
+
+  /** What gets the outside effects, unless {@link #setReceiver} has put something in front. */
+  public FakeReceivers receivers() {
+    return receivers;
+  }
+
+  public void setReceiver(Receiver next) {
+    receiver = next;
+  }
+
+  public void onCommit(CommitListener listener) {
+    listeners.add(listener);
+  }
+
+  /** Submits a command and runs the cluster until it is answered. */
+  public Reply call(Group group, Command command) {
+    var replies = new ArrayList<Reply>();
+    group.submit(command, replies::add);
+    if (!timeline.runUntil(() -> !replies.isEmpty(), PATIENCE)) {
+      throw new AssertionError(group + " did not answer " + command);
+    }
+    return replies.getFirst();
+  }
+
+  /** Runs until no action has been recorded and no effect attempted for a second. */
+  public void settle() {
+    lastActivity = timeline.now();
+    if (!timeline.runUntil(() -> timeline.now() - lastActivity > QUIET_MICROS, PATIENCE)
+        && timeline.now() - lastActivity <= QUIET_MICROS) {
+      throw new AssertionError("Calls or effects were still flowing after " + PATIENCE);
+    }
+  }
+
+  void committed(int group, Batch batch) {
+    if (!batch.records().isEmpty()) {
+      lastActivity = timeline.now();
+    }
+    listeners.forEach(listener -> listener.committed(group, batch));
+  }
+
+  void dispatch(int group, Attempt attempt, Consumer<OutboxCommand.Attempted> answer) {
+    lastActivity = timeline.now();
+    Consumer<Outcome> back =
+        outcome ->
+            timeline.after(
+                conditions.receiverDelay(group), () -> answer.accept(attempt.ended(outcome)));
+    timeline.after(conditions.receiverDelay(group), () -> carryOut(group, attempt, back));
+  }
+
+  private void carryOut(int group, Attempt attempt, Consumer<Outcome> back) {
+    if (group(group).wallClock() > attempt.notAfterMicros()) {
+      back.accept(Outcome.notSent("Its deadline passed before it could start", 0));
+    } else if (attempt.target() instanceof Attempt.Inside inside) {
+      group(inside.partition())
+          .submit(attempt.invocation(inside), reply -> back.accept(Outcome.of(reply)));
+    } else {
+      back.accept(receiver.attempt(attempt));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.unpick.testkit;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Carries messages between groups, as the {@link Conditions} and any holds allow. */
+public final class Network {
+  /** Chooses messages by their sender and their receiver. */
+  @FunctionalInterface
+  public interface Route {
+    boolean covers(int from, int to);
+  }
+
+  /** A stretch of the network that lets nothing through, until it is ended in one of two ways. */
+  public final class Hold {
+    private final Route route;
+    private final List<Runnable> held = new ArrayList<>();
+
+    private Hold(Route route) {
+      this.route = route;
+    }
+
+    /** How many messages it has stopped. */
+    public int size() {
+      return held.size();
+    }
+
+    /** Ends the hold, and sends on what it stopped. */
+    public void release() {
+      holds.remove(this);
+      held.forEach(Runnable::run);
+      held.clear();
+    }
+
+    /** Ends the hold, and loses what it stopped. */
+    public void drop() {
+      held.clear();
+      release();
+    }
+  }
+
+  private final MemoryCluster cluster;
+  private final List<Hold> holds = new ArrayList<>();
+
+  Network(MemoryCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Stops the messages that are sent on a route from now on. */
+  public Hold hold(Route route) {
+    var hold = new Hold(route);
+    holds.add(hold);
+    return hold;
+  }
+
+  void send(int from, int to, byte[] message) {
+    for (Hold hold : holds) {
+      if (hold.route.covers(from, to)) {
+        hold.held.add(() -> send(from, to, message));
+        return;
+      }
+    }
+    for (long delay : cluster.conditions().messageDelays(from, to)) {
+      cluster.timeline().after(delay, () -> cluster.group(to).receive(message));
+    }
+  }
+}

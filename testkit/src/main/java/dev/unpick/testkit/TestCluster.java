@@ -1,0 +1,273 @@
+package dev.unpick.testkit;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Archive;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Services on the real engine, inside a plain unit test.
+ *
+ * {@snippet :
+ * var unpick = TestCluster.of(shop);
+ * unpick.as("pricer").set(PRICE, "tea", 1L);
+ * unpick.as("ann").call(ORDER, new Order("17", "tea"));
+ * unpick.revoke("pricer");
+ * assertEquals(400L, unpick.get(TOTAL, "17"));
+ * }
+ *
+ * <p>Each step returns once all that follows from it has happened: calls, effects and repairs. It
+ * fails if a handler was found not to be deterministic. For faults and races, use {@link #cluster}.
+ */
+public final class TestCluster {
+  private static final int DEFAULT_PARTITIONS = 2;
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  private final Determinism determinism = new Determinism();
+  private final MemoryCluster cluster;
+  private boolean settles = true;
+  private int orders;
+
+  private TestCluster(Catalog catalog, Settings settings) {
+    cluster = MemoryCluster.start(determinism.watch(catalog), settings);
+  }
+
+  /** Starts services with two partitions each, so that keys do not all share one. */
+  public static TestCluster of(Service... services) {
+    return of(catalogOf(services), Settings.defaults("test"));
+  }
+
+  public static TestCluster of(Catalog catalog, Settings settings) {
+    return new TestCluster(catalog, settings);
+  }
+
+  private static Catalog catalogOf(Service... services) {
+    var catalog = new Catalog();
+    Arrays.stream(services).forEach(service -> catalog.add(service, DEFAULT_PARTITIONS));
+    return catalog;
+  }
+
+  public MemoryCluster cluster() {
+    return cluster;
+  }
+
+  /** The outside world: what it was sent, and how it answers. */
+  public FakeReceivers receivers() {
+    return cluster.receivers();
+  }
+
+  /** With false, a write returns when it is answered, while its calls are still on their way. */
+  public void settleAfterEachWrite(boolean settle) {
+    settles = settle;
+  }
+
+  /** Acts as a principal, through the principals and grants that delegated to it. */
+  public Actor as(String principal, String... via) {
+    return new Actor(this, new Caller(principal, List.of(via)));
+  }
+
+  /** The field's value, or null if it or its row is missing. */
+  public <T> @Nullable T get(Field<T> field, String key) {
+    return as("test").read(field, key);
+  }
+
+  public boolean exists(Table table, String key) {
+    return as("test").readRow(table, key).fields() != null;
+  }
+
+  public Instant now() {
+    return Instant.EPOCH.plus(cluster.timeline().now(), ChronoUnit.MICROS);
+  }
+
+  /** Lets time pass. */
+  public void advance(Duration duration) {
+    cluster.timeline().jump(duration);
+    settle();
+  }
+
+  /** Runs until calls and effects have stopped flowing. */
+  public void settle() {
+    cluster.settle();
+    determinism.check();
+  }
+
+  /** Restarts every partition with new versions of the same services. */
+  public void deploy(Service... services) {
+    var catalog = new Catalog();
+    for (Service service : services) {
+      int partitions =
+          cluster
+              .catalog()
+              .find(service.name())
+              .map(d -> d.partitions())
+              .orElse(DEFAULT_PARTITIONS);
+      catalog.add(service, partitions);
+    }
+    cluster.deploy(determinism.watch(catalog));
+    cluster.groups().forEach(Group::restart);
+    settle();
+  }
+
+  /** Revokes all that these principals ever did, and repairs it. */
+  public RepairView revoke(String... principals) {
+    return finish(order(new Control.Revoke(author(), always(principals), true)));
+  }
+
+  /** Revokes what a principal did with {@code since <= time < until}, and repairs it. */
+  public RepairView revoke(String principal, Instant since, Instant until) {
+    var range =
+        new Ruling.Revoke(
+            principal,
+            ChronoUnit.MICROS.between(Instant.EPOCH, since),
+            ChronoUnit.MICROS.between(Instant.EPOCH, until));
+    return finish(order(new Control.Revoke(author(), List.of(range), true)));
+  }
+
+  /** Revokes and applies, but returns at once. See {@link #finish}. */
+  public RepairView startRevoking(String... principals) {
+    return order(new Control.Revoke(author(), always(principals), true));
+  }
+
+  /** Blocks these principals and drafts their repair, without changing any value. */
+  public RepairView plan(String... principals) {
+    RepairView plan = order(new Control.Revoke(author(), always(principals), false));
+    return await(plan, RepairView.State.PLANNED);
+  }
+
+  public RepairView apply(RepairView plan) {
+    return finish(order(new Control.Apply(author(), plan.id(), null)));
+  }
+
+  public RepairView discard(RepairView plan) {
+    RepairView discarded = order(new Control.Discard(author(), plan.id()));
+    settle();
+    return discarded;
+  }
+
+  public RepairView reinstate(String principal) {
+    return finish(order(new Control.Reinstate(author(), principal, true)));
+  }
+
+  /** Applies verdicts, such as {@link Decision#keep}, in a follow-up repair. */
+  public RepairView decide(Ruling.Verdict... verdicts) {
+    return finish(order(new Control.Decide(author(), null, List.of(verdicts))));
+  }
+
+  /** A new author for {@link #order}, whose key makes it a new order. */
+  public Control.Author author() {
+    return new Control.Author("operator", "a test", "order-" + ++orders);
+  }
+
+  /** Sends any command to the coordinator, and returns the repair as it then stands. */
+  public RepairView order(Control command) {
+    return expect(cluster.call(cluster.coordinator(), command), Reply.Repairs.class)
+        .repairs()
+        .getFirst();
+  }
+
+  public RepairView show(RepairView repair) {
+    return order(new Control.Show(repair.id()));
+  }
+
+  /** Runs until a repair is done and its compensations have stopped flowing. */
+  public RepairView finish(RepairView repair) {
+    await(repair, RepairView.State.DONE);
+    settle();
+    return show(repair);
+  }
+
+  /** Runs until a repair is in a state. */
+  public RepairView await(RepairView repair, RepairView.State state) {
+    Instant deadline = now().plus(MemoryCluster.PATIENCE);
+    RepairView view = show(repair);
+    while (view.state() != state) {
+      if (now().isAfter(deadline)) {
+        throw new AssertionError("The repair never became " + state + ": " + view);
+      }
+      cluster.timeline().runFor(POLL);
+      view = show(repair);
+    }
+    determinism.check();
+    return view;
+  }
+
+  /** The actions that applied repairs have left for a person, oldest first in each partition. */
+  public List<Decision> decisions() {
+    var decisions = new ArrayList<Decision>();
+    revised()
+        .forEach(
+            (id, revised) -> {
+              Revision latest = revised.latest();
+              if (latest != null && latest.doubt() != null && latest.awaitsDecision()) {
+                Action action = revised.action();
+                decisions.add(new Decision(id, action.handler(), action.key(), latest.doubt()));
+              }
+            });
+    return decisions;
+  }
+
+  /** What the latest repair to touch an action made of it. Empty if none has. */
+  public Optional<Status> status(ActionId action) {
+    return Optional.ofNullable(revised().get(action)).map(Revised::latest).map(Revision::status);
+  }
+
+  /** Every action that a repair has touched or created. */
+  public Map<ActionId, Revised> revised() {
+    var all = new LinkedHashMap<ActionId, Revised>();
+    for (Group partition : cluster.partitions()) {
+      new Archive(partition.store())
+          .forEachRevised(
+              revised -> {
+                if (!revised.revisions().isEmpty()) {
+                  all.put(new ActionId(partition.number(), revised.action().position()), revised);
+                }
+              });
+    }
+    return all;
+  }
+
+  <T extends Reply> T send(String service, String key, Command command, Class<T> expected) {
+    Reply reply = cluster.call(cluster.partitionOf(service, key), command);
+    if (settles && command instanceof Command.Write) {
+      cluster.settle();
+    }
+    determinism.check();
+    return expect(reply, expected);
+  }
+
+  private static <T extends Reply> T expect(Reply reply, Class<T> expected) {
+    if (reply instanceof Reply.Refused refusal) {
+      throw new RefusedException(refusal);
+    }
+    return expected.cast(reply);
+  }
+
+  private static List<Ruling.Revoke> always(String... principals) {
+    return Arrays.stream(principals)
+        .map(principal -> new Ruling.Revoke(principal, 0, Long.MAX_VALUE))
+        .toList();
+  }
+}
