@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders and their lines, partitioned by order, and shipping quotes. */
 public final class Orders {
-  public static final int MAX_LINES = 999;
+  public static final int MAX_LINES = 2000;
 
   public static final String OPEN = "open";
   public static final String INVOICED = "invoiced";
@@ -111,8 +111,8 @@ public final class Orders {
     quote = new Endpoint<>(service, "quote", Quote.class, "basket");
   }
 
-  /** {@code 536365/007}. The number is padded so that a scan gives an order's lines in order. */
+  /** {@code 536365/0007}. The number is padded so that a scan gives an order's lines in order. */
   public static String lineKey(String order, int number) {
-    return order + (number < 10 ? "/00" : number < 100 ? "/0" : "/") + number;
+    return order + "/" + "0".repeat(Math.max(0, 4 - Integer.toString(number).length())) + number;
   }
 }

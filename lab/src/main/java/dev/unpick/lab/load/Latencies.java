@@ -1,0 +1,100 @@
+package dev.unpick.lab.load;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.AtomicHistogram;
+import org.HdrHistogram.Histogram;
+
+/** How long requests took, and how many writes were acknowledged, in tenths of a second. */
+public final class Latencies {
+  private static final long BUCKET_MICROS = 100_000;
+  private static final long LONGEST_MICROS = TimeUnit.HOURS.toMicros(1);
+
+  private final Map<Long, Bucket> buckets = new ConcurrentHashMap<>();
+
+  private record Bucket(Histogram clear, Histogram nearDamage, LongAdder acknowledged) {}
+
+  /**
+   * One second of a run.
+   *
+   * @param second from the moment that the caller chose, such as the revocation
+   * @param nearDamageP99Ms of the requests aimed at damaged rows, which the other figures leave out
+   */
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  public record Second(
+      long second, long writes, double p50Ms, double p99Ms, double maxMs, double nearDamageP99Ms) {}
+
+  /** Latency counts at the time that a request was due, and an acknowledgement when it came. */
+  void record(long dueMicros, long endedMicros, boolean nearDamage, boolean acknowledged) {
+    Bucket due = bucket(dueMicros);
+    (nearDamage ? due.nearDamage() : due.clear())
+        .recordValue(Math.clamp(endedMicros - dueMicros, 0, LONGEST_MICROS));
+    if (acknowledged) {
+      bucket(endedMicros).acknowledged().increment();
+    }
+  }
+
+  /** Of the requests that were due in a span and not aimed at damaged rows. */
+  public double percentileMillis(Span span, double percentile) {
+    return percentile(span, Bucket::clear, percentile);
+  }
+
+  public long writesPerSecond(Span span) {
+    long writes = within(span).mapToLong(bucket -> bucket.acknowledged().sum()).sum();
+    return writes * 1_000_000 / (BUCKET_MICROS * indexes(span).count());
+  }
+
+  /** The whole seconds of a span, counted from an origin. */
+  public List<Second> series(Span span, long originMicros) {
+    long origin = originMicros - originMicros % BUCKET_MICROS;
+    return LongStream.range(
+            Math.ceilDiv(span.fromMicros() - origin, 1_000_000),
+            Math.floorDiv(span.toMicros() - origin, 1_000_000))
+        .mapToObj(
+            second -> {
+              Span one = Span.starting(origin + second * 1_000_000, Duration.ofSeconds(1));
+              return new Second(
+                  second,
+                  writesPerSecond(one),
+                  percentileMillis(one, 50),
+                  percentileMillis(one, 99),
+                  percentileMillis(one, 100),
+                  percentile(one, Bucket::nearDamage, 99));
+            })
+        .toList();
+  }
+
+  private double percentile(Span span, Function<Bucket, Histogram> kind, double percentile) {
+    var sum = new Histogram(LONGEST_MICROS, 2);
+    within(span).map(kind).forEach(sum::add);
+    return Math.round(sum.getValueAtPercentile(percentile) / 100.0) / 10.0;
+  }
+
+  private Stream<Bucket> within(Span span) {
+    return indexes(span).mapToObj(index -> bucket(index * BUCKET_MICROS));
+  }
+
+  /** The buckets that a span touches: one at least. */
+  private static LongStream indexes(Span span) {
+    long first = span.fromMicros() / BUCKET_MICROS;
+    return LongStream.rangeClosed(first, Math.max(first, (span.toMicros() - 1) / BUCKET_MICROS));
+  }
+
+  private Bucket bucket(long micros) {
+    return buckets.computeIfAbsent(
+        micros / BUCKET_MICROS, _ -> new Bucket(histogram(), histogram(), new LongAdder()));
+  }
+
+  private static Histogram histogram() {
+    return new AtomicHistogram(LONGEST_MICROS, 2);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.unpick.lab.load;
+
+import dev.unpick.model.api.Problem;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a schedule in real time, whether or not earlier requests have been answered. Latency runs
+ * from when a task was due, so a stalled cluster or a slow generator cannot hide a delay.
+ */
+public final class LoadGenerator implements AutoCloseable {
+  private static final long WINDOW_MICROS = 1000;
+
+  /** Beyond this many unanswered tasks, sending waits. The wait counts as latency. */
+  private static final int MAX_IN_FLIGHT = 200_000;
+
+  private final Gateway gateway;
+  private final Acknowledgements acknowledgements;
+  private final Latencies latencies = new Latencies();
+  private final Map<Problem, LongAdder> refusals = new ConcurrentHashMap<>();
+  private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
+  private final List<Thread> senders = new ArrayList<>();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private volatile boolean stopping;
+
+  /** To watch each task and its outcome, wrap the gateway. */
+  public LoadGenerator(Gateway gateway, Acknowledgements acknowledgements) {
+    this.gateway = gateway;
+    this.acknowledgements = acknowledgements;
+  }
+
+  /** Starts sending what is due from a moment on. The threads take turns, a millisecond each. */
+  public LoadGenerator start(Schedule schedule, long fromMicros, int threads) {
+    for (int i = 0; i < threads; i++) {
+      long first = fromMicros + i * WINDOW_MICROS;
+      senders.add(
+          Thread.ofPlatform()
+              .name("load-" + i)
+              .daemon()
+              .uncaughtExceptionHandler((_, error) -> failure.compareAndSet(null, error))
+              .start(() -> send(schedule, first, threads * WINDOW_MICROS)));
+    }
+    return this;
+  }
+
+  public Latencies latencies() {
+    return latencies;
+  }
+
+  /** The tasks that ended without being saved, by why. */
+  public Map<Problem, Long> refusals() {
+    var counts = new EnumMap<Problem, Long>(Problem.class);
+    refusals.forEach((problem, count) -> counts.put(problem, count.sum()));
+    return counts;
+  }
+
+  /** Stops sending, and waits for every answer. */
+  @Override
+  public void close() {
+    stopping = true;
+    try {
+      for (Thread sender : senders) {
+        sender.join();
+      }
+      inFlight.acquire(MAX_IN_FLIGHT);
+      inFlight.release(MAX_IN_FLIGHT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    Throwable error = failure.getAndSet(null);
+    if (error != null) {
+      throw new IllegalStateException("The load generator failed", error);
+    }
+  }
+
+  private void send(Schedule schedule, long firstMicros, long strideMicros) {
+    for (long from = firstMicros; !stopping; from += strideMicros) {
+      long to = from + WINDOW_MICROS;
+      for (long wait = to - Span.nowMicros(); wait > 0; wait = to - Span.nowMicros()) {
+        LockSupport.parkNanos(wait * 1000);
+      }
+      schedule.between(from, to, this::send);
+    }
+  }
+
+  private void send(long dueMicros, Task task) {
+    long request = acknowledgements.issue();
+    inFlight.acquireUninterruptibly();
+    var _ =
+        CompletableFuture.completedFuture(task)
+            .thenCompose(_ -> gateway.perform(task, acknowledgements.key(request)))
+            .thenAccept(outcome -> record(request, dueMicros, task, outcome))
+            .whenComplete(
+                (_, error) -> {
+                  if (error != null) {
+                    failure.compareAndSet(null, error);
+                  }
+                  inFlight.release();
+                });
+  }
+
+  private void record(long request, long dueMicros, Task task, Gateway.Outcome outcome) {
+    switch (outcome) {
+      case Gateway.Saved saved -> acknowledgements.acknowledge(request, saved.action());
+      case Gateway.Refused refused ->
+          refusals.computeIfAbsent(refused.problem(), _ -> new LongAdder()).increment();
+    }
+    latencies.record(
+        dueMicros, Span.nowMicros(), task.nearDamage(), outcome instanceof Gateway.Saved);
+  }
+}
