@@ -1,0 +1,110 @@
+package dev.unpick.client;
+
+import dev.unpick.client.wire.ProblemDetails;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Requests that any node can answer. It stays with one node until that one fails. */
+final class Calls {
+  private static final long READ_SILENCE_MILLIS = 5_000;
+  private static final long ORDER_SILENCE_MILLIS = 15_000;
+  private static final long PAUSE_MILLIS = 20;
+
+  private final Link link;
+  private final Set<CompletableFuture<String>> open = ConcurrentHashMap.newKeySet();
+  private volatile List<URI> nodes;
+  private int current;
+
+  /** The idempotency key is the same for every attempt. */
+  record Call(
+      String token, HttpMethod method, String path, @Nullable String body, String idempotencyKey) {}
+
+  Calls(Link link, List<URI> nodes) {
+    this.link = link;
+    this.nodes = nodes;
+  }
+
+  void use(List<URI> others) {
+    nodes = others;
+  }
+
+  /** Completes with the body of the answer. Every node is tried once, however short the time. */
+  @SuppressWarnings("UndefinedEquals") // Identity is what is meant.
+  CompletableFuture<String> send(Call call, Duration patience) {
+    var result = new CompletableFuture<String>();
+    open.add(result);
+    long deadline = System.nanoTime() + patience.toNanos();
+    link.run(() -> attempt(call, deadline, nodes.size(), result));
+    return result.whenComplete((_, _) -> open.remove(result));
+  }
+
+  private void attempt(Call call, long deadline, int untried, CompletableFuture<String> result) {
+    List<URI> known = nodes;
+    int turn = current;
+    URI node = known.get(Math.floorMod(turn, known.size()));
+    link.open(
+            node,
+            call.method(),
+            call.path(),
+            call.body() == null ? READ_SILENCE_MILLIS : ORDER_SILENCE_MILLIS)
+        .compose(
+            request ->
+                Link.exchange(
+                    request
+                        .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + call.token())
+                        .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                        .putHeader("Idempotency-Key", call.idempotencyKey()),
+                    call.body()))
+        .onComplete(
+            outcome -> {
+              if (outcome.succeeded() && outcome.result().status() / 100 == 2) {
+                result.complete(outcome.result().body().toString());
+                return;
+              }
+              Reply.Refused refusal =
+                  outcome.succeeded()
+                      ? refusal(node, outcome.result())
+                      : Reply.refuse(
+                          Problem.UNAVAILABLE,
+                          node + " did not answer: " + outcome.cause().getMessage());
+              int left = outcome.succeeded() ? 0 : untried - 1;
+              if (!refusal.problem().retryable()
+                  || (left <= 0 && System.nanoTime() - deadline > 0)) {
+                result.completeExceptionally(new RefusedException(refusal));
+                return;
+              }
+              current = turn + 1;
+              link.later(left > 0 ? 0 : PAUSE_MILLIS, () -> attempt(call, deadline, left, result));
+            });
+  }
+
+  /** An answer that is not a problem document comes from a proxy, and leaves the outcome open. */
+  static Reply.Refused refusal(URI node, Link.Answer answer) {
+    try {
+      return Json.read(answer.body().toString(), ProblemDetails.class).toRefusal();
+    } catch (IllegalArgumentException _) {
+      return Reply.refuse(
+          answer.status() >= 500 || answer.status() == 429
+              ? Problem.UNAVAILABLE
+              : Problem.BAD_REQUEST,
+          "%s answered with HTTP %d: %.200s".formatted(node, answer.status(), answer.body()));
+    }
+  }
+
+  void close() {
+    open.forEach(
+        call ->
+            call.completeExceptionally(
+                new RefusedException(Problem.UNAVAILABLE, "The client was closed")));
+  }
+}

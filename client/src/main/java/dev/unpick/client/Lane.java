@@ -1,0 +1,236 @@
+package dev.unpick.client;
+
+import dev.unpick.client.wire.Batches;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import io.vertx.core.buffer.Buffer;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * One partition's requests. Each partition has its own queue and its own batches, so a dead one
+ * stalls no other. A request goes at once if nothing is in flight. Otherwise it waits a little for
+ * company, and the longer the more is in flight. Only {@link #add} may be called from any thread.
+ */
+final class Lane {
+  private static final int MAX_OPEN = 200_000;
+  private static final int MAX_FLIGHTS = 64;
+  private static final int BATCH_REQUESTS = Batches.MAX_REQUESTS / 4;
+  private static final int BATCH_BYTES = Batches.MAX_BYTES / 8;
+  private static final long GAP_PER_FLIGHT = TimeUnit.MICROSECONDS.toNanos(1500);
+  private static final long LONGEST_GAP = TimeUnit.MILLISECONDS.toNanos(8);
+  private static final long WATCH_MILLIS = 10;
+
+  /** After this long without an answer, the replicas are asked whether the leader has changed. */
+  private static final long SUSPICIOUS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long HOPELESS = TimeUnit.SECONDS.toNanos(10);
+
+  private final UnpickClient client;
+  private final Link link;
+  private final Finder finder;
+  private final long patience;
+  private final Queue<Pending<?>> fresh = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger open = new AtomicInteger();
+  private final AtomicBoolean flushIsDue = new AtomicBoolean();
+  private final Queue<Pending<?>> postponed =
+      new PriorityQueue<>((one, other) -> Long.signum(one.notBefore - other.notBefore));
+  private final Queue<Pending<?>> again = new ArrayDeque<>();
+  private final List<Flight> flights = new ArrayList<>();
+  private long lastSent;
+  private boolean pacing;
+  private boolean watching;
+
+  Lane(UnpickClient client, int group, Link link, long deadlineNanos) {
+    this.client = client;
+    this.link = link;
+    finder = new Finder(group, link, () -> client.replicas(group), this::flush);
+    patience = Math.min(HOPELESS, deadlineNanos);
+  }
+
+  void add(Pending<?> pending) {
+    if (open.incrementAndGet() > MAX_OPEN) {
+      open.decrementAndGet();
+      pending.fail(
+          Reply.refuse(
+              Problem.OVERLOADED,
+              "This client has " + MAX_OPEN + " requests open for one partition"));
+      return;
+    }
+    fresh.add(pending);
+    if (!flushIsDue.get() && flushIsDue.compareAndSet(false, true)) {
+      link.run(this::flush);
+    }
+  }
+
+  /** While requests have to wait, {@code flushIsDue} stays set, so that new ones wake nobody. */
+  private void flush() {
+    while (hasWaiting()) {
+      URI target = finder.target();
+      if (target == null || flights.size() >= MAX_FLIGHTS) {
+        break;
+      }
+      long now = System.nanoTime();
+      long wait =
+          flights.isEmpty()
+              ? 0
+              : lastSent + Math.min(LONGEST_GAP, flights.size() * GAP_PER_FLIGHT) - now;
+      if (wait > 0) {
+        pace(wait);
+        break;
+      }
+      boolean full = send(target, now);
+      lastSent = full ? now - LONGEST_GAP : now;
+    }
+    watchSoon();
+  }
+
+  /** If nothing waits, the next request to be added will call for a flush. */
+  private boolean hasWaiting() {
+    if (!again.isEmpty() || !fresh.isEmpty()) {
+      return true;
+    }
+    flushIsDue.set(false);
+    return !fresh.isEmpty() && flushIsDue.compareAndSet(false, true);
+  }
+
+  private void pace(long nanos) {
+    if (!pacing) {
+      pacing = true;
+      link.later(
+          Math.ceilDiv(nanos, 1_000_000),
+          () -> {
+            pacing = false;
+            flush();
+          });
+    }
+  }
+
+  /** Returns whether the batch was full. */
+  private boolean send(URI target, long now) {
+    var batch = new ArrayList<Pending<?>>();
+    int bytes = 0;
+    while (batch.size() < BATCH_REQUESTS && bytes < BATCH_BYTES) {
+      Pending<?> next = again.isEmpty() ? fresh.poll() : again.poll();
+      if (next == null) {
+        break;
+      }
+      batch.add(next);
+      bytes += next.line.length;
+    }
+    Buffer body = Buffer.buffer(bytes);
+    batch.forEach(pending -> body.appendBytes(pending.line));
+    var flight = new Flight(this, target, batch, now);
+    flights.add(flight);
+    flight.send(link, body);
+    return batch.size() == BATCH_REQUESTS || bytes >= BATCH_BYTES;
+  }
+
+  private void watchSoon() {
+    if (!watching && open.get() > 0) {
+      watching = true;
+      link.later(WATCH_MILLIS, this::watch);
+    }
+  }
+
+  /** Runs while anything is open: it keeps the time for retries, deadlines and silent nodes. */
+  private void watch() {
+    watching = false;
+    long now = System.nanoTime();
+    while (!postponed.isEmpty() && now - postponed.element().notBefore >= 0) {
+      again.add(postponed.remove());
+    }
+    expire(again, now);
+    expire(fresh, now);
+    URI target = finder.target();
+    for (Flight flight : List.copyOf(flights)) {
+      long age = now - flight.sentAt;
+      if (age > patience || (age > SUSPICIOUS && target != null && !target.equals(flight.node))) {
+        flight.abandon("did not answer in time");
+      } else if (age > SUSPICIOUS) {
+        finder.search();
+      }
+    }
+    if (target == null) {
+      finder.search();
+      Pending<?> waiting = again.isEmpty() ? fresh.peek() : again.peek();
+      if (waiting != null && finder.isLongLost(now)) {
+        client.rediscover(waiting.token);
+      }
+    }
+    flush();
+  }
+
+  private void expire(Queue<Pending<?>> queue, long now) {
+    while (!queue.isEmpty() && now - queue.element().deadline > 0) {
+      open.decrementAndGet();
+      queue.remove().giveUp();
+    }
+  }
+
+  void answered(Pending<?> pending, Object outcome) {
+    if (!(outcome instanceof Reply.Refused refusal)) {
+      open.decrementAndGet();
+      pending.succeed(outcome);
+    } else if (refusal.problem().retryable()) {
+      retry(pending, refusal);
+    } else {
+      open.decrementAndGet();
+      pending.fail(refusal);
+    }
+  }
+
+  private void retry(Pending<?> pending, Reply.Refused refusal) {
+    pending.postpone(refusal, System.nanoTime());
+    if (client.isClosed() || pending.notBefore - pending.deadline > 0) {
+      open.decrementAndGet();
+      pending.giveUp();
+      return;
+    }
+    postponed.add(pending);
+    if (refusal.problem() == Problem.UNAVAILABLE) {
+      finder.search();
+    }
+    client.retrying(pending.request, refusal);
+  }
+
+  void landed(Flight flight) {
+    flights.remove(flight);
+    // Not at once: a connection can fail inside the flush that opens it.
+    if (!fresh.isEmpty()) {
+      link.run(this::flush);
+    }
+  }
+
+  void unreachable(URI node) {
+    finder.lose(node);
+  }
+
+  void misdirected() {
+    finder.search();
+  }
+
+  /** Fails whatever is open. The client is closed, so nothing is retried. */
+  void close(Runnable then) {
+    link.run(
+        () -> {
+          List.copyOf(flights)
+              .forEach(flight -> flight.abandon("had not answered when the client closed"));
+          for (Queue<Pending<?>> queue : List.of(postponed, again, fresh)) {
+            while (!queue.isEmpty()) {
+              open.decrementAndGet();
+              queue.remove().giveUp();
+            }
+          }
+          then.run();
+        });
+  }
+}

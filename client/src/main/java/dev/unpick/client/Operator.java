@@ -1,0 +1,62 @@
+package dev.unpick.client;
+
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.api.RepairView;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Revocations, repairs and the cluster's health. Auditors may use the methods that only read. */
+public final class Operator {
+  private final UnpickClient client;
+  private final String token;
+
+  Operator(UnpickClient client, String token) {
+    this.client = client;
+    this.token = token;
+  }
+
+  /** Blocks the targets at once and starts drafting their repair. */
+  public CompletableFuture<RepairView> revoke(Orders.Revoke order) {
+    return post("/v1/revocations", order);
+  }
+
+  public CompletableFuture<RepairView> reinstate(String principal, String reason, boolean apply) {
+    return post("/v1/reinstatements", new Orders.Reinstate(principal, reason, apply));
+  }
+
+  /** The limit is the most outside effects that may be sent or compensated; null for any number. */
+  public CompletableFuture<RepairView> apply(
+      long repair, String reason, @Nullable Long outsideLimit) {
+    return post("/v1/repairs/" + repair + "/apply", new Orders.Apply(reason, outsideLimit));
+  }
+
+  public CompletableFuture<RepairView> discard(long repair, String reason) {
+    return post("/v1/repairs/" + repair + "/discard", new Orders.Discard(reason));
+  }
+
+  public CompletableFuture<RepairView> show(long repair) {
+    return client.call(token, "GET", "/v1/repairs/" + repair, null, RepairView.class);
+  }
+
+  /** The repairs with ids below {@code before}, newest first. Start at {@link Long#MAX_VALUE}. */
+  public CompletableFuture<List<RepairView>> list(long before, int limit) {
+    return client
+        .call(
+            token,
+            "GET",
+            "/v1/repairs?before=" + before + "&limit=" + limit,
+            null,
+            Orders.Listing.class)
+        .thenApply(Orders.Listing::repairs);
+  }
+
+  public CompletableFuture<ClusterStatus> status() {
+    return client.call(token, "GET", "/v1/status", null, ClusterStatus.class);
+  }
+
+  private CompletableFuture<RepairView> post(String path, Object order) {
+    return client.call(token, "POST", path, order, RepairView.class);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.unpick.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.wire.Op;
+import dev.unpick.model.Json;
+import dev.unpick.sdk.Endpoint;
+import java.util.List;
+
+/** Something to ask of one service. */
+public sealed interface Request {
+  String service();
+
+  /** A linearizable read of the named fields, or of all if none is named. */
+  record Get(String service, String table, String key, List<String> fields) implements Request {}
+
+  /**
+   * An action.
+   *
+   * @param idempotencyKey empty to have one made up each time that it is sent
+   * @param receipts what its author read before deciding on it
+   */
+  record Write(String service, Change change, String idempotencyKey, List<String> receipts)
+      implements Request {
+    public Write keyed(String key) {
+      return new Write(service, change, key, receipts);
+    }
+
+    public Write citing(List<String> others) {
+      return new Write(service, change, idempotencyKey, List.copyOf(others));
+    }
+  }
+
+  /** What a write does. */
+  sealed interface Change {}
+
+  /** The input is a JSON object. */
+  record Invoke(String handler, String input) implements Change {}
+
+  /** The fields are a JSON object, and {@code clear} names the fields to make absent. */
+  record Edit(Op op, String table, String key, String fields, List<String> clear)
+      implements Change {}
+
+  static Get get(String service, String table, String key, String... fields) {
+    return new Get(service, table, key, List.of(fields));
+  }
+
+  static <I extends Record> Write invoke(Endpoint<I> endpoint, I input) {
+    return invoke(endpoint.service(), endpoint.name(), Json.write(input));
+  }
+
+  static Write invoke(String service, String handler, String inputJson) {
+    return new Write(service, new Invoke(handler, inputJson), "", List.of());
+  }
+
+  /** Writes the named fields of a row that exists. */
+  static Write set(String service, String table, String key, ObjectNode fields) {
+    return set(service, table, key, fields, List.of());
+  }
+
+  static Write set(
+      String service, String table, String key, ObjectNode fields, List<String> clear) {
+    return edit(service, new Edit(Op.SET, table, key, Json.write(fields), List.copyOf(clear)));
+  }
+
+  static Write insert(String service, String table, String key, ObjectNode fields) {
+    return edit(service, new Edit(Op.INSERT, table, key, Json.write(fields), List.of()));
+  }
+
+  /** Writes what differs from the whole row as it was read. It must cite that read's receipt. */
+  static Write save(String service, String table, String key, ObjectNode row) {
+    return edit(service, new Edit(Op.SAVE, table, key, Json.write(row), List.of()));
+  }
+
+  static Write delete(String service, String table, String key) {
+    return edit(service, new Edit(Op.DELETE, table, key, "", List.of()));
+  }
+
+  private static Write edit(String service, Edit edit) {
+    return new Write(service, edit, "", List.of());
+  }
+}

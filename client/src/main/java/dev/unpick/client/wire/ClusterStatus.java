@@ -1,0 +1,21 @@
+package dev.unpick.client.wire;
+
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's health, as gathered from all its nodes by one of them. */
+public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups) {
+  /** The traffic is null if the node is down. */
+  public record Node(String name, URI url, boolean up, @Nullable Traffic traffic) {}
+
+  /** The clients' writes that a node answered in the last whole second. */
+  public record Traffic(long writesPerSecond, double p50Millis, double p99Millis) {}
+
+  /** The leader is null if no node that is up claims to lead. */
+  public record Group(int number, String name, @Nullable String leader, List<String> replicas) {}
+
+  public boolean allLed() {
+    return groups.stream().allMatch(group -> group.leader() != null);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.unpick.client.wire;
+
+import dev.unpick.model.api.RepairView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The bodies of an operator's requests. Each is recorded with its author and its reason. */
+public final class Orders {
+  private Orders() {}
+
+  /**
+   * A principal or grant, and which of its requests to cancel: those with {@code since <= time <
+   * until}. Times are RFC 3339, and null is no bound.
+   */
+  public record Target(String principal, @Nullable String since, @Nullable String until) {
+    public static Target of(String principal) {
+      return new Target(principal, null, null);
+    }
+  }
+
+  /** Unless {@code apply} is true, the repair stops at a plan. */
+  public record Revoke(List<Target> targets, String reason, @Nullable Boolean apply) {}
+
+  public record Reinstate(String principal, String reason, @Nullable Boolean apply) {}
+
+  /** The limit is the most outside effects that may be sent or compensated; null for any number. */
+  public record Apply(String reason, @Nullable Long outsideLimit) {}
+
+  public record Discard(String reason) {}
+
+  public record Listing(List<RepairView> repairs) {}
+}

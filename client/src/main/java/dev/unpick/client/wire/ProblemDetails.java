@@ -1,0 +1,55 @@
+package dev.unpick.client.wire;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A refusal as RFC 9457 has it.
+ *
+ * @param action set if the refusal was recorded
+ */
+@JsonIgnoreProperties(ignoreUnknown = true)
+public record ProblemDetails(
+    String type,
+    String title,
+    int status,
+    String detail,
+    boolean retryable,
+    @Nullable ActionId action) {
+  public static final String MEDIA_TYPE = "application/problem+json";
+
+  public static ProblemDetails of(Reply.Refused refusal) {
+    Problem problem = refusal.problem();
+    String title = problem.name().charAt(0) + slug(problem).substring(1).replace('-', ' ');
+    return new ProblemDetails(
+        type(problem),
+        title,
+        problem.httpStatus(),
+        refusal.detail(),
+        problem.retryable(),
+        refusal.action());
+  }
+
+  /** A type from a later release is known only by whether it may be retried. */
+  public Reply.Refused toRefusal() {
+    Problem problem =
+        Arrays.stream(Problem.values())
+            .filter(known -> type(known).equals(type))
+            .findFirst()
+            .orElse(retryable ? Problem.UNAVAILABLE : Problem.BAD_REQUEST);
+    return new Reply.Refused(problem, detail, action);
+  }
+
+  public static String slug(Problem problem) {
+    return problem.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private static String type(Problem problem) {
+    return "urn:unpick:problem:" + slug(problem);
+  }
+}
