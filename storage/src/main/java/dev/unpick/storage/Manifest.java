@@ -32,7 +32,7 @@ record Manifest(long logIndex, long lastBatch, HistoryState history, List<Checkp
   }
 
   static Manifest read(Path path) {
-    try (var file = new FrameReader(path)) {
+    try (var file = FrameReader.sequential(path)) {
       Decoder in = file.footer(Frames.Kind.MANIFEST);
       var manifest =
           new Manifest(in.number(), in.number(), HistoryState.read(in), new ArrayList<>());

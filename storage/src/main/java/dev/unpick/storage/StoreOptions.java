@@ -18,7 +18,7 @@ public record StoreOptions(Values.Budget values, History.Budget history) {
     }
     long percent = bytes / 100;
     return new StoreOptions(
-        new Values.Budget(28 * percent, 4 * percent, 25 * percent),
-        new History.Budget(19 * percent, 20 * percent, 4 * percent));
+        new Values.Budget(27 * percent, 3 * percent, 25 * percent),
+        new History.Budget(18 * percent, 19 * percent, 8 * percent));
   }
 }

@@ -7,22 +7,42 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /**
  * Reads and checks the {@link Frames} of one file, for one thread. It reads rather than maps,
  * because mapped pages count as resident memory, which would then grow with the history.
  */
 public final class FrameReader implements AutoCloseable {
-  private static final int SCRATCH_BYTES = 4096;
+  private static final int SCATTERED_WINDOW_BYTES = 4096;
+  private static final int SEQUENTIAL_WINDOW_BYTES = 128 << 10;
+
+  /** A read that takes longer has gone to the disk. */
+  private static final long COLD_READ_NANOS = 40_000;
+
+  /** Waiting a nanosecond for each 32 bytes is about 3% of the time to read the whole file. */
+  private static final int BYTES_PER_NANO_WAITED = 32;
+
+  private static final int MIN_COLD_READS = 32;
 
   private final Path path;
   private final FileChannel channel;
-  private final byte[] scratch = new byte[SCRATCH_BYTES];
+  private final long size;
+  private final byte[] window;
+  private final Consumer<Path> whenCold;
+  private long windowOffset;
+  private int windowLength;
+  private long coldNanos;
+  private int coldStreak;
+  private boolean reportedCold;
 
-  public FrameReader(Path path) {
+  private FrameReader(Path path, int windowBytes, Consumer<Path> whenCold) {
     this.path = path;
+    this.whenCold = whenCold;
+    window = new byte[windowBytes];
     try {
       channel = FileChannel.open(path);
+      size = channel.size();
     } catch (NoSuchFileException e) {
       throw new CorruptStoreException(path, "it is missing", e);
     } catch (IOException e) {
@@ -30,9 +50,23 @@ public final class FrameReader implements AutoCloseable {
     }
   }
 
+  /** For going through a file roughly from start to end. */
+  public static FrameReader sequential(Path path) {
+    return new FrameReader(path, SEQUENTIAL_WINDOW_BYTES, _ -> {});
+  }
+
+  /**
+   * For look-ups.
+   *
+   * @param whenCold told once, if so many reads wait for the disk that reading it all would pay
+   */
+  public static FrameReader scattered(Path path, Consumer<Path> whenCold) {
+    return new FrameReader(path, SCATTERED_WINDOW_BYTES, whenCold);
+  }
+
   /** The footer's payload, valid until the next read. */
   public Decoder footer(Frames.Kind kind) {
-    long offset = Folders.size(path) - Frames.TRAILER_PAYLOAD - Frames.CHECKSUM_BYTES;
+    long offset = size - Frames.TRAILER_PAYLOAD - Frames.CHECKSUM_BYTES;
     if (offset < 0) {
       throw new CorruptStoreException(path, "it is too short to have a trailer");
     }
@@ -54,16 +88,27 @@ public final class FrameReader implements AutoCloseable {
 
   /** A frame's payload, valid until the next read. */
   public Decoder frame(long pointer) {
+    long offset = Frames.offset(pointer);
     int length = Frames.length(pointer);
     int stored = length + Frames.CHECKSUM_BYTES;
-    byte[] bytes = stored <= scratch.length ? scratch : new byte[stored];
-    readUnchecked(Frames.offset(pointer), bytes, stored);
-    check(bytes, 0, length, Frames.offset(pointer));
-    return new Decoder(bytes, 0, length);
+    byte[] bytes = window;
+    int start = 0;
+    if (stored > window.length / 2) {
+      bytes = new byte[stored];
+      readUnchecked(offset, bytes, stored);
+    } else {
+      if (offset < windowOffset || offset + stored > windowOffset + windowLength) {
+        moveWindow(offset, stored);
+      }
+      start = (int) (offset - windowOffset);
+    }
+    check(bytes, start, length, offset);
+    return new Decoder(bytes, start, start + length);
   }
 
   /** Reads several frames at once. The caller must {@link #check} each one that it uses. */
   public void readUnchecked(long offset, byte[] target, int length) {
+    long start = System.nanoTime();
     var buffer = ByteBuffer.wrap(target, 0, length);
     try {
       while (buffer.hasRemaining()) {
@@ -74,6 +119,7 @@ public final class FrameReader implements AutoCloseable {
     } catch (IOException e) {
       throw StoreException.of(path, e);
     }
+    noteWait(System.nanoTime() - start);
   }
 
   public void check(byte[] bytes, int start, int payloadLength, long fileOffset) {
@@ -86,5 +132,32 @@ public final class FrameReader implements AutoCloseable {
   @Override
   public void close() {
     Folders.run(path, channel::close);
+  }
+
+  private void moveWindow(long offset, int stored) {
+    int length = stored;
+    windowLength = 0;
+    windowOffset = offset;
+    if (window.length == SEQUENTIAL_WINDOW_BYTES) {
+      // A tree's node is read before its children, which lie just behind it.
+      windowOffset = Math.max(0, offset - window.length / 4);
+      length = (int) Math.min(window.length, Math.max(size, offset + stored) - windowOffset);
+    }
+    readUnchecked(windowOffset, window, length);
+    windowLength = length;
+  }
+
+  /** A warm read can be slow too, if its thread is preempted, so slow ones must be the rule. */
+  private void noteWait(long nanos) {
+    if (nanos < COLD_READ_NANOS) {
+      coldStreak = Math.max(0, coldStreak - 1);
+    } else if (!reportedCold) {
+      coldStreak += 2;
+      coldNanos += nanos;
+      if (coldStreak >= 2 * MIN_COLD_READS && coldNanos * BYTES_PER_NANO_WAITED >= size) {
+        reportedCold = true;
+        whenCold.accept(path);
+      }
+    }
   }
 }

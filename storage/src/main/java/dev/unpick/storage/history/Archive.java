@@ -11,16 +11,13 @@ import java.util.concurrent.CompletableFuture;
  * share one thread, so a checkpoint holds exactly what was handed over before it.
  */
 final class Archive {
-  /** A node with pointers takes up to 1.6 KB, a full leaf 1.1 KB, and most roots 0.1 KB. */
-  private static final int BYTES_PER_CACHED_NODE = 1024;
-
   final Shelf<Segment> segments;
   final Shelf<IndexRun> runs;
   final RecordFinder records;
 
   private final Path folder;
   private final long filterBytes;
-  private final ReadCache<Node> nodes;
+  private final Lookups lookups;
   private final SegmentSealer sealer;
   private final Background.Lane sealing;
 
@@ -33,8 +30,8 @@ final class Archive {
   Archive(Path folder, HistoryState state, History.Budget budget, Background background) {
     this.folder = folder;
     filterBytes = budget.filterBytes();
-    nodes = new ReadCache<>((int) (budget.cacheBytes() / BYTES_PER_CACHED_NODE) + 1);
-    records = new RecordFinder(nodes);
+    lookups = new Lookups(budget.cacheBytes(), background);
+    records = new RecordFinder(lookups);
     sealer = new SegmentSealer(folder);
     sealing = background.lane("seal", 1);
     upkeep = background.lane("upkeep", 1);
@@ -48,10 +45,10 @@ final class Archive {
             () -> {});
     runs =
         new Shelf<>(
-            state.runs().stream().map(part -> new IndexRun(folder, part, nodes)).toList(),
+            state.runs().stream().map(part -> new IndexRun(folder, part, lookups)).toList(),
             MergePolicy.RUNS,
             background.lane("merge", MergePolicy.RUNS.threads()),
-            inputs -> new IndexRun(folder, IndexRun.merge(folder, inputs, expireBefore), nodes),
+            inputs -> new IndexRun(folder, IndexRun.merge(folder, inputs, expireBefore), lookups),
             this::loadFilters);
     if (!segments.files().isEmpty()) {
       sealing.run(() -> sealer.resume(segments.files().getLast()));
@@ -68,7 +65,7 @@ final class Archive {
           long last = buffer.lastClock();
           segments.add(new Segment(folder, sealer.seal(blocks, last, segments.files())));
           Part run = RunWriter.write(folder, buffer.postings.cursors(), first, last, 0);
-          runs.add(new IndexRun(folder, run, nodes));
+          runs.add(new IndexRun(folder, run, lookups));
           expire(expiry);
           loadFilters();
         });

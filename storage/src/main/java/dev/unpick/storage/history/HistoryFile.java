@@ -1,5 +1,6 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.storage.file.FrameReader;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -16,6 +17,10 @@ abstract sealed class HistoryFile permits IndexRun, Segment {
   HistoryFile(Path folder, Part part) {
     this.part = part;
     this.path = folder.resolve(part.name());
+  }
+
+  FrameReader readThrough() {
+    return FrameReader.sequential(path);
   }
 
   /** Closes what the store's owning thread has opened. */

@@ -9,23 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The postings of one stretch of clock values. */
 final class IndexRun extends HistoryFile {
-  private final ReadCache<Node> nodes;
+  private final Lookups lookups;
   private final LongFunction<Node> children = this::child;
   private @Nullable RunReader reader;
 
   /** Set and dropped in the background by {@link RunFilters}. */
   volatile long @Nullable [] filter;
 
-  IndexRun(Path folder, Part part, ReadCache<Node> nodes) {
+  IndexRun(Path folder, Part part, Lookups lookups) {
     super(folder, part);
-    this.nodes = nodes;
+    this.lookups = lookups;
   }
 
   /** Writes one run in place of neighbouring ones, without their expired postings. */
   static Part merge(Path folder, List<IndexRun> inputs, long expireBefore) {
     var readers = new ArrayList<RunReader>();
     try {
-      inputs.forEach(input -> readers.add(new RunReader(input.path)));
+      inputs.forEach(input -> readers.add(new RunReader(input.readThrough())));
       return RunWriter.write(
           folder,
           () -> new MergingCursor(readers.stream().map(RunReader::cursor).toList()),
@@ -58,27 +58,26 @@ final class IndexRun extends HistoryFile {
     if (words != null && !Hashing.mayContain(words, TermCursor.hashOf(key))) {
       return Node.EMPTY;
     }
-    // Roots are cached by key and other nodes by pointer, so the two get different owners.
-    Node root = nodes.get(-id, key);
+    Node root = lookups.roots.get(id, key);
     if (root == null) {
       root = reader().find(key);
-      nodes.put(-id, key, root);
+      lookups.roots.put(id, key, root);
     }
     return root;
   }
 
   private Node child(long pointer) {
-    Node node = nodes.get(id, pointer);
+    Node node = lookups.nodes.get(id, pointer);
     if (node == null) {
       node = reader().node(pointer);
-      nodes.put(id, pointer, node);
+      lookups.nodes.put(id, pointer, node);
     }
     return node;
   }
 
   private RunReader reader() {
     if (reader == null) {
-      reader = new RunReader(path);
+      reader = new RunReader(lookups.open(path));
     }
     return reader;
   }

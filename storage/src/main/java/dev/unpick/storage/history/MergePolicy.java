@@ -16,7 +16,12 @@ record MergePolicy(int minInputs, int growth, long maxBytes, long maxSpanMicros,
 
   /** Every run costs each look-up a probe, so runs are merged eagerly. */
   static final MergePolicy RUNS =
-      new MergePolicy(Integer.getInteger("fanin", 4), 2, 8L << 30, Long.MAX_VALUE, 2);
+      new MergePolicy(
+          Integer.getInteger("fanin", 4),
+          Integer.getInteger("growth", 2),
+          8L << 30,
+          Long.MAX_VALUE,
+          2);
 
   /** Segments cost only a link in each checkpoint, so they are merged seldom. */
   static final MergePolicy SEGMENTS =

@@ -10,12 +10,12 @@ final class RecordFinder {
   private static final int CACHED_BLOCKS = 512;
   private static final int MAX_CACHED_BLOCK_BYTES = 4 * HistoryBuffer.BLOCK_BYTES;
 
-  private final ReadCache<Node> nodes;
+  private final Lookups lookups;
   private final ReadCache<RecordBlock> blocks = new ReadCache<>(CACHED_BLOCKS);
   private final ArrayDeque<Segment> open = new ArrayDeque<>();
 
-  RecordFinder(ReadCache<Node> nodes) {
-    this.nodes = nodes;
+  RecordFinder(Lookups lookups) {
+    this.lookups = lookups;
   }
 
   /** The clock value must be within the segment's. */
@@ -28,10 +28,10 @@ final class RecordFinder {
       if (node.level() == 1) {
         return block(segment, reader, node.clocks()[index], pointer).record(clock);
       }
-      Node child = nodes.get(segment.id, pointer);
+      Node child = lookups.nodes.get(segment.id, pointer);
       if (child == null) {
         child = reader.node(pointer);
-        nodes.put(segment.id, pointer, child);
+        lookups.nodes.put(segment.id, pointer, child);
       }
       node = child;
     }
@@ -69,7 +69,7 @@ final class RecordFinder {
       if (open.size() == MAX_OPEN_SEGMENTS) {
         open.remove().release();
       }
-      segment.reader = new SegmentReader(segment.path);
+      segment.reader = new SegmentReader(lookups.open(segment.path));
       open.add(segment);
     }
     return segment.reader;

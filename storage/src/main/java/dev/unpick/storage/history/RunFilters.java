@@ -21,7 +21,7 @@ final class RunFilters {
         room -= (long) loaded.length * Long.BYTES;
         run.filter = room >= 0 ? loaded : null;
       } else if (room > 0) {
-        try (var reader = new RunReader(run.path)) {
+        try (var reader = new RunReader(run.readThrough())) {
           room -= reader.filterBytes();
           run.filter = room >= 0 ? reader.filter() : null;
         }

@@ -3,7 +3,6 @@ package dev.unpick.storage.history;
 import dev.unpick.storage.file.Decoder;
 import dev.unpick.storage.file.FrameReader;
 import dev.unpick.storage.file.Frames;
-import java.nio.file.Path;
 
 /** An open index run, for one thread. */
 final class RunReader implements AutoCloseable {
@@ -17,8 +16,8 @@ final class RunReader implements AutoCloseable {
   private final NodeCodec codec;
   private final Pages lookupPages = new Pages(LOOKUP_PAGES);
 
-  RunReader(Path path) {
-    file = new FrameReader(path);
+  RunReader(FrameReader file) {
+    this.file = file;
     try {
       Decoder footer = file.footer(Frames.Kind.INDEX_RUN);
       layout = RunLayout.read(footer);

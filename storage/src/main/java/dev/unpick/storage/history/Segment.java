@@ -19,7 +19,7 @@ final class Segment extends HistoryFile {
     try (var writer = new SegmentWriter(folder, inputs.getFirst().part.firstClock())) {
       byte[] dictionary = {};
       for (Segment input : inputs) {
-        try (var reader = new SegmentReader(input.path)) {
+        try (var reader = new SegmentReader(input.readThrough())) {
           dictionary = reader.dictionary;
           reader.visitBlocks(
               reader.root,

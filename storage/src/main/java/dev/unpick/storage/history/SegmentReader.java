@@ -4,7 +4,6 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.unpick.storage.file.Decoder;
 import dev.unpick.storage.file.FrameReader;
 import dev.unpick.storage.file.Frames;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** An open segment, for one thread. */
@@ -21,8 +20,8 @@ final class SegmentReader implements AutoCloseable {
   private final NodeCodec codec;
   private @Nullable ZstdDecompressCtx decompressor;
 
-  SegmentReader(Path path) {
-    file = new FrameReader(path);
+  SegmentReader(FrameReader file) {
+    this.file = file;
     try {
       Decoder footer = file.footer(Frames.Kind.SEGMENT);
       long rootPointer = footer.number();

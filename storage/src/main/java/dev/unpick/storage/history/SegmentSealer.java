@@ -31,7 +31,7 @@ final class SegmentSealer {
 
   /** Takes up the dictionary of the newest segment. */
   void resume(Segment newest) {
-    try (var reader = new SegmentReader(newest.path)) {
+    try (var reader = new SegmentReader(newest.readThrough())) {
       dictionary = reader.dictionary;
       family = newest.part.family();
     }

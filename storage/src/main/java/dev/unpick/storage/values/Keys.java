@@ -1,9 +1,12 @@
 package dev.unpick.storage.values;
 
 import dev.unpick.storage.file.Hashing;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 
 /** The order and the hash of keys. */
 final class Keys {
@@ -25,6 +28,44 @@ final class Keys {
 
   static byte[] max(byte[] one, byte[] other) {
     return isBelow(one, other) ? other : one;
+  }
+
+  /**
+   * Sorts items with distinct keys. Comparing arrays costs a cache miss each time, so it sorts
+   * numbers made of the first bits in which keys differ, and compares arrays only among ties.
+   */
+  static <T> List<T> sorted(List<T> items, Function<T, byte[]> keyOf) {
+    int shared = Integer.MAX_VALUE;
+    for (T item : items) {
+      int mismatch = Arrays.mismatch(keyOf.apply(items.getFirst()), keyOf.apply(item));
+      shared = mismatch < 0 ? shared : Math.min(shared, mismatch);
+    }
+    long indexBits = 2L * Integer.highestOneBit(items.size() | 1) - 1;
+    long[] ranks = new long[items.size()];
+    for (int index = 0; index < ranks.length; index++) {
+      ranks[index] = (rank(keyOf.apply(items.get(index)), shared) & ~indexBits) | index;
+    }
+    Arrays.sort(ranks);
+    var sorted = new ArrayList<T>(ranks.length);
+    for (int index = 0, firstTie = 0; index < ranks.length; index++) {
+      sorted.add(items.get((int) (ranks[index] & indexBits)));
+      if (index + 1 == ranks.length || ((ranks[index] ^ ranks[index + 1]) & ~indexBits) != 0) {
+        if (firstTie < index) {
+          sorted.subList(firstTie, index + 1).sort(Comparator.comparing(keyOf, ORDER));
+        }
+        firstTie = index + 1;
+      }
+    }
+    return sorted;
+  }
+
+  /** Eight bytes of a key, as a signed number in the same order. */
+  private static long rank(byte[] key, int from) {
+    long rank = 0;
+    for (int index = 0; index < Long.BYTES; index++) {
+      rank = rank << 8 | (index < key.length - from ? key[from + index] & 0xFF : 0);
+    }
+    return rank ^ Long.MIN_VALUE;
   }
 
   /** The least key above this one. */

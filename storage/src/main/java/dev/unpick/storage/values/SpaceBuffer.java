@@ -107,8 +107,7 @@ final class SpaceBuffer {
             keys.add(new DirtyKey(table.key(entry), entry));
           }
         });
-    keys.sort((one, other) -> Arrays.compareUnsigned(one.key, other.key));
-    return keys;
+    return Keys.sorted(keys, DirtyKey::key);
   }
 
   long bytes() {
