@@ -1,0 +1,260 @@
+package dev.unpick.lab.oracle;
+
+import static dev.unpick.lab.oracle.Findings.Kind.CHANGED_OUTSIDE_CLOSURE;
+import static dev.unpick.lab.oracle.Findings.Kind.MISSING_DECISION;
+import static dev.unpick.lab.oracle.Findings.Kind.NEEDLESS_DECISION;
+import static dev.unpick.lab.oracle.Findings.Kind.UNLISTED_EFFECT;
+import static dev.unpick.lab.oracle.Findings.Kind.WRONG_CELL;
+import static dev.unpick.lab.oracle.Findings.Kind.WRONG_RECORD;
+import static dev.unpick.lab.oracle.Findings.Kind.WRONG_STATUS;
+
+import dev.unpick.lab.oracle.Oracle.Presence;
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.sdk.Handler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** Compares what the engine holds about each action with what the replay made of it. */
+final class Audit {
+  /** Sixty-four numbers of one sequence. */
+  private record SerialBlock(String service, String sequence, long block) {}
+
+  private record Place(int partition, RowRef row) {}
+
+  private final World world;
+  private final Rulings rulings;
+  private final BiFunction<Handler<?>, Long, Presence> presence;
+  private final Findings findings;
+  private final Map<SerialBlock, Long> issuedSerials = new HashMap<>();
+  private final Map<Place, Long> closureCells = new HashMap<>();
+  private long actions;
+  private long changedActions;
+  private long decisions;
+
+  Audit(
+      World world,
+      Rulings rulings,
+      BiFunction<Handler<?>, Long, Presence> presence,
+      Findings findings) {
+    this.world = world;
+    this.rulings = rulings;
+    this.presence = presence;
+    this.findings = findings;
+  }
+
+  Report report() {
+    return findings.report(actions, changedActions, decisions);
+  }
+
+  /** Call it before the action's writes are applied. */
+  void check(Subject subject, Judgement right) {
+    Revision latest = subject.recorded().latest();
+    Run held = subject.recorded().current();
+    boolean resultsRight = Runs.sameResults(held, right.run());
+    boolean readsRight = readsAreRight(subject, held, right);
+
+    actions++;
+    changedActions += latest == null ? 0 : 1;
+    decisions += right.awaitsDecision() ? 1 : 0;
+    if (latest != null) {
+      checkStatus(subject, latest, right);
+      checkRevisions(subject);
+      checkTrue(resultsRight, WRONG_RECORD, "its results are wrong", subject, right);
+      checkTrue(readsRight, WRONG_RECORD, "its input or reads are wrong", subject, right);
+    } else if (!resultsRight || !readsRight || !needsNoListing(subject, right)) {
+      long outside =
+          Replay.pair(subject, held, right.run()).stream()
+              .filter(effect -> !Objects.equals(effect.first(), effect.right()))
+              .count();
+      findings.add(UNLISTED_EFFECT, 1 + outside, () -> describe("never revised", subject, right));
+      checkTrue(!right.awaitsDecision(), MISSING_DECISION, "never revised", subject, right);
+    }
+    if (latest != null || !resultsRight) {
+      addToClosure(subject, right);
+    }
+    checkTrue(beforeImagesAreRight(subject, held), WRONG_RECORD, "before-image", subject, right);
+    checkTrue(readsComeFirst(subject), WRONG_RECORD, "it read the future", subject, right);
+    checkTrue(claimSerials(subject), WRONG_RECORD, "serial issued twice", subject, right);
+  }
+
+  private boolean needsNoListing(Subject subject, Judgement right) {
+    return right.cause() == null && rulings.verdict(subject.id()) == null;
+  }
+
+  private boolean readsAreRight(Subject subject, Run held, Judgement right) {
+    if (right.run().isCancelled() && right.cause() == null) {
+      return true;
+    }
+    boolean seesTheReplay =
+        right.executed()
+            ? Runs.sameReads(held.reads(), right.run().reads())
+            : world.stillShows(subject.partition(), held.reads());
+    return seesTheReplay
+        && held.input().equals(right.run().input())
+        && world.stillShows(held.reads().citations());
+  }
+
+  private void checkStatus(Subject subject, Revision latest, Judgement right) {
+    Doubt doubt = latest.doubt();
+    if (latest.awaitsDecision() != right.awaitsDecision()) {
+      Findings.Kind kind = latest.awaitsDecision() ? NEEDLESS_DECISION : MISSING_DECISION;
+      checkTrue(false, kind, "awaiting a decision", subject, right);
+    }
+    boolean statusRight =
+        (doubt == null ? null : doubt.cause()) == right.cause()
+            && latest.run().isCancelled() == right.run().isCancelled()
+            && Objects.equals(latest.offered(), subject.offered())
+            && Objects.equals(latest.verdict(), rulings.verdict(subject.id()))
+            && (right.wouldSucceed() == null || right.wouldSucceed() == latest.wouldSucceed());
+    checkTrue(statusRight, WRONG_STATUS, "its latest revision", subject, right);
+  }
+
+  /** Each repair revises an action at most once, in order, and only if something differs. */
+  private void checkRevisions(Subject subject) {
+    Revised before = Revised.never(subject.action());
+    long lastOrder = 0;
+    for (Revision revision : subject.recorded().revisions()) {
+      long order = rulings.order(revision.repair());
+      findings.add(
+          WRONG_STATUS,
+          order > lastOrder ? 0 : 1,
+          () -> "revised twice, out of order or by a repair not done: " + subject);
+      findings.add(
+          CHANGED_OUTSIDE_CLOSURE,
+          changesSomething(revision, before) ? 0 : 1,
+          () -> "needlessly revised by repair " + revision.repair() + ": " + subject);
+      before = before.plus(revision);
+      lastOrder = order;
+    }
+  }
+
+  private static boolean changesSomething(Revision revision, Revised before) {
+    Revision previous = before.latest();
+    Run run = revision.run();
+    Run old = before.current();
+    return !Objects.equals(revision.offered(), before.offered())
+        || !Objects.equals(revision.verdict(), previous == null ? null : previous.verdict())
+        || !Objects.equals(revision.doubt(), previous == null ? null : previous.doubt())
+        || !Runs.sameResults(run, old)
+        || !Runs.sameReads(run.reads(), old.reads())
+        || !run.reads().citations().equals(old.reads().citations());
+  }
+
+  private boolean beforeImagesAreRight(Subject subject, Run held) {
+    Rows rows = world.rows(subject.partition());
+    for (Write write : held.writes()) {
+      if (!write.dormant()
+          && !World.agree(rows.get(write.row()), write.before(), write.setMask())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean readsComeFirst(Subject subject) {
+    for (Reads.Remote remote : subject.action().run().reads().remotes()) {
+      if (subject.action().position().isBefore(remote.point())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether each name has had one number, which no other name or action has. */
+  private boolean claimSerials(Subject subject) {
+    List<Run.Serial> serials = subject.serials();
+    boolean unique =
+        serials.size() < 2
+            || serials.stream().map(s -> List.of(s.sequence(), s.name())).distinct().count()
+                == serials.size();
+    for (Run.Serial serial : serials) {
+      String service = world.catalog().ofPartition(subject.partition()).name();
+      var block = new SerialBlock(service, serial.sequence(), serial.number() / Long.SIZE);
+      long bit = 1L << (serial.number() % Long.SIZE);
+      long issued = issuedSerials.getOrDefault(block, 0L);
+      unique &= (issued & bit) == 0;
+      issuedSerials.put(block, issued | bit);
+    }
+    return unique;
+  }
+
+  /** Checks the engine's record of a call that exists only in the replay. */
+  void checkCreated(Calls.Created created, int partition, Revised recorded) {
+    Action right = created.action();
+    Action held = recorded.action();
+    boolean same =
+        partition == created.partition()
+            && held.wallMicros() == right.wallMicros()
+            && held.origin().equals(right.origin())
+            && held.key().equals(right.key())
+            && held.handler().equals(right.handler())
+            && held.run().isCancelled()
+            && !recorded.revisions().isEmpty()
+            && isHighestVersion(partition, held, recorded.revisions().getFirst().repair());
+    findings.add(WRONG_RECORD, same ? 0 : 1, () -> "expected " + created + ", found " + held);
+  }
+
+  private boolean isHighestVersion(int partition, Action action, long repair) {
+    return world.catalog().ofPartition(partition).service().handlers().stream()
+        .filter(handler -> handler.endpoint().name().equals(action.handler()))
+        .filter(handler -> handler.version() > action.version())
+        .noneMatch(handler -> presence.apply(handler, repair) == Presence.LOADED);
+  }
+
+  private void addToClosure(Subject subject, Judgement right) {
+    var writes = new ArrayList<>(subject.action().run().writes());
+    writes.addAll(right.run().writes());
+    subject.earlier().revisions().forEach(revision -> writes.addAll(revision.run().writes()));
+    for (Write write : writes) {
+      closureCells.merge(
+          new Place(subject.partition(), write.row()),
+          write.setMask() | write.addMask(),
+          (one, other) -> one | other);
+    }
+  }
+
+  /** Any thread may call it, once the replay has ended. */
+  void wrongRow(int partition, RowRef row, Cells stored, Cells right) {
+    long wrong = stored.differences(right);
+    long outside = wrong & ~closureCells.getOrDefault(new Place(partition, row), 0L);
+    Supplier<String> example =
+        () ->
+            "%s %s holds %s, not %s"
+                .formatted(
+                    world.catalog().ofPartition(partition).table(row.table()),
+                    row.key(),
+                    stored,
+                    right);
+    findings.add(WRONG_CELL, Long.bitCount(wrong), example);
+    findings.add(CHANGED_OUTSIDE_CLOSURE, Long.bitCount(outside), example);
+  }
+
+  private void checkTrue(
+      boolean condition, Findings.Kind kind, String what, Subject subject, Judgement right) {
+    if (!condition) {
+      findings.add(kind, 1, () -> describe(what, subject, right));
+    }
+  }
+
+  private static String describe(String what, Subject subject, Judgement right) {
+    var text = new StringBuilder(subject.id() + ": " + what + "\n  first  " + subject.action());
+    subject.recorded().revisions().forEach(revision -> text.append("\n  then   " + revision));
+    if (subject.recorded().writes() != null) {
+      text.append("\n  writes " + subject.recorded().writes());
+    }
+    return text + "\n  replay " + right + ", offered " + subject.offered();
+  }
+}

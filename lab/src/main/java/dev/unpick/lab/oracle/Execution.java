@@ -1,0 +1,269 @@
+package dev.unpick.lab.oracle;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
+import dev.unpick.model.JsonValues;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.RowView;
+import dev.unpick.sdk.Table;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one handler or edit on the replay's world, which it leaves unchanged. */
+final class Execution implements Context {
+  private record LookedUp(int partition, RowRef row, Position point) {}
+
+  private final World world;
+  private final Subject subject;
+  private final Action action;
+  private final Deployment service;
+  private final Map<RowRef, ReplayRow> rows = new LinkedHashMap<>();
+  private final Map<LookedUp, ReplayRow> lookUps = new LinkedHashMap<>();
+  private final List<Reads.Scan> scans = new ArrayList<>();
+  private final Map<List<String>, Call> calls = new LinkedHashMap<>();
+  private final Map<String, Run.Effect> effects = new LinkedHashMap<>();
+  private final Set<Run.Serial> serials = new LinkedHashSet<>();
+  private int operations;
+
+  Execution(World world, Subject subject) {
+    this.world = world;
+    this.subject = subject;
+    this.action = subject.action();
+    this.service = world.catalog().ofPartition(subject.partition());
+  }
+
+  /** Runs the handler, or the built-in edit if there is none. */
+  Run run(@Nullable Handler<?> handler, String input) {
+    try {
+      Object answer = null;
+      if (handler == null) {
+        edit(Json.read(input, EditInput.class));
+      } else {
+        answer = invoke(handler, input);
+      }
+      return new Run(
+          Run.Status.DONE,
+          input,
+          answer == null ? "" : Json.write(answer),
+          reads(),
+          rows.values().stream().map(ReplayRow::write).flatMap(Optional::stream).toList(),
+          List.copyOf(calls.values()),
+          List.copyOf(effects.values()),
+          List.copyOf(serials));
+    } catch (Rejection e) {
+      return Run.refused(Run.Status.REJECTED, input, e.toString(), reads());
+    } catch (RuntimeException | StackOverflowError | AssertionError e) {
+      return Run.refused(Run.Status.FAILED, input, e.toString(), reads());
+    }
+  }
+
+  private <I extends Record> @Nullable Object invoke(Handler<I> handler, String input) {
+    return handler.body().run(this, Json.read(input, handler.endpoint().input()));
+  }
+
+  private void edit(EditInput edit) {
+    Table table = service.table(service.tableNumberOrThrow(edit.table()));
+    ReplayRow row = row(table, edit.key());
+    if (row.exists() == (edit.kind() == EditInput.Kind.INSERT)) {
+      throw new Rejection("The row " + edit.key() + " is not as the edit needs it");
+    }
+    if (edit.kind() == EditInput.Kind.DELETE) {
+      row.delete();
+      return;
+    }
+    if (edit.kind() == EditInput.Kind.INSERT) {
+      row.insert();
+    }
+    if (edit.fields() != null) {
+      for (var member : edit.fields().properties()) {
+        Field<?> field = table.field(member.getKey()).orElseThrow();
+        row.put(field, JsonValues.fromJson(field, member.getValue()));
+      }
+    }
+    if (edit.clear() != null) {
+      edit.clear().forEach(name -> row.clear(table.field(name).orElseThrow()));
+    }
+  }
+
+  private Reads reads() {
+    var locals = new ArrayList<Reads.Local>();
+    var guards = new ArrayList<Reads.Guard>();
+    var remotes = new ArrayList<Reads.Remote>();
+    rows.forEach(
+        (ref, row) -> {
+          locals.add(new Reads.Local(ref, row.readMask(), row.valuesRead()));
+          guards.addAll(row.guards());
+        });
+    lookUps.forEach(
+        (at, row) ->
+            remotes.add(
+                new Reads.Remote(
+                    at.partition, at.row, at.point, row.readMask(), row.valuesRead(), false)));
+    return new Reads(locals, guards, scans, remotes);
+  }
+
+  static void require(boolean condition, String rule) {
+    if (!condition) {
+      throw new IllegalArgumentException(rule);
+    }
+  }
+
+  private void count() {
+    require(++operations <= Limits.CONTEXT_OPERATIONS, "too many operations");
+  }
+
+  @Override
+  public String key() {
+    return action.key();
+  }
+
+  @Override
+  public String caller() {
+    return switch (action.origin()) {
+      case Origin.Request request -> request.principal();
+      case Origin.Called called -> world.catalog().ofPartition(called.source()).name();
+      case Origin.Result _ -> service.name();
+    };
+  }
+
+  @Override
+  public ReplayRow row(Table table, String key) {
+    count();
+    require(RowRef.partitionKey(key).equals(key()), "a row outside the action's key");
+    require(key.length() <= Limits.KEY_CHARS, "a key that is too long");
+    return rows.computeIfAbsent(
+        new RowRef(ownTable(table), key),
+        ref -> new ReplayRow(table, ref, world.rows(subject.partition()).get(ref), this::count));
+  }
+
+  private int ownTable(Table table) {
+    require(table.service().equals(service.name()), "a table of another service");
+    return service.tableNumberOrThrow(table.name());
+  }
+
+  @Override
+  public List<Row> scan(Table table, String from, String to, int limit) {
+    count();
+    require(table.isScannable(), "a scan of a table that is not scannable");
+    require(from.startsWith(key() + "/") && to.startsWith(key() + "/"), "a scan outside the key");
+    require(limit >= 1 && limit <= Limits.SCAN_ROWS, "a scan's limit out of range");
+    int number = ownTable(table);
+    if (from.compareTo(to) >= 0) {
+      return List.of();
+    }
+    Rows stored = world.rows(subject.partition());
+    List<String> candidates = stored.keys(number, from, to);
+    // The handler cannot have deleted more rows than it has touched.
+    int enough = Math.min(candidates.size(), limit + rows.size());
+    var visible = new TreeSet<>(candidates.subList(0, enough));
+    rows.forEach(
+        (ref, row) -> {
+          boolean inRange = ref.key().compareTo(from) >= 0 && ref.key().compareTo(to) < 0;
+          if (ref.table() == number && inRange && row.isReplaced()) {
+            visible.remove(ref.key());
+            if (row.exists()) {
+              visible.add(ref.key());
+            }
+          }
+        });
+    List<String> found = visible.stream().limit(limit).toList();
+    String end = found.size() == limit ? found.getLast() + '\0' : to;
+    scans.add(new Reads.Scan(number, from, end, List.copyOf(stored.keys(number, from, end))));
+    return found.stream().<Row>map(key -> row(table, key)).toList();
+  }
+
+  @Override
+  public RowView lookUp(Table table, String key) {
+    count();
+    Deployment owner = world.catalog().serviceOrThrow(table.service());
+    int partition = owner.partitionOf(key);
+    var row = new RowRef(owner.tableNumberOrThrow(table.name()), key);
+    Position point = action.position();
+    for (Reads.Remote first : action.run().reads().remotes()) {
+      if (!first.cited() && first.partition() == partition && first.row().equals(row)) {
+        point = first.point();
+      }
+    }
+    ReplayRow found =
+        lookUps.computeIfAbsent(
+            new LookedUp(partition, row, point),
+            at -> new ReplayRow(table, row, world.at(partition, row, at.point), this::count));
+    require(lookUps.size() <= Limits.LOOKUPS, "too many look-ups");
+    return found;
+  }
+
+  @Override
+  public <I extends Record> void call(String name, Endpoint<I> endpoint, I input) {
+    count();
+    require(world.catalog().find(endpoint.service()).isPresent(), "a call to an unknown service");
+    String json = Json.write(input);
+    String key = Json.read(json, JsonNode.class).path(endpoint.keyField()).asText();
+    var call =
+        new Call(name, endpoint.service(), endpoint.name(), key, json, calls.size(), Call.LIVE);
+    require(calls.putIfAbsent(Calls.identity(call), call) == null, "the same call twice");
+    require(calls.size() <= Limits.CALLS, "too many calls");
+  }
+
+  @Override
+  public <P extends Record> void effect(
+      String name, EffectKind<P> kind, String reference, P payload) {
+    count();
+    require(service.effect(kind.name()) != null, "an undeclared kind of effect");
+    var effect = new Run.Effect(name, kind.name(), reference, Json.write(payload));
+    require(effects.putIfAbsent(name, effect) == null, "two effects with one name");
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.EPOCH.plus(action.wallMicros(), ChronoUnit.MICROS);
+  }
+
+  @Override
+  public long random(String name) {
+    return action.random(name);
+  }
+
+  @Override
+  public UUID id(String name) {
+    return action.id(name);
+  }
+
+  /** Any number will do for a new name, so the engine's is taken, and checked to be unique. */
+  @Override
+  public long serial(String sequence, String name) {
+    count();
+    Run.Serial serial =
+        subject.serials().stream()
+            .filter(issued -> issued.sequence().equals(sequence) && issued.name().equals(name))
+            .findFirst()
+            .orElseGet(() -> new Run.Serial(sequence, name, 0));
+    serials.add(serial);
+    return serial.number();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.unpick.lab.oracle;
+
+import dev.unpick.lab.oracle.Oracle.Presence;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Doubt.Cause;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Ruling.Choice;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.sdk.Handler;
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The rules that say what becomes of one action, given the world just before it. */
+final class Judge {
+  private final World world;
+  private final Rulings rulings;
+  private final BiFunction<Handler<?>, Long, Presence> presence;
+  private final boolean thorough;
+
+  Judge(
+      World world,
+      Rulings rulings,
+      BiFunction<Handler<?>, Long, Presence> presence,
+      boolean thorough) {
+    this.world = world;
+    this.rulings = rulings;
+    this.presence = presence;
+    this.thorough = thorough;
+  }
+
+  Judgement judge(Subject subject) {
+    Action action = subject.action();
+    Ruling.Verdict verdict = rulings.verdict(subject.id());
+    if (subject.offered() == null || rulings.isRevoked(action) || chose(verdict, Choice.UNDO)) {
+      return Judgement.CANCELLED;
+    }
+    boolean replaced = verdict != null && !verdict.input().isEmpty();
+    String input = verdict != null && replaced ? verdict.input() : subject.offered();
+    Run first = action.run();
+    if (!replaced && !first.isDone() && action.origin() instanceof Origin.Request) {
+      return stayRefused(subject);
+    }
+    Run last = subject.earlier().lastExecuted();
+    boolean citationsHold = replaced || world.stillShows(first.reads().citations());
+    if (citationsHold && stands(subject, last, input)) {
+      boolean again = thorough && presence(subject) == Presence.LOADED;
+      return Judgement.of(again ? execute(subject, input) : last);
+    }
+    Cause cause = causeWithoutRunning(subject, last, citationsHold, replaced);
+    if (cause == null) {
+      Run run = execute(subject, input);
+      cause = causeAfterRunning(subject, last, run, input);
+      if (cause == null) {
+        return Judgement.of(run);
+      }
+    }
+    return new Judgement(
+        keep(subject, last, input), cause, isKept(subject, verdict, input), false, false);
+  }
+
+  private static boolean chose(Ruling.@Nullable Verdict verdict, Choice choice) {
+    return verdict != null && verdict.choice() == choice;
+  }
+
+  private boolean stands(Subject subject, Run run, String input) {
+    return !run.isCancelled()
+        && run.input().equals(input)
+        && world.stillShows(subject.partition(), run.reads());
+  }
+
+  private Judgement stayRefused(Subject subject) {
+    Run first = subject.action().run();
+    if (world.stillShows(subject.partition(), first.reads())) {
+      return new Judgement(first, null, false, false, false);
+    }
+    Boolean wouldSucceed =
+        presence(subject) == Presence.LOADED ? execute(subject, first.input()).isDone() : null;
+    return new Judgement(first, null, false, wouldSucceed, false);
+  }
+
+  private @Nullable Cause causeWithoutRunning(
+      Subject subject, Run last, boolean citationsHold, boolean replaced) {
+    if (!replaced
+        && subject.action().origin() instanceof Origin.Called called
+        && called.depth() > Limits.REPLAY_DEPTH) {
+      return Cause.TOO_DEEP;
+    }
+    if (!citationsHold) {
+      return Cause.CITED_READ_CHANGED;
+    }
+    Revision latest = subject.recorded().latest();
+    Doubt claimed = latest == null ? null : latest.doubt();
+    boolean missing =
+        switch (presence(subject)) {
+          case LOADED -> false;
+          case MISSING -> true;
+          case EITHER -> claimed != null && claimed.cause() == Cause.HANDLER_MISSING;
+        };
+    if (missing) {
+      return Cause.HANDLER_MISSING;
+    }
+    Handler<?> handler = handler(subject);
+    boolean isFact = handler != null && handler.isFact();
+    return isFact && !last.isCancelled() && !isNewlyReplaced(subject) ? Cause.FACT_CHANGED : null;
+  }
+
+  /** Whoever replaces a fact's input vouches for it as the world then is, but not for ever. */
+  private boolean isNewlyReplaced(Subject subject) {
+    Ruling.Verdict verdict = rulings.verdict(subject.id());
+    Revision previous = subject.earlier().latest();
+    return chose(verdict, Choice.REPLACE)
+        && (previous == null || !Objects.equals(previous.verdict(), verdict));
+  }
+
+  private @Nullable Cause causeAfterRunning(Subject subject, Run last, Run run, String input) {
+    if (run.status() == Run.Status.REJECTED && last.isDone()) {
+      boolean rowMissing =
+          isEdit(subject) && Json.read(input, EditInput.class).kind() != EditInput.Kind.INSERT;
+      return rowMissing ? Cause.ROW_MISSING : Cause.NOW_REJECTED;
+    }
+    boolean threwAnew = run.status() == Run.Status.FAILED && (last.isDone() || last.isCancelled());
+    return threwAnew ? Cause.NOW_THROWS : null;
+  }
+
+  /** The last real run's results, with its writes to rows that are not there made dormant. */
+  private Run keep(Subject subject, Run last, String input) {
+    Rows rows = world.rows(subject.partition());
+    var writes = new ArrayList<Write>();
+    for (Write write : last.writes()) {
+      boolean dormant = write.setMask() != Cells.ALL && !rows.get(write.row()).exists();
+      writes.add(
+          new Write(
+              write.row(), write.setMask(), write.addMask(), write.values(), Cells.EMPTY, dormant));
+    }
+    return last.withWrites(writes).withReads(input, Reads.NONE);
+  }
+
+  /** The hash only finds what the decider was shown. Whether that is still so is checked here. */
+  private boolean isKept(Subject subject, Ruling.@Nullable Verdict verdict, String input) {
+    if (verdict == null || verdict.choice() != Choice.KEEP) {
+      return false;
+    }
+    for (Revision revision : subject.recorded().revisions()) {
+      if (revision.doubt() != null && revision.doubt().seen() == verdict.seen()) {
+        Run shown = revision.run();
+        return shown.input().equals(input)
+            && world.stillShows(subject.partition(), shown.reads())
+            && world.stillShows(shown.reads().citations());
+      }
+    }
+    return false;
+  }
+
+  private static boolean isEdit(Subject subject) {
+    return subject.action().handler().equals(Action.EDIT);
+  }
+
+  private @Nullable Handler<?> handler(Subject subject) {
+    Action action = subject.action();
+    return world
+        .catalog()
+        .ofPartition(subject.partition())
+        .handler(action.handler(), action.version());
+  }
+
+  private Presence presence(Subject subject) {
+    Handler<?> handler = handler(subject);
+    if (handler == null) {
+      return isEdit(subject) ? Presence.LOADED : Presence.MISSING;
+    }
+    Revision latest = subject.recorded().latest();
+    return latest == null ? Presence.LOADED : presence.apply(handler, latest.repair());
+  }
+
+  private Run execute(Subject subject, String input) {
+    return new Execution(world, subject).run(handler(subject), input);
+  }
+}

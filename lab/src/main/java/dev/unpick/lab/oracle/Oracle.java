@@ -1,0 +1,124 @@
+package dev.unpick.lab.oracle;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Store;
+import dev.unpick.sdk.Handler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays every partition's whole history in position order, and compares each action and each cell
+ * with what the engine made of it.
+ *
+ * <p>The replay is that of all the rulings together. From the engine's record of earlier repairs it
+ * takes only what cannot be computed: the run that a doubt keeps, the reads that a decider saw, and
+ * newly issued serial numbers. So a run after each repair checks every revision, and a run after
+ * the last one checks all that now counts.
+ */
+public final class Oracle {
+  /**
+   * One outside effect.
+   *
+   * @param first as its action first requested it; null if only a replay has
+   * @param right as it should now stand; null if it should not
+   */
+  public record Effect(EffectId id, Run.@Nullable Effect first, Run.@Nullable Effect right) {}
+
+  /** Whether a handler of the catalog was loaded while a repair was drafted. */
+  public enum Presence {
+    LOADED,
+    MISSING,
+    /** A deployment overlapped the repair, so both are right. */
+    EITHER
+  }
+
+  private final Catalog catalog;
+  private final List<Store> stores;
+  private final Rulings rulings;
+  private Consumer<Effect> effects = _ -> {};
+  private BiFunction<Handler<?>, Long, Presence> presence = (_, _) -> Presence.LOADED;
+  private boolean thorough;
+  private boolean callsInFlight;
+
+  private Oracle(Catalog catalog, List<Store> stores, Rulings rulings) {
+    this.catalog = catalog;
+    this.stores = stores;
+    this.rulings = rulings;
+  }
+
+  /**
+   * An oracle for stores that nothing else is using, and in which no history has expired.
+   *
+   * @param stores one replica of each partition, from partition 1 on
+   * @param repairs as {@code Control.Show} gives them, verdicts included, in any order. Plans and
+   *     discarded ones are ignored, and none may be partly published
+   */
+  public static Oracle of(Catalog catalog, List<? extends Store> stores, List<RepairView> repairs) {
+    if (stores.size() != catalog.partitionCount()) {
+      throw new IllegalArgumentException(
+          "Expected %d stores, found %d".formatted(catalog.partitionCount(), stores.size()));
+    }
+    return new Oracle(catalog, List.copyOf(stores), new Rulings(repairs));
+  }
+
+  /** Shows a visitor each effect that was first requested or should now stand, in serial order. */
+  public Oracle onEffect(Consumer<Effect> visitor) {
+    effects = visitor;
+    return this;
+  }
+
+  /** Says which handlers were loaded during which repair, by its id. By default, all were. */
+  public Oracle withDeployments(BiFunction<Handler<?>, Long, Presence> history) {
+    presence = history;
+    return this;
+  }
+
+  /**
+   * Also runs the handlers of actions whose reads are unchanged, to check what was recorded live.
+   * This is for small histories, and uses the calling thread alone.
+   */
+  public Oracle thoroughly() {
+    thorough = true;
+    return this;
+  }
+
+  /** Allows for live calls that have been sent and have not run yet. */
+  public Oracle withCallsInFlight() {
+    callsInFlight = true;
+    return this;
+  }
+
+  public Report check() {
+    if (thorough) {
+      return check(Runnable::run);
+    }
+    try (var readers = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      return check(readers);
+    }
+  }
+
+  private Report check(Executor readers) {
+    var findings = new Findings();
+    var world = new World(catalog, Watched.in(stores, readers));
+    var calls = new Calls(catalog, findings);
+    var judge = new Judge(world, rulings, presence, thorough);
+    var audit = new Audit(world, rulings, presence, findings);
+    var feeds = new ArrayList<Feed>();
+    stores.forEach(store -> feeds.add(new Feed(feeds.size() + 1, store, readers)));
+    new Replay(world, calls, judge, audit, effects).run(feeds);
+    calls.checkAllRan(callsInFlight);
+    Feed.onEach(
+        stores,
+        readers,
+        (partition, store) -> world.rows(partition).compareWith(store, partition, audit::wrongRow));
+    return audit.report();
+  }
+}

@@ -1,0 +1,173 @@
+package dev.unpick.lab.oracle;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Limits;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Write;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Rejection;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Table;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A row as one execution sees it: its stored cells under the handler's own writes. */
+final class ReplayRow implements Row {
+  private final Table table;
+  private final RowRef ref;
+  private final Cells stored;
+  private final Runnable onOperation;
+  private final Set<Reads.Guard> guards = new LinkedHashSet<>();
+  private long readMask;
+  private long setMask;
+
+  /** The values of the set cells, and the deltas of the others. */
+  private Cells own = Cells.EMPTY;
+
+  ReplayRow(Table table, RowRef ref, Cells stored, Runnable onOperation) {
+    this.table = table;
+    this.ref = ref;
+    this.stored = stored;
+    this.onOperation = onOperation;
+  }
+
+  long readMask() {
+    return readMask;
+  }
+
+  Cells valuesRead() {
+    return stored.only(readMask);
+  }
+
+  Set<Reads.Guard> guards() {
+    return guards;
+  }
+
+  /** Whether the handler has inserted or deleted it. */
+  boolean isReplaced() {
+    return setMask == Cells.ALL;
+  }
+
+  Optional<Write> write() {
+    long addMask = own.differences(Cells.EMPTY) & ~setMask;
+    return (setMask | addMask) == 0
+        ? Optional.empty()
+        : Optional.of(new Write(ref, setMask, addMask, own, stored.only(setMask), false));
+  }
+
+  private Value read(int cell) {
+    if (Cells.has(setMask, cell)) {
+      return own.get(cell);
+    }
+    readMask |= Cells.bit(cell);
+    long delta = own.get(cell).count();
+    return delta == 0 ? stored.get(cell) : Value.ofCount(stored.get(cell).count() + delta);
+  }
+
+  private int cellOf(Field<?> field) {
+    Execution.require(
+        field.table().name().equals(table.name())
+            && field.table().service().equals(table.service()),
+        "a field of another table");
+    return field.number();
+  }
+
+  private int cellOfExistingRow(Field<?> field) {
+    int cell = cellOf(field);
+    if (!exists()) {
+      throw new Rejection("There is no row " + ref.key());
+    }
+    return cell;
+  }
+
+  private int counterOfExistingRow(Field<?> field) {
+    Execution.require(field.type() == Field.Type.COUNTER, "not a counter");
+    return cellOfExistingRow(field);
+  }
+
+  @Override
+  public String key() {
+    return ref.key();
+  }
+
+  @Override
+  public boolean exists() {
+    onOperation.run();
+    return read(0).equals(Value.Flag.TRUE);
+  }
+
+  @Override
+  public <T> T get(Field<T> field) {
+    return find(field).orElseThrow(() -> new Rejection(ref.key() + " has no " + field));
+  }
+
+  @Override
+  public <T> Optional<T> find(Field<T> field) {
+    int cell = cellOf(field);
+    return exists() ? Optional.ofNullable(read(cell).as(field)) : Optional.empty();
+  }
+
+  @Override
+  public boolean has(Field<?> field) {
+    int cell = cellOf(field);
+    return exists()
+        && (field.type() == Field.Type.COUNTER || !read(cell).equals(Value.Missing.ABSENT));
+  }
+
+  @Override
+  public Row insert() {
+    delete();
+    own = Cells.of(Value.Flag.TRUE);
+    return this;
+  }
+
+  @Override
+  public void delete() {
+    onOperation.run();
+    setMask = Cells.ALL;
+    own = Cells.EMPTY;
+  }
+
+  @Override
+  public <T> Row set(Field<T> field, @Nullable T value) {
+    return put(field, Value.of(field, value));
+  }
+
+  @Override
+  public Row clear(Field<?> field) {
+    return put(field, Value.Missing.ABSENT);
+  }
+
+  Row put(Field<?> field, Value value) {
+    int cell = cellOfExistingRow(field);
+    Execution.require(
+        !(value instanceof Value.Text(String text)) || text.length() <= Limits.VALUE_CHARS,
+        "a value that is too long");
+    setMask |= Cells.bit(cell);
+    own = own.with(cell, value);
+    return this;
+  }
+
+  @Override
+  public Row add(Field<Long> counter, long delta) {
+    int cell = counterOfExistingRow(counter);
+    own = own.with(cell, Value.ofCount(own.get(cell).count() + delta));
+    return this;
+  }
+
+  @Override
+  public boolean atLeast(Field<Long> counter, long floor) {
+    int cell = counterOfExistingRow(counter);
+    long rest = floor - own.get(cell).count();
+    if (Cells.has(setMask, cell)) {
+      return own.get(cell).count() >= floor;
+    }
+    boolean held = stored.get(cell).count() >= rest;
+    guards.add(new Reads.Guard(ref, cell, rest, held));
+    return held;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.unpick.lab.oracle;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Ruling;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The rulings in force after the repairs that are done. */
+final class Rulings {
+  private final List<Ruling.Revoke> revocations = new ArrayList<>();
+  private final Map<ActionId, Ruling.Verdict> verdicts = new HashMap<>();
+  private final Map<Long, Long> orders = new HashMap<>();
+
+  Rulings(List<RepairView> repairs) {
+    repairs.stream()
+        .filter(repair -> repair.state() == RepairView.State.DONE)
+        .sorted(Comparator.comparingLong(RepairView::order))
+        .forEach(
+            repair -> {
+              orders.put(repair.id(), repair.order());
+              repair.rulings().forEach(this::add);
+            });
+  }
+
+  private void add(Ruling ruling) {
+    switch (ruling) {
+      case Ruling.Revoke revoke -> revocations.add(revoke);
+      case Ruling.Reinstate(String principal) ->
+          revocations.removeIf(revoke -> revoke.principal().equals(principal));
+      case Ruling.Verdict verdict -> verdicts.merge(verdict.action(), verdict, Rulings::supersede);
+    }
+  }
+
+  /** To keep an action whose input was replaced is to keep it with that input. */
+  private static Ruling.Verdict supersede(Ruling.Verdict old, Ruling.Verdict next) {
+    return next.choice() == Ruling.Choice.KEEP
+        ? new Ruling.Verdict(next.action(), next.choice(), old.input(), next.seen())
+        : next;
+  }
+
+  boolean isRevoked(Action action) {
+    if (action.origin() instanceof Origin.Request request) {
+      for (Ruling.Revoke revoke : revocations) {
+        boolean named =
+            request.principal().equals(revoke.principal())
+                || request.via().contains(revoke.principal());
+        long time = action.wallMicros();
+        if (named && time >= revoke.sinceMicros() && time < revoke.untilMicros()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  Ruling.@Nullable Verdict verdict(ActionId action) {
+    return verdicts.isEmpty() ? null : verdicts.get(action);
+  }
+
+  /** A repair's place among those that are done, from 1, or 0 if it is not done. */
+  long order(long repair) {
+    return orders.getOrDefault(repair, 0L);
+  }
+}
