@@ -1,0 +1,53 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.node.replica.ReplicaStatus.State;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides, for one replica and about once a second, whether it should hand its leadership over. */
+final class Balancer {
+  /** A node that has only just started is slow, and may be about to die again. */
+  static final int FIT_ROUNDS = 5;
+
+  private static final long MAX_LAG_ENTRIES = 200;
+
+  private int fitRounds;
+
+  /** Whether it is worth asking the other replicas how they are. */
+  boolean isRestless(ReplicaStatus own, String preferred) {
+    boolean leads = own.node().equals(own.leader());
+    if (!leads) {
+      fitRounds = 0;
+    }
+    return leads && (own.problem() != null || !own.node().equals(preferred));
+  }
+
+  Optional<String> successor(ReplicaStatus own, String preferred, List<ReplicaStatus> all) {
+    boolean preferredIsFit =
+        all.stream().anyMatch(other -> other.node().equals(preferred) && isFit(other, own));
+    boolean mustLeave = own.problem() != null && bestSuccessor(own, all).isPresent();
+    fitRounds = preferredIsFit || mustLeave ? fitRounds + 1 : 0;
+    if (fitRounds < (mustLeave ? 2 : FIT_ROUNDS)) {
+      return Optional.empty();
+    }
+    fitRounds = 0;
+    return preferredIsFit ? Optional.of(preferred) : bestSuccessor(own, all);
+  }
+
+  static Optional<String> bestSuccessor(ReplicaStatus own, List<ReplicaStatus> all) {
+    return all.stream()
+        .filter(other -> isFit(other, own))
+        .max(Comparator.comparingLong(ReplicaStatus::appliedIndex))
+        .map(ReplicaStatus::node);
+  }
+
+  private static boolean isFit(ReplicaStatus other, ReplicaStatus own) {
+    return other.state() == State.FOLLOWER
+        && other.problem() == null
+        && !other.node().equals(own.node())
+        && own.members().contains(other.node())
+        && own.node().equals(other.leader())
+        && other.appliedIndex() + MAX_LAG_ENTRIES >= own.appliedIndex();
+  }
+}

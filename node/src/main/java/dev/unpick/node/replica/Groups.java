@@ -1,0 +1,79 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.core.Machine;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.node.transport.ReplySink;
+import dev.unpick.replication.link.Address;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every group of the cluster, as seen from one node. Any thread may call it, and only opening and
+ * closing block. Futures complete on a replica's or the network's thread, so move to your own
+ * before doing any work.
+ */
+public interface Groups extends AutoCloseable {
+  /**
+   * Listens for peers and starts this node's replicas, without waiting for them to be ready.
+   *
+   * @throws IOException if the port or the data folder is taken
+   */
+  static Groups open(GroupsConfig config) throws IOException {
+    return new HostedGroups(config, Machine::open);
+  }
+
+  /**
+   * Runs commands, in order, on the group's leader, wherever that is. It waits out an election.
+   *
+   * @return one reply for each command, never an exception. After {@link Problem#OVERLOADED}
+   *     nothing was done; after {@link Problem#UNAVAILABLE} a command may still take effect.
+   */
+  default CompletableFuture<List<Reply>> execute(int group, List<? extends Command> commands) {
+    return execute(group, commands, ReplySink.NONE);
+  }
+
+  /**
+   * The same, and also gives out each reply by itself. If this node leads the group, a command that
+   * has to wait then holds up no other. Replies from another node arrive together.
+   */
+  CompletableFuture<List<Reply>> execute(
+      int group, List<? extends Command> commands, ReplySink each);
+
+  /** The best guess at the group's leader, or null while it is known to have none. */
+  @Nullable String leader(int group);
+
+  /** The replicas on this node. */
+  List<ReplicaStatus> localStatus();
+
+  /** Asks each replica of a group, for up to a second. Silent ones are listed as unreachable. */
+  CompletableFuture<List<ReplicaStatus>> status(int group);
+
+  /**
+   * Makes these nodes the group's replicas. New ones must be running, and the result waits until
+   * they have caught up. It is safe to repeat.
+   */
+  CompletableFuture<?> changeReplicas(int group, List<String> nodes);
+
+  /**
+   * Tells the group's other replicas to stop waiting for nodes that are gone for good. Whatever
+   * only those held is lost. It fails if one of them still answers, or the group has a leader.
+   */
+  CompletableFuture<?> resumeWithout(int group, Set<String> gone);
+
+  /** Takes up a changed cluster file, and starts the replicas that it newly puts on this node. */
+  void reconfigure(Map<String, Address> peers, Placement placement);
+
+  /** The time that machines are given. It does not follow jumps of the system clock. */
+  InstantSource clock();
+
+  /** A planned stop: hands over each leadership, saves a snapshot of each replica, and closes. */
+  @Override
+  void close();
+}

@@ -1,0 +1,70 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.connectors.ConnectorConfig;
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.replication.jraft.JraftReplication;
+import dev.unpick.replication.link.LinkConfig;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node needs to run its replicas.
+ *
+ * @param links this node's name, its one port for peers, their addresses, the secret and TLS
+ * @param data this node's own folder
+ * @param storeMemoryBytes for each replica's store
+ * @param snapshotBytes how much log a replica applies between snapshots; it keeps twice that
+ * @param marks memory-backed storage for the marks that prove disks current, if there is any
+ */
+public record GroupsConfig(
+    LinkConfig links,
+    Path data,
+    Placement placement,
+    Catalog catalog,
+    Settings settings,
+    Map<String, ConnectorConfig> connectors,
+    long storeMemoryBytes,
+    long snapshotBytes,
+    @Nullable Path marks) {
+
+  private static final long MIN_STORE_BYTES = 4 << 20;
+  private static final long MAX_STORE_BYTES = 512 << 20;
+  private static final long SNAPSHOT_BYTES = 128 << 20;
+
+  /** The usual set-up, in which this node's stores share a third of the heap. */
+  public static GroupsConfig of(
+      LinkConfig links,
+      Path data,
+      Placement placement,
+      Catalog catalog,
+      Settings settings,
+      Map<String, ConnectorConfig> connectors) {
+    int replicas = Math.max(1, placement.groupsOn(links.self()).size());
+    long share = Runtime.getRuntime().maxMemory() / 3 / replicas;
+    return new GroupsConfig(
+        links,
+        data,
+        placement,
+        catalog,
+        settings,
+        connectors,
+        Math.clamp(share, MIN_STORE_BYTES, MAX_STORE_BYTES),
+        SNAPSHOT_BYTES,
+        JraftReplication.defaultMarks());
+  }
+
+  /** Everything that a node keeps of one group. */
+  public static Path replicaFolder(Path data, int group) {
+    return data.resolve("group-" + group);
+  }
+
+  /**
+   * A replica's store. After a planned stop, its checkpoint holds all that the replica applied. A
+   * checkpoint with log index 0 that is installed before the first start becomes the initial state.
+   */
+  public static Path storeFolder(Path data, int group) {
+    return replicaFolder(data, group).resolve("store");
+  }
+}

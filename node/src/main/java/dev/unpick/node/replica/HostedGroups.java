@@ -1,0 +1,255 @@
+package dev.unpick.node.replica;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.unpick.connectors.Connectors;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Reply;
+import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.node.transport.Courier;
+import dev.unpick.node.transport.Leaders;
+import dev.unpick.node.transport.ReplySink;
+import dev.unpick.node.transport.Router;
+import dev.unpick.replication.disk.Durable;
+import dev.unpick.replication.jraft.JraftReplication;
+import dev.unpick.replication.link.Address;
+import dev.unpick.replication.link.Lane;
+import dev.unpick.replication.link.Links;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires one node's links, replicas, transport and connectors together. */
+final class HostedGroups implements Groups {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedGroups.class);
+
+  private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(2);
+  private static final Duration ATTEMPTS_LIMIT = Duration.ofSeconds(3);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+
+  /** For encoding and decoding, which must stay off the replicas' threads and the event loop. */
+  private static final Executor WORKERS = Thread::startVirtualThread;
+
+  private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Balancer> balancers = new ConcurrentHashMap<>();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final ScheduledExecutorService upkeep =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("replica-upkeep").daemon().factory());
+  private final FileChannel folderLock;
+  private final Links links;
+  private final Leaders leaders;
+  private final Router router;
+
+  private final Dispatcher dispatcher;
+  private final Admin admin;
+  private final Services services;
+  private volatile Placement placement;
+
+  HostedGroups(GroupsConfig config, Services.Machines machines) throws IOException {
+    placement = config.placement();
+    var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
+    Connectors connectors = Connectors.open(config.connectors(), System.getenv(), clock);
+    folderLock = lock(config.data());
+    try {
+      links = Links.open(config.links());
+    } catch (IOException | RuntimeException e) {
+      folderLock.close();
+      throw e;
+    }
+    leaders = new Leaders(links.self(), group -> placement.nodesOf(group), replicas::get);
+    router = new Router(links, leaders, WORKERS);
+    var courier = new Courier(links, leaders);
+    dispatcher = new Dispatcher(connectors, router, clock);
+    admin = new Admin(links, replicas, () -> placement, WORKERS);
+    services =
+        new Services(
+            config,
+            new JraftReplication(links, config.marks()),
+            machines,
+            clock,
+            new DiskSpace(Files.getFileStore(config.data()), links.self()),
+            courier,
+            dispatcher,
+            admin::survey);
+    links.serve(Lane.COMMANDS, router);
+    links.serve(Lane.MESSAGES, courier);
+    links.serve(Lane.ADMIN, admin);
+    startReplicas();
+    var _ = upkeep.scheduleWithFixedDelay(this::keepUp, 0, 1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public CompletableFuture<List<Reply>> execute(
+      int group, List<? extends Command> commands, ReplySink each) {
+    return router.execute(group, commands, each);
+  }
+
+  @Override
+  public @Nullable String leader(int group) {
+    return leaders.known(group);
+  }
+
+  @Override
+  public List<ReplicaStatus> localStatus() {
+    return replicas.values().stream().map(Replica::status).toList();
+  }
+
+  @Override
+  public CompletableFuture<List<ReplicaStatus>> status(int group) {
+    return admin
+        .survey(group)
+        .thenApply(
+            all -> {
+              all.stream()
+                  .filter(status -> status.state() == State.LEADER)
+                  .forEach(status -> leaders.confirm(group, status.node()));
+              return all;
+            });
+  }
+
+  @Override
+  public CompletableFuture<?> changeReplicas(int group, List<String> nodes) {
+    return admin.changeReplicas(group, nodes);
+  }
+
+  @Override
+  public CompletableFuture<?> resumeWithout(int group, Set<String> gone) {
+    return admin.resumeWithout(group, gone);
+  }
+
+  @Override
+  public void reconfigure(Map<String, Address> peers, Placement changed) {
+    links.setAddresses(peers);
+    placement = changed;
+    startReplicas();
+  }
+
+  @Override
+  public InstantSource clock() {
+    return services.clock();
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      upkeep.shutdown();
+      awaitAll(replicas.entrySet().stream().map(it -> retire(it.getKey(), it.getValue())).toList());
+      dispatcher.close(ATTEMPTS_LIMIT);
+      awaitAll(replicas.values().stream().map(Replica::snapshot).toList());
+      halt();
+    }
+  }
+
+  /** Stops with no handover and no snapshot. */
+  void halt() {
+    closed.set(true);
+    upkeep.shutdown();
+    router.close();
+    links.close();
+    replicas.values().forEach(Replica::stop);
+    try (folderLock) {
+      for (Replica replica : replicas.values()) {
+        if (!replica.awaitStop(STOP_LIMIT)) {
+          LOG.warn("A replica's thread did not stop");
+        }
+      }
+      services.replication().close();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      LOG.warn("The data folder could not be unlocked", e);
+    }
+  }
+
+  private synchronized void startReplicas() {
+    for (int group : placement.groupsOn(links.self())) {
+      if (!replicas.containsKey(group)) {
+        var replica = new Replica(group, services, () -> placement.nodesOf(group));
+        replicas.put(group, replica);
+        replica.start();
+      }
+    }
+  }
+
+  private void keepUp() {
+    services.diskSpace().measure();
+    replicas.forEach(
+        (group, replica) -> {
+          try {
+            replica.dropDamagedCopy();
+            balance(group, replica);
+          } catch (RuntimeException e) {
+            LOG.warn("group-{}: upkeep failed", group, e);
+          }
+        });
+  }
+
+  private void balance(int group, Replica replica) {
+    Balancer balancer = balancers.computeIfAbsent(group, _ -> new Balancer());
+    ReplicaStatus own = replica.status();
+    String preferred = placement.nodesOf(group).getFirst();
+    if (balancer.isRestless(own, preferred)) {
+      var _ =
+          admin
+              .survey(group)
+              .thenAcceptAsync(
+                  all -> balancer.successor(own, preferred, all).ifPresent(replica::handOver),
+                  upkeep);
+    }
+  }
+
+  private CompletableFuture<?> retire(int group, Replica replica) {
+    ReplicaStatus own = replica.status();
+    replica.announceStop();
+    if (!own.node().equals(own.leader())) {
+      return CompletableFuture.completedFuture(own);
+    }
+    return admin
+        .survey(group)
+        .thenAcceptAsync(
+            all ->
+                Balancer.bestSuccessor(own, all)
+                    .ifPresent(
+                        successor -> {
+                          replica.handOver(successor);
+                          Waiting.until(() -> successor.equals(replica.leader()), HANDOVER_LIMIT);
+                        }),
+            WORKERS);
+  }
+
+  private static void awaitAll(List<? extends CompletableFuture<?>> steps) {
+    CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
+        .orTimeout(STOP_LIMIT.toSeconds(), TimeUnit.SECONDS)
+        .handle((_, error) -> error == null)
+        .join();
+  }
+
+  private static FileChannel lock(Path data) throws IOException {
+    Durable.createDirectories(data);
+    FileChannel channel = FileChannel.open(data.resolve("replicas.lock"), CREATE, WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException("Another node is using the data folder " + data);
+    }
+    return channel;
+  }
+}

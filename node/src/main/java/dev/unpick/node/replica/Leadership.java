@@ -1,0 +1,203 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.store.Batch;
+import dev.unpick.storage.error.StoreException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's spells as leader, on its thread. Each term gets one machine. To replace a spoiled
+ * one, the replica stands for election again, which also decides every proposal still in flight.
+ */
+final class Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
+  private static final long IDLE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long HANDOVER_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long COMPLAINT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private record Complaint(String text, long untilNanos) {}
+
+  private final RunningReplica replica;
+  private final Services services;
+  private final Inbox inbox;
+  private @Nullable Tenure tenure;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private volatile boolean serving;
+  private volatile @Nullable Complaint complaint;
+
+  Leadership(RunningReplica replica, Services services, Inbox inbox) {
+    this.replica = replica;
+    this.services = services;
+    this.inbox = inbox;
+  }
+
+  boolean isServing() {
+    return serving;
+  }
+
+  /** Why a machine failed lately, if one did. */
+  @Nullable String problem() {
+    Complaint last = complaint;
+    return last != null && System.nanoTime() - last.untilNanos() < 0 ? last.text() : null;
+  }
+
+  void start(long term) {
+    end("The leader changed");
+    var started = new Tenure(term);
+    tenure = started;
+    started.guard(started::open);
+  }
+
+  void end(String reason) {
+    if (tenure != null) {
+      tenure.dropMachine(reason);
+      tenure = null;
+    }
+  }
+
+  /** Does what is due, and returns how many nanoseconds the thread may then sleep. */
+  long step() {
+    return tenure == null ? IDLE_NANOS : tenure.step();
+  }
+
+  /** Lets the commands in progress finish, and then has another replica take over. */
+  void handOver(String node) {
+    if (tenure != null && tenure.successor == null) {
+      tenure.successor = node;
+      tenure.leaveAtNanos = System.nanoTime() + HANDOVER_NANOS;
+      inbox.close();
+      if (tenure.driver != null) {
+        tenure.driver.retire();
+      }
+    }
+  }
+
+  /** One term. What comes back after its machine has been dropped is ignored. */
+  private final class Tenure implements MachineDriver.Host {
+    private final long term;
+    private final long beganNanos = System.nanoTime();
+    private @Nullable MachineDriver driver;
+    private @Nullable String successor;
+    private long leaveAtNanos;
+
+    Tenure(long term) {
+      this.term = term;
+    }
+
+    void open() {
+      GroupsConfig config = services.config();
+      long now = services.clock().micros();
+      Machine machine =
+          services
+              .machines()
+              .open(
+                  replica.group(), config.catalog(), config.settings(), replica.store(), term, now);
+      driver = new MachineDriver(machine, this, inbox, services.clock());
+      inbox.open();
+      serving = true;
+    }
+
+    long step() {
+      long sleep = IDLE_NANOS;
+      try {
+        sleep = driver == null ? sleep : driver.step();
+      } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
+        spoil(e);
+      }
+      if (driver != null && successor == null) {
+        return sleep;
+      }
+      long patience = leaveAtNanos - System.nanoTime();
+      if (patience > 0 && (driver == null || !driver.isAtRest())) {
+        return Math.min(sleep, patience);
+      }
+      end("The leader was handing over");
+      if (successor == null || !replica.log().transferLeadership(successor)) {
+        replica.log().standAgain(term);
+      }
+      return IDLE_NANOS;
+    }
+
+    @Override
+    public int propose(Batch batch, Runnable applied) {
+      return replica.propose(
+          term, batch, () -> resume(applied), reason -> resume(() -> giveUp(reason)));
+    }
+
+    @Override
+    public void confirmLeadership(Runnable confirmed) {
+      Runnable denied = () -> giveUp("A majority did not confirm the leader");
+      var _ =
+          replica
+              .log()
+              .confirmLeadership(term)
+              .thenAccept(yes -> replica.post(() -> resume(yes ? confirmed : denied)));
+    }
+
+    @Override
+    public void send(Output.Send message) {
+      services.courier().send(message.group(), message.message());
+    }
+
+    @Override
+    public void dispatch(List<Attempt> attempts) {
+      services.dispatcher().dispatch(replica.group(), attempts);
+    }
+
+    @Override
+    public @Nullable String writeRefusal() {
+      return services.diskSpace().shortage();
+    }
+
+    private void resume(Runnable action) {
+      if (driver != null) {
+        guard(action);
+      }
+    }
+
+    private void guard(Runnable action) {
+      try {
+        action.run();
+      } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
+        spoil(e);
+      }
+    }
+
+    private void spoil(Throwable error) {
+      if (error instanceof StoreException damage) {
+        throw damage;
+      }
+      LOG.error("{}: the machine failed, and is being replaced", replica.name(), error);
+      complaint =
+          new Complaint("Its machine failed: " + error, System.nanoTime() + COMPLAINT_NANOS);
+      giveUp("The leader hit an internal error");
+    }
+
+    private void giveUp(String reason) {
+      dropMachine(reason);
+      long now = System.nanoTime();
+      boolean shortLived = now - beganNanos < IDLE_NANOS;
+      backoffNanos = shortLived ? Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS) : MIN_BACKOFF_NANOS;
+      leaveAtNanos = now + backoffNanos;
+    }
+
+    private void dropMachine(String reason) {
+      inbox.close();
+      serving = false;
+      MachineDriver dropped = driver;
+      driver = null;
+      if (dropped != null) {
+        dropped.abandon(reason);
+      }
+    }
+  }
+}

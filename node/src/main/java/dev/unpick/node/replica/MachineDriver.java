@@ -1,0 +1,231 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.core.Ready;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.store.Batch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one machine on its replica's thread: feeds it, proposes what it drains, and releases its
+ * outputs once the state behind them is committed. Any exception from here spoils the machine.
+ */
+final class MachineDriver {
+  private static final int MAX_UNSETTLED_DRAINS = 8;
+  private static final long MAX_UNSETTLED_BYTES = 8 << 20;
+  private static final int MAX_INPUTS_PER_DRAIN = 2048;
+  private static final long MAX_INPUT_BYTES_PER_DRAIN = 2 << 20;
+
+  private static final long BUSY_TICK_NANOS = 10_000_000;
+  private static final long IDLE_TICK_NANOS = 50_000_000;
+  private static final long IDLE_AFTER_NANOS = 1_000_000_000;
+
+  /** What the driver needs of its replica. Callbacks come later, on the replica's thread. */
+  interface Host {
+    /** Returns the size of the entry. The callback follows the batch into the store. */
+    int propose(Batch batch, Runnable applied);
+
+    void confirmLeadership(Runnable confirmed);
+
+    void send(Output.Send message);
+
+    void dispatch(List<Attempt> attempts);
+
+    /** Why new writes must be refused, if they must. */
+    @Nullable String writeRefusal();
+  }
+
+  /** One drain's outputs, held until they may leave. */
+  private static final class Drain {
+    final List<Output> outputs;
+    int bytes;
+    boolean vouchedFor;
+
+    Drain(List<Output> outputs) {
+      this.outputs = outputs;
+    }
+  }
+
+  private final Machine machine;
+  private final Host host;
+  private final Inbox inbox;
+  private final SteadyClock clock;
+  private final Tickets tickets = new Tickets();
+  private final Pacer pacer = new Pacer(System.nanoTime());
+  private final Deque<Drain> unsettled = new ArrayDeque<>();
+  private long unsettledBytes;
+  private int inputs;
+  private long inputBytes;
+  private boolean undrained = true;
+  private boolean mayHaveWork = true;
+  private boolean workedSinceDrain;
+  private boolean retiring;
+  private long nextTickNanos = System.nanoTime();
+  private long lastOutputNanos = System.nanoTime();
+
+  MachineDriver(Machine machine, Host host, Inbox inbox, SteadyClock clock) {
+    this.machine = machine;
+    this.host = host;
+    this.inbox = inbox;
+    this.clock = clock;
+  }
+
+  /** Does what is due, and returns how many nanoseconds the thread may then sleep. */
+  long step() {
+    long nowNanos = System.nanoTime();
+    tickets.expire(nowNanos);
+    if (unsettled.size() >= MAX_UNSETTLED_DRAINS || unsettledBytes >= MAX_UNSETTLED_BYTES) {
+      return BUSY_TICK_NANOS;
+    }
+    long now = clock.micros();
+    feed(now);
+    if (nowNanos - nextTickNanos >= 0) {
+      boolean idle = nowNanos - lastOutputNanos > IDLE_AFTER_NANOS && tickets.isEmpty();
+      nextTickNanos = nowNanos + (idle ? IDLE_TICK_NANOS : BUSY_TICK_NANOS);
+      if (!retiring) {
+        machine.tick(now);
+        undrained = true;
+        mayHaveWork = true;
+      }
+    }
+    if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
+      mayHaveWork = machine.work(now);
+      workedSinceDrain = true;
+      undrained = true;
+    }
+    if (undrained && (isFull() || pacer.nanosUntilDue(System.nanoTime()) <= 0)) {
+      drain();
+    }
+    return sleepNanos();
+  }
+
+  /** Stops ticks and repair, so that the log can come to rest for a handover. */
+  void retire() {
+    retiring = true;
+  }
+
+  boolean isAtRest() {
+    return !undrained && unsettled.isEmpty() && tickets.isEmpty();
+  }
+
+  void abandon(String reason) {
+    tickets.giveUpAll(reason);
+  }
+
+  private boolean isFull() {
+    return inputs >= MAX_INPUTS_PER_DRAIN || inputBytes >= MAX_INPUT_BYTES_PER_DRAIN;
+  }
+
+  private void feed(long now) {
+    // Messages and requests take turns, so that a flood of one cannot starve the other.
+    while (!isFull()) {
+      byte[] message = inbox.pollMessage();
+      if (message != null) {
+        machine.receive(message, now);
+        count(1, message.length);
+      }
+      Request request = inbox.pollRequest();
+      if (request != null) {
+        submit(request, now);
+        count(request.size(), request.roughBytes);
+      } else if (message == null) {
+        return;
+      }
+    }
+  }
+
+  private void submit(Request request, long now) {
+    String refusal = host.writeRefusal();
+    long ticket = tickets.issue(request);
+    for (Command command : request.commands) {
+      if (refusal != null && command instanceof Command.Write) {
+        tickets.answer(ticket++, Reply.refuse(Problem.OVERLOADED, refusal));
+      } else {
+        machine.submit(ticket++, command, now);
+      }
+    }
+  }
+
+  private void count(int newInputs, long bytes) {
+    inputs += newInputs;
+    inputBytes += bytes;
+    undrained = true;
+    mayHaveWork = true;
+  }
+
+  private void drain() {
+    Ready ready = machine.drain(clock.micros());
+    undrained = false;
+    workedSinceDrain = false;
+    inputs = 0;
+    inputBytes = 0;
+    Batch batch = ready.batch();
+    if (batch == null && ready.outputs().isEmpty()) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    lastOutputNanos = startNanos;
+    var drain = new Drain(ready.outputs());
+    unsettled.add(drain);
+    if (batch != null) {
+      pacer.sent(startNanos);
+      drain.bytes = host.propose(batch, () -> applied(drain, batch.id(), startNanos));
+      unsettledBytes += drain.bytes;
+    } else if (ready.needsBarrier()) {
+      pacer.sent(startNanos);
+      host.confirmLeadership(() -> release(drain));
+    } else {
+      release(drain);
+    }
+  }
+
+  private void applied(Drain drain, long batch, long startNanos) {
+    pacer.committedAfter(System.nanoTime() - startNanos);
+    release(drain);
+    machine.committed(batch);
+    mayHaveWork = true;
+  }
+
+  private void release(Drain vouchedFor) {
+    vouchedFor.vouchedFor = true;
+    while (!unsettled.isEmpty() && unsettled.getFirst().vouchedFor) {
+      Drain drain = unsettled.removeFirst();
+      unsettledBytes -= drain.bytes;
+      emit(drain.outputs);
+    }
+  }
+
+  private void emit(List<Output> outputs) {
+    List<Attempt> attempts = new ArrayList<>();
+    for (Output output : outputs) {
+      switch (output) {
+        case Output.Respond(long ticket, Reply reply) -> tickets.answer(ticket, reply);
+        case Output.Send message -> host.send(message);
+        case Output.Dispatch(Attempt attempt) -> attempts.add(attempt);
+      }
+    }
+    if (!attempts.isEmpty()) {
+      host.dispatch(attempts);
+    }
+  }
+
+  private long sleepNanos() {
+    if (mayHaveWork && !retiring) {
+      return 0;
+    }
+    long nowNanos = System.nanoTime();
+    if (undrained) {
+      // Arrivals do not wake the thread now: they could not leave before the next drain anyway.
+      return inbox.isEmpty() ? pacer.nanosUntilDue(nowNanos) : 0;
+    }
+    return inbox.wakeOnArrival() ? nextTickNanos - nowNanos : 0;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Reply;
+import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.node.transport.LocalReplica;
+import dev.unpick.node.transport.ReplySink;
+import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.storage.error.CorruptStoreException;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread of one replica, which keeps it running. After a failure, such as a full disk, it opens
+ * the same files again. If they are damaged it starts empty, and the group's leader refills it.
+ */
+final class Replica implements LocalReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  private final int group;
+  private final Services services;
+  private final Supplier<List<String>> placedOn;
+  private final Thread thread;
+  private final Inbox inbox;
+  private volatile @Nullable RunningReplica running;
+  private volatile @Nullable String failure;
+  private volatile boolean stopping;
+  private volatile boolean stopped;
+
+  Replica(int group, Services services, Supplier<List<String>> placedOn) {
+    this.group = group;
+    this.services = services;
+    this.placedOn = placedOn;
+    thread = Thread.ofPlatform().name("replica-" + group).daemon().unstarted(this::run);
+    inbox = new Inbox(thread);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  @Override
+  public CompletableFuture<List<Reply>> submit(List<? extends Command> commands, ReplySink each) {
+    return inbox.submit(commands, each);
+  }
+
+  @Override
+  public boolean deliver(byte[] message) {
+    return inbox.offer(message);
+  }
+
+  @Override
+  public @Nullable String leader() {
+    RunningReplica current = running;
+    return current == null ? null : current.log().leader();
+  }
+
+  ReplicaStatus status() {
+    RunningReplica current = running;
+    if (stopping || current == null) {
+      State state = stopping ? State.STOPPING : failure == null ? State.STARTING : State.FAILED;
+      return ReplicaStatus.idle(group, services.self(), state, failure);
+    }
+    return current.status();
+  }
+
+  ReplicatedLog logOrThrow() {
+    RunningReplica current = running;
+    if (current == null) {
+      throw new IllegalStateException("The replica on " + services.self() + " is not running");
+    }
+    return current.log();
+  }
+
+  void handOver(String successor) {
+    RunningReplica current = running;
+    if (current != null) {
+      current.handOver(successor);
+    }
+  }
+
+  /** Tells the others not to hand their leadership to this replica. */
+  void announceStop() {
+    stopping = true;
+  }
+
+  CompletableFuture<Boolean> snapshot() {
+    RunningReplica current = running;
+    return current == null ? CompletableFuture.completedFuture(false) : current.log().snapshot();
+  }
+
+  void stop() {
+    stopped = true;
+    LockSupport.unpark(thread);
+  }
+
+  boolean awaitStop(Duration limit) throws InterruptedException {
+    return thread.join(limit);
+  }
+
+  /** Drops the copy that was kept from a rebuild, once the replica no longer lacks anything. */
+  void dropDamagedCopy() {
+    if (Files.exists(damagedCopy()) && status().healthy()) {
+      Folders.delete(damagedCopy());
+    }
+  }
+
+  private void run() {
+    while (!stopped) {
+      try (var replica = new RunningReplica(group, services, inbox)) {
+        try {
+          replica.open(placedOn.get());
+          running = replica;
+          failure = null;
+          while (!stopped) {
+            replica.turn();
+          }
+        } finally {
+          running = null;
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        recover(e);
+      }
+    }
+  }
+
+  private void recover(Throwable error) {
+    boolean damaged = isDamage(error);
+    String description = (damaged ? "Its files are damaged: " : "It failed: ") + error.getMessage();
+    if (!description.equals(failure)) {
+      LOG.error("group-{}: the replica has stopped", group, error);
+    }
+    failure = description;
+    if (!damaged) {
+      pause();
+      return;
+    }
+    while (!stopped && !setAside()) {
+      pause();
+    }
+  }
+
+  /**
+   * Damaged files may still be the best that exist, so they stay in place unless a majority of the
+   * group is running without them.
+   */
+  private boolean setAside() {
+    List<ReplicaStatus> all = services.survey().apply(group).join();
+    if (all.stream().filter(ReplicaStatus::running).count() <= placedOn.get().size() / 2) {
+      return false;
+    }
+    try {
+      Folders.delete(damagedCopy());
+      Files.move(GroupsConfig.replicaFolder(services.config().data(), group), damagedCopy());
+      LOG.warn("group-{}: rebuilding from peers. The old files are in {}", group, damagedCopy());
+      return true;
+    } catch (IOException | RuntimeException e) {
+      failure = "Its damaged files cannot be moved aside: " + e.getMessage();
+      return false;
+    }
+  }
+
+  private Path damagedCopy() {
+    Path folder = GroupsConfig.replicaFolder(services.config().data(), group);
+    return folder.resolveSibling(folder.getFileName() + ".damaged");
+  }
+
+  private void pause() {
+    long deadline = System.nanoTime() + RETRY.toNanos();
+    while (!stopped && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(deadline - System.nanoTime());
+    }
+  }
+
+  private static boolean isDamage(Throwable error) {
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CorruptionException || cause instanceof CorruptStoreException) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

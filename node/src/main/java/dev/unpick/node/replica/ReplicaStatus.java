@@ -1,0 +1,55 @@
+package dev.unpick.node.replica;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica, as it sees itself.
+ *
+ * @param members the group's replicas according to this one's log
+ * @param queuedCommands those that wait for the leader's thread
+ * @param problem in words for an operator, if there is one
+ */
+public record ReplicaStatus(
+    int group,
+    String node,
+    State state,
+    @Nullable String leader,
+    long term,
+    long lastIndex,
+    long appliedIndex,
+    List<String> members,
+    int queuedCommands,
+    @Nullable String problem) {
+
+  /** What a replica is doing. */
+  public enum State {
+    /** It takes commands. */
+    LEADER,
+    /** It follows, or takes part in an election, or has won one and is not serving yet. */
+    FOLLOWER,
+    /** It knows what its disk may have lost, and is fetching that. */
+    CATCHING_UP,
+    /** Its disk may be empty or rolled back, and it waits to hear from the others. */
+    UNPROVEN,
+    STARTING,
+    STOPPING,
+    /** It has stopped on an error, and keeps trying to start again. */
+    FAILED,
+    UNREACHABLE
+  }
+
+  static ReplicaStatus idle(int group, String node, State state, @Nullable String problem) {
+    return new ReplicaStatus(group, node, state, null, 0, 0, 0, List.of(), 0, problem);
+  }
+
+  /** Whether it counts fully towards its group's majority. */
+  public boolean healthy() {
+    return state == State.LEADER || state == State.FOLLOWER;
+  }
+
+  /** Whether its files opened without damage. */
+  boolean running() {
+    return healthy() || state == State.CATCHING_UP || state == State.UNPROVEN;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.unpick.node.replica;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.unpick.storage.Checkpoint;
+import dev.unpick.storage.DiskStore;
+import dev.unpick.storage.StoreOptions;
+import dev.unpick.storage.file.Folders;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ties a store to its log. The log's snapshot is the only truth: the store always starts from it,
+ * or empty, so the two can never disagree about where replay begins.
+ */
+final class ReplicaStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
+
+  private final Path folder;
+  private final StoreOptions options;
+  private @Nullable DiskStore store;
+  private boolean loaded;
+
+  ReplicaStore(Path folder, long memoryBytes) {
+    this.folder = folder;
+    this.options = StoreOptions.ofMemory(memoryBytes);
+  }
+
+  DiskStore get() {
+    return Objects.requireNonNull(store);
+  }
+
+  boolean holdsBulkLoad() {
+    store = DiskStore.open(folder, options);
+    return store.checkpointIndex() == 0 && store.lastBatch() != 0;
+  }
+
+  /** For a log that has no snapshot, and so replays from its first entry. */
+  void startEmptyUnlessLoaded() {
+    if (loaded) {
+      return;
+    }
+    if (store == null) {
+      store = DiskStore.open(folder, options);
+    }
+    if (store.lastBatch() != 0) {
+      LOG.warn("Emptying {}, because the log has no snapshot that vouches for it", folder);
+      close();
+      Folders.delete(folder);
+      store = DiskStore.open(folder, options);
+    }
+  }
+
+  CompletableFuture<Map<String, String>> save(long logIndex, Path directory) {
+    return get()
+        .checkpoint(logIndex)
+        .thenApply(
+            checkpoint ->
+                checkpoint.linkInto(directory).files().stream()
+                    .collect(toMap(Checkpoint.File::name, ReplicaStore::checksum)));
+  }
+
+  void load(Checkpoint checkpoint) {
+    close();
+    DiskStore.install(checkpoint, folder);
+    store = DiskStore.open(folder, options);
+    loaded = true;
+  }
+
+  @Override
+  public void close() {
+    DiskStore open = store;
+    store = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  private static String checksum(Checkpoint.File file) {
+    return file.bytes() + "-" + Integer.toHexString(file.crc32c());
+  }
+}

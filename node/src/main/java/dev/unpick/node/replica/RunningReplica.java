@@ -1,0 +1,254 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Store;
+import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.LogListener;
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.storage.Checkpoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica from the opening of its files until it stops or fails. It applies the log to the store,
+ * and leads when elected. The thread that creates it owns it; the log's threads only post events.
+ */
+final class RunningReplica implements AutoCloseable {
+
+  private static final long SNAPSHOT_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Replaying an entry costs about as much as this many of its bytes do. */
+  private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+  private final int group;
+  private final Services services;
+  private final Inbox inbox;
+  private final EventQueue events = new EventQueue(Thread.currentThread());
+  private final ReplicaStore store;
+  private final Leadership leadership;
+  private final long snapshotBytes;
+  private volatile @Nullable ReplicatedLog log;
+
+  private long appliedIndex;
+  private long bytesSinceSnapshot;
+  private long snapshotNotBeforeNanos = System.nanoTime();
+
+  RunningReplica(int group, Services services, Inbox inbox) {
+    this.group = group;
+    this.services = services;
+    this.inbox = inbox;
+    leadership = new Leadership(this, services, inbox);
+    GroupsConfig config = services.config();
+    store =
+        new ReplicaStore(GroupsConfig.storeFolder(config.data(), group), config.storeMemoryBytes());
+    // Replicas apply the same bytes, and should not all stop to take a snapshot at the same moment.
+    snapshotBytes =
+        (long) (config.snapshotBytes() * ThreadLocalRandom.current().nextDouble(0.75, 1));
+  }
+
+  void open(List<String> firstMembers) throws IOException {
+    Path folder = GroupsConfig.replicaFolder(services.config().data(), group);
+    log = services.replication().open(name(), folder.resolve("raft"), firstMembers, new Listener());
+    store.startEmptyUnlessLoaded();
+  }
+
+  /** Runs events and the leader's work, and then sleeps until there is more. */
+  void turn() {
+    for (int i = 0; i < ReplicatedLog.MAX_PROPOSALS && events.runNext(); i++) {
+      snapshotIfDue();
+    }
+    long sleep = leadership.step();
+    if (sleep > 0 && events.isEmpty()) {
+      LockSupport.parkNanos(sleep);
+    }
+  }
+
+  int group() {
+    return group;
+  }
+
+  String name() {
+    return "group-" + group;
+  }
+
+  Store store() {
+    return store.get();
+  }
+
+  /** Any thread may use the log. */
+  ReplicatedLog log() {
+    return Objects.requireNonNull(log);
+  }
+
+  /** Any thread may post. */
+  void post(Runnable event) {
+    events.post(event);
+  }
+
+  /** Any thread may ask. */
+  void handOver(String successor) {
+    post(() -> leadership.handOver(successor));
+  }
+
+  /** Returns the entry's size. One of the callbacks follows, on this thread. */
+  int propose(long term, Batch batch, Runnable applied, Consumer<String> failed) {
+    var entry = new Entry(store().lastBatch(), batch);
+    byte[] bytes = Entry.CODEC.encode(entry);
+    int size = bytes.length;
+    var proposal =
+        new ReplicatedLog.Proposal() {
+          @Override
+          public void committed(long index) {
+            post(
+                () -> {
+                  if (apply(index, entry, size)) {
+                    applied.run();
+                  } else {
+                    failed.accept("An earlier batch was lost");
+                  }
+                });
+          }
+
+          @Override
+          public void failed(String reason) {
+            post(() -> failed.accept("The leader could not commit: " + reason));
+          }
+        };
+    log().propose(term, bytes, proposal);
+    return size;
+  }
+
+  /** Any thread may ask. */
+  ReplicaStatus status() {
+    LogStatus raft = log().status();
+    String problem = leadership.problem();
+    State state =
+        switch (raft.disk()) {
+          case UNPROVEN -> State.UNPROVEN;
+          case CATCHING_UP -> State.CATCHING_UP;
+          case CURRENT -> raft.leads() && leadership.isServing() ? State.LEADER : State.FOLLOWER;
+        };
+    if (state == State.UNPROVEN) {
+      problem =
+          "Its disk may be empty or old. It waits for a leader, or to hear from "
+              + raft.waitingFor();
+    } else if (!raft.members().contains(raft.node())) {
+      problem = "It is not a member of its group";
+    }
+    return new ReplicaStatus(
+        group,
+        raft.node(),
+        state,
+        raft.leader(),
+        raft.term(),
+        raft.last().index(),
+        raft.appliedIndex(),
+        raft.members(),
+        inbox.queuedCommands(),
+        problem == null ? services.diskSpace().shortage() : problem);
+  }
+
+  @Override
+  public void close() {
+    leadership.end("The replica stopped");
+    events.close();
+    ReplicatedLog open = log;
+    try (store) {
+      if (open != null) {
+        open.close();
+      }
+    }
+  }
+
+  /** Returns false for a void batch. */
+  private boolean apply(long index, Entry entry, int bytes) {
+    if (store().lastBatch() < entry.leaderApplied()) {
+      throw new UncheckedIOException(
+          new CorruptionException("The store lacks batch " + entry.leaderApplied()));
+    }
+    appliedIndex = index;
+    bytesSinceSnapshot += bytes + ENTRY_OVERHEAD_BYTES;
+    return store().apply(entry.batch());
+  }
+
+  private void snapshotIfDue() {
+    if (bytesSinceSnapshot >= snapshotBytes && System.nanoTime() - snapshotNotBeforeNanos >= 0) {
+      snapshotNotBeforeNanos = System.nanoTime() + SNAPSHOT_RETRY_NANOS;
+      var _ = log().snapshot();
+    }
+  }
+
+  private CompletableFuture<Map<String, String>> save(Path directory) {
+    bytesSinceSnapshot = 0;
+    return store.save(appliedIndex, directory);
+  }
+
+  private CompletableFuture<Checkpoint> load(Checkpoint checkpoint) {
+    store.load(checkpoint);
+    appliedIndex = checkpoint.logIndex();
+    bytesSinceSnapshot = 0;
+    return CompletableFuture.completedFuture(checkpoint);
+  }
+
+  /** While the log is opening, the owner waits for it, so those calls may touch the store. */
+  private final class Listener implements LogListener {
+    @Override
+    public void committed(long index, ByteBuffer data) {
+      byte[] bytes = new byte[data.remaining()];
+      data.get(bytes);
+      Entry entry = Entry.CODEC.decode(bytes);
+      int size = bytes.length;
+      events.postEntry(size, () -> apply(index, entry, size));
+    }
+
+    @Override
+    public void leadershipStarted(long term) {
+      post(() -> leadership.start(term));
+    }
+
+    @Override
+    public void leadershipEnded() {
+      post(() -> leadership.end("The leader changed"));
+    }
+
+    @Override
+    public boolean hasInitialState() {
+      return store.holdsBulkLoad();
+    }
+
+    @Override
+    public CompletableFuture<Map<String, String>> saveSnapshot(Path directory) {
+      return log == null ? save(directory) : events.call(() -> save(directory));
+    }
+
+    @Override
+    public void loadSnapshot(Path directory, boolean fetched) {
+      Checkpoint checkpoint = Checkpoint.read(directory);
+      if (fetched) {
+        checkpoint.verify();
+      }
+      (fetched ? events.call(() -> load(checkpoint)) : load(checkpoint)).join();
+    }
+
+    @Override
+    public void failed(Exception cause) {
+      post(
+          () -> {
+            throw new IllegalStateException(cause.getMessage(), cause);
+          });
+    }
+  }
+}

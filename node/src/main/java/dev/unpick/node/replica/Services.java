@@ -1,0 +1,36 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.store.Store;
+import dev.unpick.node.transport.Courier;
+import dev.unpick.replication.Replication;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/**
+ * What a node gives to each of its replicas.
+ *
+ * @param survey asks all replicas of a group how they are
+ */
+record Services(
+    GroupsConfig config,
+    Replication replication,
+    Machines machines,
+    SteadyClock clock,
+    DiskSpace diskSpace,
+    Courier courier,
+    Dispatcher dispatcher,
+    IntFunction<CompletableFuture<List<ReplicaStatus>>> survey) {
+
+  /** {@link Machine#open}, or a test's stand-in. */
+  interface Machines {
+    Machine open(int group, Catalog catalog, Settings settings, Store store, long term, long now);
+  }
+
+  String self() {
+    return config.links().self();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.unpick.node.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.unpick.replication.link.Lane;
+import dev.unpick.replication.link.Links;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * Delivers machines' messages, best effort. Most go one way. When a group's leader has not been
+ * confirmed lately, a message asks for a receipt, which either confirms it or points elsewhere.
+ *
+ * <pre>
+ * message: byte mode | int group | the machine's bytes
+ * receipt: byte taken | the leader's name, if known
+ * </pre>
+ */
+public final class Courier implements Links.Service {
+  private static final int HEADER_BYTES = 5;
+  private static final int MAX_TRIES = 3;
+  private static final Duration RECEIPT_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final byte ONE_WAY = 0;
+  private static final byte WITH_RECEIPT = 1;
+  private static final byte RELAYED = 2;
+
+  private final Links links;
+  private final Leaders leaders;
+
+  public Courier(Links links, Leaders leaders) {
+    this.links = links;
+    this.leaders = leaders;
+  }
+
+  public void send(int group, byte[] message) {
+    if (leaders.exists(group)) {
+      send(group, message, 1);
+    }
+  }
+
+  @Override
+  public void handle(String peer, byte[] frame, Consumer<byte[]> respond) {
+    int group = ByteBuffer.wrap(frame).getInt(1);
+    boolean taken = deliver(group, Arrays.copyOfRange(frame, HEADER_BYTES, frame.length));
+    String leader = taken ? "" : leaders.hint(group);
+    if (frame[0] == WITH_RECEIPT) {
+      byte[] name = leader.getBytes(UTF_8);
+      respond.accept(
+          ByteBuffer.allocate(1 + name.length).put((byte) (taken ? 1 : 0)).put(name).array());
+    } else if (frame[0] == ONE_WAY && !leader.isEmpty() && !leaders.isSelf(leader)) {
+      frame[0] = RELAYED;
+      links.send(leader, Lane.MESSAGES, frame);
+    }
+  }
+
+  private void send(int group, byte[] message, int tries) {
+    if (deliver(group, message)) {
+      return;
+    }
+    String node = leaders.target(group);
+    if (leaders.isSelf(node)) {
+      retry(group, message, tries, node, "");
+    } else if (leaders.isConfirmed(group, node)) {
+      links.send(node, Lane.MESSAGES, frame(ONE_WAY, group, message));
+    } else {
+      var _ =
+          links
+              .request(node, Lane.MESSAGES, frame(WITH_RECEIPT, group, message), RECEIPT_TIMEOUT)
+              .whenComplete(
+                  (receipt, error) -> {
+                    if (error != null) {
+                      retry(group, message, tries, node, "");
+                    } else if (receipt[0] == 0) {
+                      String hint = new String(receipt, 1, receipt.length - 1, UTF_8);
+                      retry(group, message, tries, node, hint);
+                    } else {
+                      leaders.confirm(group, node);
+                    }
+                  });
+    }
+  }
+
+  private void retry(int group, byte[] message, int tries, String missed, String hint) {
+    leaders.miss(group, missed, hint);
+    if (tries < MAX_TRIES && !leaders.target(group).equals(missed)) {
+      send(group, message, tries + 1);
+    }
+  }
+
+  private boolean deliver(int group, byte[] message) {
+    LocalReplica local = leaders.local(group);
+    return local != null && local.deliver(message);
+  }
+
+  private static byte[] frame(byte mode, int group, byte[] message) {
+    return ByteBuffer.allocate(HEADER_BYTES + message.length)
+        .put(mode)
+        .putInt(group)
+        .put(message)
+        .array();
+  }
+}

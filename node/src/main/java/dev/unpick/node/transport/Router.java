@@ -1,0 +1,214 @@
+package dev.unpick.node.transport;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.replication.link.Lane;
+import dev.unpick.replication.link.LinkException;
+import dev.unpick.replication.link.Links;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes commands to their group's leader and brings back the replies. It tries again only when no
+ * machine can have seen them, so it never runs a command twice.
+ */
+public final class Router implements Links.Service {
+  /** For each group, so that one without a leader cannot crowd out the others. */
+  private static final int MAX_TRAVELLING_COMMANDS = 16_384;
+
+  private static final long MAX_UNDECODED_BYTES = 32 << 20;
+
+  private static final Duration FIND_LEADER_LIMIT = Duration.ofSeconds(3);
+  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(12);
+  private static final long MAX_RETRY_MILLIS = 40;
+
+  record Forward(int group, List<Command> commands) {}
+
+  /** The replies or, if nothing was done, where else to try. */
+  record Answer(@Nullable List<Reply> replies, String hint) {}
+
+  private final Links links;
+  private final Leaders leaders;
+  private final Executor workers;
+  private final Map<Integer, AtomicInteger> travelling = new ConcurrentHashMap<>();
+  private final AtomicLong undecodedBytes = new AtomicLong();
+  private volatile boolean closed;
+
+  public Router(Links links, Leaders leaders, Executor workers) {
+    this.links = links;
+    this.leaders = leaders;
+    this.workers = workers;
+  }
+
+  /** One reply for each command. The result never fails. */
+  public CompletableFuture<List<Reply>> execute(
+      int group, List<? extends Command> commands, ReplySink each) {
+    LocalReplica local = commands.isEmpty() ? null : leaders.local(group);
+    return local == null
+        ? travel(group, commands, each)
+        : local.submit(commands, each).exceptionallyCompose(_ -> travel(group, commands, each));
+  }
+
+  @Override
+  public void handle(String peer, byte[] request, Consumer<byte[]> respond) {
+    if (undecodedBytes.get() > MAX_UNDECODED_BYTES) {
+      respond.accept(encode(new Answer(null, links.self())));
+      return;
+    }
+    undecodedBytes.addAndGet(request.length);
+    var _ =
+        CompletableFuture.supplyAsync(() -> decode(request, Forward.class), workers)
+            .whenComplete((_, _) -> undecodedBytes.addAndGet(-request.length))
+            .thenCompose(this::answer)
+            .thenApplyAsync(Router::encode, workers)
+            // An empty response fails the request at once, as one whose outcome is unknown.
+            .exceptionally(_ -> new byte[0])
+            .thenAccept(respond);
+  }
+
+  /** Ends the search for leaders. */
+  public void close() {
+    closed = true;
+  }
+
+  private CompletableFuture<Answer> answer(Forward forward) {
+    LocalReplica local = leaders.local(forward.group());
+    return local == null
+        ? completedFuture(new Answer(null, ""))
+        : local
+            .submit(forward.commands(), ReplySink.NONE)
+            .handle((replies, _) -> new Answer(replies, leaders.hint(forward.group())));
+  }
+
+  private CompletableFuture<List<Reply>> travel(
+      int group, List<? extends Command> commands, ReplySink each) {
+    return travel(group, commands)
+        .thenApply(
+            replies -> {
+              for (int index = 0; index < replies.size(); index++) {
+                each.accept(index, replies.get(index));
+              }
+              return replies;
+            });
+  }
+
+  private CompletableFuture<List<Reply>> travel(int group, List<? extends Command> commands) {
+    if (commands.isEmpty() || !leaders.exists(group)) {
+      return completedFuture(refuse(commands, Problem.NOT_FOUND, "There is no group " + group));
+    }
+    AtomicInteger count = travelling.computeIfAbsent(group, _ -> new AtomicInteger());
+    if (count.get() >= MAX_TRAVELLING_COMMANDS) {
+      return completedFuture(
+          refuse(commands, Problem.OVERLOADED, "Too many commands are on their way to the leader"));
+    }
+    count.addAndGet(commands.size());
+    var trip = new Trip(new Forward(group, List.copyOf(commands)));
+    workers.execute(trip::attempt);
+    return trip.result.whenComplete((_, _) -> count.addAndGet(-commands.size()));
+  }
+
+  private final class Trip {
+    final CompletableFuture<List<Reply>> result = new CompletableFuture<>();
+    private final Forward forward;
+    private final long deadlineNanos = System.nanoTime() + FIND_LEADER_LIMIT.toNanos();
+    private byte @Nullable [] encoded;
+    private int attempts;
+
+    Trip(Forward forward) {
+      this.forward = forward;
+    }
+
+    void attempt() {
+      String node = leaders.target(forward.group());
+      var _ =
+          completedFuture(node)
+              .thenCompose(this::ask)
+              .whenComplete(
+                  (answer, error) -> {
+                    if (error != null) {
+                      failed(node, error.getCause() == null ? error : error.getCause());
+                    } else if (answer.replies() == null) {
+                      retry(node, answer.hint());
+                    } else {
+                      leaders.confirm(forward.group(), node);
+                      result.complete(answer.replies());
+                    }
+                  });
+    }
+
+    private CompletableFuture<Answer> ask(String node) {
+      if (leaders.isSelf(node)) {
+        return answer(forward);
+      }
+      if (encoded == null) {
+        encoded = encode(forward);
+      }
+      return links
+          .request(node, Lane.COMMANDS, encoded, ANSWER_LIMIT)
+          .thenApplyAsync(bytes -> decode(bytes, Answer.class), workers);
+    }
+
+    private void failed(String node, Throwable error) {
+      if (error instanceof LinkException link && !link.maybeDelivered()) {
+        retry(node, "");
+      } else {
+        leaders.miss(forward.group(), node, "");
+        giveUp(
+            "The leader did not answer ("
+                + error.getMessage()
+                + "). The command may still take effect.");
+      }
+    }
+
+    private void retry(String missed, String hint) {
+      leaders.miss(forward.group(), missed, hint);
+      if (closed || System.nanoTime() - deadlineNanos > 0) {
+        giveUp("The partition has no leader that this node can reach. Nothing was done.");
+      } else {
+        long delay = Math.min(MAX_RETRY_MILLIS, 2L * attempts++);
+        CompletableFuture.delayedExecutor(delay, TimeUnit.MILLISECONDS, workers)
+            .execute(this::attempt);
+      }
+    }
+
+    private void giveUp(String detail) {
+      result.complete(refuse(forward.commands(), Problem.UNAVAILABLE, detail));
+    }
+  }
+
+  private static List<Reply> refuse(List<?> commands, Problem problem, String detail) {
+    return Collections.nCopies(commands.size(), Reply.refuse(problem, detail));
+  }
+
+  private static byte[] encode(Object value) {
+    try {
+      return Json.MAPPER.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static <T> T decode(byte[] bytes, Class<T> type) {
+    try {
+      return Json.MAPPER.readValue(bytes, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.unpick.replication;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The state behind a log. Calls come one at a time, in log order. Blocking slows the replica. */
+public interface LogListener {
+  void committed(long index, ByteBuffer entry);
+
+  /** This replica leads, and has been given every entry of earlier terms. No term starts twice. */
+  void leadershipStarted(long term);
+
+  void leadershipEnded();
+
+  /**
+   * Asked only while the log is blank: whether there is state, such as a bulk load, that the log
+   * should start from. It is saved as the first snapshot. Replicas that have any must agree on it.
+   */
+  boolean hasInitialState();
+
+  /**
+   * Puts the state, as of the entries given so far, into an empty directory, durably. The files
+   * must never change afterwards.
+   *
+   * @return each file's name and checksum; a follower does not fetch one that it already has
+   */
+  CompletableFuture<Map<String, String>> saveSnapshot(Path directory);
+
+  /**
+   * Replaces the state. The directory must be left as it is, and may vanish after the call.
+   *
+   * @param fetched whether it has just come from a peer, and so has to be verified
+   */
+  void loadSnapshot(Path directory, boolean fetched) throws IOException;
+
+  /**
+   * The replica has stopped working and must be closed, but not from inside this call. Any thread
+   * may make it, and more than once.
+   *
+   * @param cause a {@link CorruptionException} if opening the same files again cannot help
+   */
+  void failed(Exception cause);
+}

@@ -1,0 +1,61 @@
+package dev.unpick.replication;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a log. An entry commits once a majority has synced it to disk. */
+public interface ReplicatedLog extends AutoCloseable {
+  int MAX_ENTRY_BYTES = 64 << 20;
+
+  /** How many proposals may be undecided at once. */
+  int MAX_PROPOSALS = 64;
+
+  /** Hears, exactly once, how a proposal ended. */
+  interface Proposal {
+    /** Called in log order with the listener's calls, in place of {@link LogListener#committed}. */
+    void committed(long index);
+
+    /**
+     * The entry may still commit, and then reaches the listener like anyone else's. Later proposals
+     * can commit without it, so an entry that builds on another must name it.
+     */
+    void failed(String reason);
+  }
+
+  /** Appends an entry, provided that this replica still leads in the given term. */
+  void propose(long term, byte[] entry, Proposal proposal);
+
+  /**
+   * Succeeds if a majority, asked after this call, still follows this replica in the given term. No
+   * other leader had then committed anything when the call was made. No clock is trusted.
+   */
+  CompletableFuture<Boolean> confirmLeadership(long term);
+
+  /** The node that this replica takes for the leader. It never blocks. */
+  @Nullable String leader();
+
+  LogStatus status();
+
+  /** Saves a snapshot through the listener, and drops the log up to the snapshot before it. */
+  CompletableFuture<Boolean> snapshot();
+
+  /** Starts handing leadership over. False if it could not start. */
+  boolean transferLeadership(String node);
+
+  /** Gives up leading in that term, and at once stands for a later one. */
+  void standAgain(long term);
+
+  /** On the leader: adds new members once they have caught up, and then removes the others. */
+  CompletableFuture<List<String>> changeMembers(List<String> members);
+
+  /**
+   * Stops waiting for replicas that are gone for good. Whatever only they held is lost. If the rest
+   * are not a majority, they become the whole group, and each of them has to be told.
+   */
+  void resumeWithout(Set<String> gone);
+
+  @Override
+  void close();
+}

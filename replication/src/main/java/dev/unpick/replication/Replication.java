@@ -1,0 +1,24 @@
+package dev.unpick.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** One node's replicas of any number of replicated logs. Any thread may call it. */
+public interface Replication extends AutoCloseable {
+
+  /**
+   * Starts this node's replica of a group. Before this returns, the listener is given the latest
+   * snapshot, if there is one.
+   *
+   * @param group a letter, then letters, digits, dashes and underscores
+   * @param firstMembers used only while the log is empty; afterwards the log says who is a member
+   * @throws CorruptionException if what is in the directory is damaged
+   */
+  ReplicatedLog open(String group, Path directory, List<String> firstMembers, LogListener listener)
+      throws IOException;
+
+  /** Closes the logs that are still open. */
+  @Override
+  void close();
+}

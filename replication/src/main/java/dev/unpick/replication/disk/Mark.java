@@ -1,0 +1,107 @@
+package dev.unpick.replication.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.unpick.replication.Position;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a replica has promised, noted in memory-backed storage outside its folder.
+ *
+ * <p>The mark moves after each write to disk and before the acknowledgement or vote that follows.
+ * It outlives the process but not the machine, so it cannot be rolled back with a disk. A disk that
+ * holds all that the mark names has lost nothing. A mark exists only for a disk that was proven
+ * current, and losing it is always safe.
+ */
+public final class Mark implements Closeable {
+  private static final long VERSION = 1;
+  private static final int BYTES = 5 * Long.BYTES;
+
+  /** The latest term, whether a vote was cast in it, and the last entry on disk. */
+  public record Promises(long term, boolean voted, Position last) {}
+
+  private final @Nullable Path path;
+  private Promises promises = new Promises(0, false, Position.START);
+  private @Nullable RandomAccessFile file;
+  private boolean closed;
+
+  /**
+   * Finds the mark of a replica's folder.
+   *
+   * @param marks null if this machine has no memory-backed storage, so that nothing can be proven
+   */
+  public Mark(@Nullable Path marks, Path replicaDirectory) throws IOException {
+    if (marks == null) {
+      path = null;
+      return;
+    }
+    Files.createDirectories(
+        marks, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    // By path, because any identity that is stored in the folder would be rolled back with it.
+    byte[] name = replicaDirectory.toAbsolutePath().normalize().toString().getBytes(UTF_8);
+    path = marks.resolve(UUID.nameUUIDFromBytes(name).toString());
+  }
+
+  /** What the last process promised, if that is known. */
+  public @Nullable Promises read() throws IOException {
+    if (path == null || !Files.exists(path)) {
+      return null;
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
+    if (bytes.remaining() != BYTES || bytes.getLong() != VERSION) {
+      return null;
+    }
+    return new Promises(
+        bytes.getLong(), bytes.getLong() != 0, new Position(bytes.getLong(), bytes.getLong()));
+  }
+
+  public void erase() throws IOException {
+    if (path != null) {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** Starts writing the mark, now that the disk is known to be current. */
+  public synchronized void arm() throws IOException {
+    if (path != null && file == null && !closed) {
+      file = new RandomAccessFile(path.toFile(), "rw");
+      write();
+    }
+  }
+
+  public synchronized void noteVote(long term, boolean voted) throws IOException {
+    promises = new Promises(term, voted, promises.last());
+    write();
+  }
+
+  public synchronized void noteLast(Position last) throws IOException {
+    promises = new Promises(promises.term(), promises.voted(), last);
+    write();
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private void write() throws IOException {
+    if (file != null) {
+      ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(VERSION);
+      bytes.putLong(promises.term()).putLong(promises.voted() ? 1 : 0);
+      bytes.putLong(promises.last().term()).putLong(promises.last().index());
+      file.seek(0);
+      file.write(bytes.array());
+    }
+  }
+}

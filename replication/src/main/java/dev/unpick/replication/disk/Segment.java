@@ -1,0 +1,159 @@
+package dev.unpick.replication.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.unpick.replication.CorruptionException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of the log: consecutive records, then zeros. Its name has the format's version and the
+ * first index. One thread writes, and any thread may read.
+ *
+ * <pre>
+ * int payload length | int CRC32C of index and payload | payload
+ * </pre>
+ */
+final class Segment implements Closeable {
+  static final String SUFFIX = ".log1";
+
+  private static final int HEADER_BYTES = 8;
+
+  // Syncing an overwrite needs no commit of the file system's journal, which every process on the
+  // machine shares. So small appends go into zeros that were written ahead of them.
+  private static final int SMALL_APPEND_BYTES = 64 << 10;
+  private static final int ZEROS_AHEAD_BYTES = 1 << 20;
+
+  private final Path path;
+  private final long firstIndex;
+  private final FileChannel writer;
+  // JRaft interrupts threads that read the log, and an interrupt would close a channel for good.
+  private final RandomAccessFile reader;
+  private long fileBytes;
+  private long[] offsets = new long[256];
+  private int count;
+
+  /** Opens or creates a file, and hands over its records up to the first that is not whole. */
+  Segment(Path directory, long firstIndex, Consumer<byte[]> found) throws IOException {
+    this.path = directory.resolve("%020d%s".formatted(firstIndex, SUFFIX));
+    this.firstIndex = firstIndex;
+    this.writer = FileChannel.open(path, CREATE, WRITE);
+    this.reader = new RandomAccessFile(path.toFile(), "r");
+    this.fileBytes = writer.size();
+    for (byte[] payload; (payload = readAt(count, fileBytes)) != null; ) {
+      add(payload.length);
+      found.accept(payload);
+    }
+  }
+
+  static long firstIndexOf(Path file) {
+    String name = file.getFileName().toString();
+    return Long.parseLong(name.substring(0, name.length() - SUFFIX.length()));
+  }
+
+  long firstIndex() {
+    return firstIndex;
+  }
+
+  synchronized long nextIndex() {
+    return firstIndex + count;
+  }
+
+  synchronized long bytes() {
+    return offsets[count];
+  }
+
+  synchronized byte[] read(long index) throws IOException {
+    int slot = Math.toIntExact(index - firstIndex);
+    byte[] payload = slot < count ? readAt(slot, offsets[slot + 1]) : null;
+    if (payload == null) {
+      throw new CorruptionException("Entry " + index + " in " + path + " fails its checksum");
+    }
+    return payload;
+  }
+
+  /** Returns once the records are on disk. */
+  void append(List<byte[]> payloads) throws IOException {
+    int size = payloads.stream().mapToInt(payload -> HEADER_BYTES + payload.length).sum();
+    long start = bytes();
+    int zeros = start + size > fileBytes && size < SMALL_APPEND_BYTES ? ZEROS_AHEAD_BYTES : 0;
+    ByteBuffer buffer = ByteBuffer.allocate(size + zeros);
+    long index = nextIndex();
+    for (byte[] payload : payloads) {
+      buffer.putInt(payload.length).putInt(checksum(index++, payload)).put(payload);
+    }
+    // In slices, because the JDK keeps a direct buffer as large as a thread's largest write.
+    for (int done = 0; done < buffer.capacity(); ) {
+      int slice = Math.min(buffer.capacity() - done, ZEROS_AHEAD_BYTES);
+      done += writer.write(buffer.slice(done, slice), start + done);
+    }
+    writer.force(false);
+    fileBytes = Math.max(fileBytes, start + buffer.capacity());
+    payloads.forEach(payload -> add(payload.length));
+  }
+
+  /** Cuts the file, so that no part of a dropped or torn record can ever be read again. */
+  void truncate(long nextIndex) throws IOException {
+    synchronized (this) {
+      count = Math.toIntExact(nextIndex - firstIndex);
+    }
+    fileBytes = bytes();
+    writer.truncate(fileBytes);
+    writer.force(true);
+  }
+
+  void delete() throws IOException {
+    close();
+    Files.deleteIfExists(path);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    try (writer) {
+      reader.close();
+    }
+  }
+
+  private synchronized void add(int payloadBytes) {
+    if (count + 1 == offsets.length) {
+      offsets = Arrays.copyOf(offsets, offsets.length * 2);
+    }
+    offsets[count + 1] = offsets[count] + HEADER_BYTES + payloadBytes;
+    count++;
+  }
+
+  private synchronized byte @Nullable [] readAt(int slot, long limit) throws IOException {
+    long room = Math.min(limit, reader.length()) - offsets[slot] - HEADER_BYTES;
+    if (room <= 0) {
+      return null;
+    }
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    reader.seek(offsets[slot]);
+    reader.readFully(header.array());
+    int length = header.getInt();
+    if (length <= 0 || length > room) {
+      return null;
+    }
+    byte[] payload = new byte[length];
+    reader.readFully(payload);
+    return header.getInt() == checksum(firstIndex + slot, payload) ? payload : null;
+  }
+
+  private static int checksum(long index, byte[] payload) {
+    var crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, index));
+    crc.update(payload);
+    return (int) crc.getValue();
+  }
+}

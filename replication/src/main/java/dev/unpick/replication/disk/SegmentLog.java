@@ -1,0 +1,175 @@
+package dev.unpick.replication.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbered, checksummed records in a directory of segments. One thread writes, and any may read.
+ *
+ * <p>Opening keeps the last unbroken run of records. A torn end cannot be told from a damaged one,
+ * so the {@link Mark} decides whether what is left is enough. Damage further back makes the log
+ * start later, which is harmless if a snapshot covers the gap.
+ */
+public final class SegmentLog implements Closeable {
+  private final Path directory;
+  private final long segmentBytes;
+  private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private volatile long firstIndex = 1;
+  private volatile long nextIndex = 1;
+
+  /**
+   * Opens or creates a log.
+   *
+   * @param found is given every whole record, oldest first, even those before a gap
+   */
+  public SegmentLog(Path directory, long segmentBytes, Consumer<byte[]> found) throws IOException {
+    this.directory = directory;
+    this.segmentBytes = segmentBytes;
+    Durable.createDirectories(directory);
+    try {
+      recover(found);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public long firstIndex() {
+    return firstIndex;
+  }
+
+  public long lastIndex() {
+    return nextIndex - 1;
+  }
+
+  /** Null if the log does not hold that index. */
+  public byte @Nullable [] read(long index) throws IOException {
+    Map.Entry<Long, Segment> segment = segments.floorEntry(index);
+    try {
+      return segment == null || !holds(index) ? null : segment.getValue().read(index);
+    } catch (IOException e) {
+      if (holds(index)) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** Returns once the records, none of which may be empty, are on disk. */
+  public void append(List<byte[]> payloads) throws IOException {
+    if (segments.isEmpty() || segments.lastEntry().getValue().bytes() >= segmentBytes) {
+      startSegment();
+    }
+    segments.lastEntry().getValue().append(payloads);
+    nextIndex = segments.lastEntry().getValue().nextIndex();
+  }
+
+  /** Drops whole segments below an index, or everything if the log ends before it. */
+  public void dropBefore(long index) throws IOException {
+    if (index > nextIndex) {
+      restartAt(index);
+      return;
+    }
+    Long kept = segments.floorKey(index);
+    if (kept == null) {
+      return;
+    }
+    firstIndex = kept;
+    while (segments.firstKey() < kept) {
+      segments.pollFirstEntry().getValue().delete();
+    }
+    deleteFilesBefore(kept);
+  }
+
+  public void dropAfter(long index) throws IOException {
+    if (index >= lastIndex()) {
+      return;
+    }
+    nextIndex = index + 1;
+    // Newest first, and synced one by one, so that a crash leaves a prefix of the log.
+    while (segments.lastKey() > nextIndex) {
+      segments.pollLastEntry().getValue().delete();
+      Durable.sync(directory);
+    }
+    segments.lastEntry().getValue().truncate(nextIndex);
+  }
+
+  /** Drops every record. The next one appended gets the given index. */
+  public void restartAt(long index) throws IOException {
+    nextIndex = firstIndex;
+    while (!segments.isEmpty()) {
+      segments.pollLastEntry().getValue().delete();
+    }
+    deleteFilesBefore(Long.MAX_VALUE);
+    firstIndex = index;
+    nextIndex = index;
+    startSegment();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Segment segment : segments.values()) {
+      segment.close();
+    }
+  }
+
+  private boolean holds(long index) {
+    return index >= firstIndex && index < nextIndex;
+  }
+
+  private void recover(Consumer<byte[]> found) throws IOException {
+    for (Path file : files()) {
+      var segment = new Segment(directory, Segment.firstIndexOf(file), found);
+      if (segment.firstIndex() != nextIndex) {
+        close();
+        segments.clear();
+        firstIndex = segment.firstIndex();
+      }
+      segments.put(segment.firstIndex(), segment);
+      nextIndex = segment.nextIndex();
+    }
+    if (!segments.isEmpty()) {
+      // This also syncs records that a killed process wrote but never synced.
+      segments.lastEntry().getValue().truncate(nextIndex);
+      Durable.sync(directory);
+    }
+  }
+
+  private void startSegment() throws IOException {
+    segments.put(nextIndex, new Segment(directory, nextIndex, _ -> {}));
+    Durable.sync(directory);
+  }
+
+  private void deleteFilesBefore(long index) throws IOException {
+    for (Path file : files()) {
+      if (Segment.firstIndexOf(file) < index) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private List<Path> files() throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (Stream<Path> all = Files.list(directory)) {
+      for (Path file : all.sorted().toList()) {
+        String name = file.getFileName().toString();
+        if (name.endsWith(Segment.SUFFIX)) {
+          files.add(file);
+        } else if (name.matches("\\d{20}\\.log\\d+")) {
+          throw new IOException(file + " has a format that this version cannot read");
+        }
+      }
+    }
+    return files;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.unpick.replication.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.unpick.replication.CorruptionException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * The current term and the vote cast in it. They fill one disk sector, which is overwritten in
+ * place: that takes one sync, and works on a full disk.
+ *
+ * <pre>
+ * int CRC32C of the rest | int version | long term | int length | the vote, then zeros
+ * </pre>
+ */
+public final class VoteFile {
+  private static final int SECTOR_BYTES = 512;
+  private static final int VERSION = 1;
+
+  /** A term, and whom this replica voted for in it: nobody, if the candidate is empty. */
+  public record Vote(long term, String candidate) {}
+
+  private final Path path;
+  private volatile Vote vote = new Vote(0, "");
+
+  public VoteFile(Path directory) throws IOException {
+    path = directory.resolve("vote");
+    if (Files.exists(path) && Files.size(path) > 0) {
+      vote = decode(Files.readAllBytes(path));
+    }
+    // Also for a vote that exists, since a killed process may have written it without a sync.
+    save(vote);
+    Durable.sync(directory);
+  }
+
+  public Vote vote() {
+    return vote;
+  }
+
+  public synchronized void save(Vote next) throws IOException {
+    byte[] candidate = next.candidate().getBytes(UTF_8);
+    ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
+    sector.putInt(0).putInt(VERSION).putLong(next.term()).putInt(candidate.length).put(candidate);
+    sector.putInt(0, checksum(sector.array()));
+    try (var file = new RandomAccessFile(path.toFile(), "rwd")) {
+      file.write(sector.array());
+    }
+    vote = next;
+  }
+
+  private Vote decode(byte[] bytes) throws IOException {
+    ByteBuffer sector = ByteBuffer.wrap(bytes);
+    if (bytes.length != SECTOR_BYTES || sector.getInt() != checksum(bytes)) {
+      throw new CorruptionException(path + " fails its checksum");
+    }
+    if (sector.getInt() != VERSION) {
+      throw new IOException(path + " has a format that this version cannot read");
+    }
+    long term = sector.getLong();
+    int length = sector.getInt();
+    return new Vote(term, new String(bytes, sector.position(), length, UTF_8));
+  }
+
+  private static int checksum(byte[] sector) {
+    var crc = new CRC32C();
+    crc.update(sector, Integer.BYTES, SECTOR_BYTES - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.unpick.replication.jraft;
+
+import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import dev.unpick.replication.LogListener;
+import dev.unpick.replication.Position;
+import dev.unpick.replication.disk.Durable;
+import dev.unpick.replication.disk.Mark;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's folder, as JRaft's storage: {@code vote}, {@code log/} and {@code snapshots/}. */
+final class RaftDisk implements JRaftServiceFactory, Closeable {
+  private final Path snapshots;
+  private final Mark mark;
+  private final VoteStore votes;
+  private final LogStore log;
+  private final boolean provenCurrent;
+
+  RaftDisk(Path directory, @Nullable Path marks, Consumer<IOException> onFailure)
+      throws IOException {
+    snapshots = directory.resolve("snapshots");
+    Durable.createDirectories(snapshots);
+    mark = new Mark(marks, directory);
+    Mark.Promises promised = mark.read();
+    votes = new VoteStore(directory, mark, onFailure);
+    log = new LogStore(directory.resolve("log"), mark, onFailure);
+    provenCurrent = promised != null && votes.holds(promised) && log.holds(promised.last());
+    if (!provenCurrent) {
+      // It would not follow what this disk promises from now on.
+      mark.erase();
+    }
+  }
+
+  /** Whether the mark showed, at opening, that nothing promised was lost. */
+  boolean provenCurrent() {
+    return provenCurrent;
+  }
+
+  boolean isBlank() throws IOException {
+    return log.last().index() == 0 && !SnapshotFiles.anyIn(snapshots);
+  }
+
+  /** Saves the listener's state as if it were the first entry, which no log will ever hold. */
+  void seed(NodeOptions options, LogListener listener) throws IOException {
+    if (term() == 0 && !votes.setTerm(1)) {
+      throw new IOException("The first term could not be saved");
+    }
+    SnapshotStorage storage = createSnapshotStorage(options);
+    SnapshotWriter writer = storage.init(null) ? storage.create() : null;
+    if (writer == null) {
+      throw new IOException("No snapshot can be started in " + snapshots);
+    }
+    SnapshotFiles.list(writer, listener.saveSnapshot(Path.of(writer.getPath())).join());
+    var meta = SnapshotMeta.newBuilder().setLastIncludedTerm(1).setLastIncludedIndex(1);
+    options.getInitialConf().forEach(member -> meta.addPeers(member.toString()));
+    writer.saveMeta(meta.build());
+    writer.close();
+  }
+
+  void trust() throws IOException {
+    mark.arm();
+  }
+
+  long term() {
+    return votes.getTerm();
+  }
+
+  Position lastEntry() {
+    return log.last();
+  }
+
+  void configure(NodeOptions options) {
+    options.setServiceFactory(this);
+    options.setSnapshotUri(snapshots.toString());
+  }
+
+  @Override
+  public LogStorage createLogStorage(String uri, RaftOptions options) {
+    return log;
+  }
+
+  @Override
+  public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+    return votes;
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+    return new LocalSnapshotStorage(snapshots.toString(), null, options.getRaftOptions());
+  }
+
+  @Override
+  public LogEntryCodecFactory createLogEntryCodecFactory() {
+    return LogStore.CODEC;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (mark) {
+      log.close();
+    }
+  }
+}

@@ -1,0 +1,369 @@
+package dev.unpick.replication.jraft;
+
+import static dev.unpick.replication.jraft.RaftService.refusal;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.google.protobuf.Message;
+import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.LogListener;
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Position;
+import dev.unpick.replication.ReplicatedLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One JRaft node. All that it hears and says passes here, through its {@link DiskGate}. */
+final class RaftGroup implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+
+  private static final Message UNPROVEN =
+      refusal(RaftError.EBUSY, "This replica cannot prove its disk current yet");
+
+  /** What the groups of one node share. */
+  record Host(String self, RaftClient client, Executor workers, @Nullable Path marks) {}
+
+  private final String name;
+  private final Host host;
+  private final LogListener listener;
+  private final DiskGate gate = new DiskGate();
+  private final ProposalWindow window = new ProposalWindow();
+  private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final RaftDisk disk;
+  private final NodeImpl node;
+  private final Applier applier;
+  private final ElectionPace pace;
+  private final DiskProver prover;
+  private volatile boolean started;
+  private volatile @Nullable String followed;
+
+  RaftGroup(String name, Path directory, LogListener listener, Host host) throws IOException {
+    this.name = name;
+    this.host = host;
+    this.listener = listener;
+    node = new NodeImpl(name, Peers.of(host.self()));
+    disk = new RaftDisk(directory, host.marks(), this::fail);
+    applier = new Applier(this, listener);
+    pace = new ElectionPace(node, this::turn);
+    prover = new DiskProver(this, gate, host.client());
+  }
+
+  void start(List<String> firstMembers) throws IOException {
+    var options = new LinkRpcFactory.Options(this);
+    Tuning.apply(options);
+    disk.configure(options);
+    options.setFsm(applier);
+    options.setInitialConf(Peers.of(firstMembers));
+    if (disk.isBlank() && listener.hasInitialState()) {
+      disk.seed(options, listener);
+    }
+    if (disk.provenCurrent()) {
+      trustDisk();
+    }
+    // JRaft insists on its registry of nodes, which only its own request processors would use.
+    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+    try {
+      if (!node.init(options)) {
+        fail(new CorruptionException("The log and the snapshot of " + name + " do not fit"));
+      }
+    } catch (RuntimeException e) {
+      fail(new CorruptionException("The log or the snapshot of " + name + " is unreadable", e));
+    }
+    NodeManager.getInstance().remove(node);
+    started = true;
+    Exception cause = failure.get();
+    if (cause != null) {
+      throw cause instanceof IOException io ? io : new IOException(cause.toString(), cause);
+    }
+  }
+
+  String name() {
+    return name;
+  }
+
+  boolean isStarted() {
+    return started;
+  }
+
+  boolean isRunning() {
+    return started && !closed.get() && failure.get() == null;
+  }
+
+  boolean isClosed() {
+    return closed.get();
+  }
+
+  /** From here on the replica is silent, whatever JRaft makes of the failure. */
+  void fail(Exception cause) {
+    if (failure.compareAndSet(null, cause) && started && !closed.get()) {
+      listener.failed(cause);
+    }
+  }
+
+  void tick() {
+    if (isRunning()) {
+      try {
+        prover.tick();
+        pace.tick();
+      } catch (IOException | RuntimeException e) {
+        fail(e);
+      }
+    }
+  }
+
+  void peerLost(String peer) {
+    if (isRunning() && peer.equals(followed) && node.getNodeState() == State.STATE_FOLLOWER) {
+      pace.suspect();
+    }
+  }
+
+  void trustDisk() throws IOException {
+    disk.trust();
+    gate.lift();
+  }
+
+  Position durableLast() {
+    Position entry = disk.lastEntry();
+    Position snapshot = applier.loadedSnapshot();
+    return entry.reaches(snapshot) ? entry : snapshot;
+  }
+
+  /** Moves on to a term and spends its vote, in case this replica once cast it and forgot. */
+  boolean closeTerm(long term) {
+    if (term > 0 && !leads()) {
+      node.handleRequestVoteRequest(Requests.voteForSelf(node, term));
+    }
+    return isRunning() && disk.term() >= term;
+  }
+
+  void send(String peer, Message request, InvokeCallback callback) {
+    boolean asksForVote = request instanceof RequestVoteRequest;
+    if (failure.get() != null || (asksForVote && !gate.mayStand())) {
+      host.workers().execute(() -> callback.complete(UNPROVEN, null));
+      return;
+    }
+    if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
+      followed = null;
+      pace.standing();
+    }
+    host.client().call(peer, request, callback);
+  }
+
+  @Nullable Message append(String peer, AppendEntriesRequest request, RpcRequestClosure done) {
+    if (!gate.mayFollow()) {
+      return UNPROVEN;
+    }
+    if (request.getTerm() >= disk.term()) {
+      followed = peer;
+      pace.reassure();
+    }
+    return node.handleAppendEntriesRequest(request, done);
+  }
+
+  Message vote(RequestVoteRequest request) {
+    if (!gate.mayVoteFor(new Position(request.getLastLogTerm(), request.getLastLogIndex()))) {
+      return UNPROVEN;
+    }
+    if (request.getPreVote()) {
+      return node.handlePreVoteRequest(request);
+    }
+    Message response = node.handleRequestVoteRequest(request);
+    if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+      followed = null;
+      pace.reassure();
+    }
+    return response;
+  }
+
+  @Nullable Message stand(TimeoutNowRequest request, RpcRequestClosure done) {
+    return gate.mayStand() ? node.handleTimeoutNowRequest(request, done) : UNPROVEN;
+  }
+
+  @Nullable Message install(InstallSnapshotRequest request, RpcRequestClosure done) {
+    return gate.mayFollow() ? node.handleInstallSnapshot(request, done) : UNPROVEN;
+  }
+
+  @Override
+  public void propose(long term, byte[] entry, Proposal proposal) {
+    window.propose(node, term, entry, proposal);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmLeadership(long term) {
+    if (!isRunning() || !node.isLeader(false)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    var confirmed = new CompletableFuture<Boolean>();
+    // Node.readIndex would add a thread hop and a timer, and does not say which term it confirmed.
+    node.handleReadIndexRequest(
+        Requests.readIndex(node),
+        new RpcResponseClosureAdapter<ReadIndexResponse>() {
+          @Override
+          public void run(Status status) {
+            confirmed.complete(status.isOk() && getResponse().getSuccess() && disk.term() == term);
+          }
+        });
+    return confirmed;
+  }
+
+  @Override
+  public @Nullable String leader() {
+    if (!isRunning()) {
+      return null;
+    }
+    return leads() ? host.self() : pace.isPatient() ? followed : null;
+  }
+
+  @Override
+  public LogStatus status() {
+    long term = disk.term();
+    Position last = durableLast();
+    long applied = 0;
+    boolean leads = leads();
+    try {
+      applied = node.getLastAppliedLogIndex();
+      // A leader sends entries before they are on its own disk, and they count as its log.
+      long lastIndex = node.getLastLogIndex();
+      leads = leads && leads() && disk.term() == term;
+      last = leads ? new Position(term, lastIndex) : durableLast();
+    } catch (IllegalStateException _) {
+      leads = false;
+    }
+    String leader = leader();
+    if (!leads && host.self().equals(leader)) {
+      leader = null;
+    }
+    return new LogStatus(
+        host.self(),
+        leads ? term : disk.term(),
+        leads ? host.self() : leader,
+        last,
+        applied,
+        gate.disk(),
+        members(),
+        gate.waitingFor());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> snapshot() {
+    var saved = new CompletableFuture<Boolean>();
+    node.snapshot(status -> saved.complete(status.isOk()));
+    return saved;
+  }
+
+  @Override
+  public boolean transferLeadership(String successor) {
+    return node.transferLeadershipTo(Peers.of(successor)).isOk();
+  }
+
+  @Override
+  public void standAgain(long term) {
+    host.workers()
+        .execute(
+            () -> {
+              if (isRunning() && leads() && disk.term() == term) {
+                // Told to stand in a term that is not its own, JRaft only moves to that term and
+                // follows.
+                TimeoutNowRequest request = Requests.timeoutNow(node, term + 1);
+                node.handleTimeoutNowRequest(request, Requests.unheard());
+                node.handleTimeoutNowRequest(request, Requests.unheard());
+              }
+            });
+  }
+
+  // One member at a time, because JRaft confirms reads with only one side of a joint configuration.
+  @Override
+  public CompletableFuture<List<String>> changeMembers(List<String> wanted) {
+    List<String> members = members();
+    List<String> next = new ArrayList<>(members);
+    List<String> joining = wanted.stream().filter(member -> !members.contains(member)).toList();
+    List<String> leaving = members.stream().filter(member -> !wanted.contains(member)).toList();
+    if (!joining.isEmpty()) {
+      next.add(joining.getFirst());
+    } else if (!leaving.isEmpty()) {
+      next.remove(leaving.getFirst().equals(host.self()) ? leaving.getLast() : leaving.getFirst());
+    }
+    var changed = new CompletableFuture<Status>();
+    node.changePeers(Peers.of(next), changed::complete);
+    return changed.thenComposeAsync(
+        status -> {
+          if (!status.isOk()) {
+            return CompletableFuture.failedFuture(new IOException(status.getErrorMsg()));
+          }
+          return joining.size() + leaving.size() <= 1
+              ? CompletableFuture.completedFuture(List.copyOf(next))
+              : changeMembers(wanted);
+        },
+        host.workers());
+  }
+
+  @Override
+  public void resumeWithout(Set<String> gone) {
+    List<String> members = members();
+    List<String> rest = members.stream().filter(member -> !gone.contains(member)).toList();
+    if (!rest.contains(host.self())) {
+      throw new IllegalArgumentException(host.self() + " would not be a member of " + name);
+    }
+    LOG.warn("{}: resuming without {}, on an operator's word", name, gone);
+    if (rest.size() <= members.size() / 2) {
+      Status status = node.resetPeers(Peers.of(rest));
+      if (!status.isOk()) {
+        throw new IllegalStateException(status.getErrorMsg());
+      }
+    }
+    prover.excuse(gone);
+  }
+
+  @Override
+  public void close() {
+    if (!closed.compareAndSet(false, true)) {
+      return;
+    }
+    try (disk) {
+      node.shutdown();
+      node.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{}: the replica did not close cleanly", name, e);
+    }
+  }
+
+  private boolean leads() {
+    State state = node.getNodeState();
+    return state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
+  }
+
+  private List<String> members() {
+    return Peers.names(node.getCurrentConf());
+  }
+
+  private int turn() {
+    List<String> candidates = new ArrayList<>(members());
+    candidates.remove(followed);
+    return Math.max(0, candidates.indexOf(host.self()));
+  }
+}

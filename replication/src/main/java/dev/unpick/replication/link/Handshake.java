@@ -1,0 +1,99 @@
+package dev.unpick.replication.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.function.BiConsumer;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Both ends prove that they know the cluster secret, without sending it.
+ *
+ * <pre>
+ * listener: version, challenge
+ * dialer:   its name, the listener's name, lane, challenge, HMAC of all of the above
+ * listener: HMAC of all of the above
+ * </pre>
+ */
+final class Handshake {
+  private static final String VERSION = "unpick-link-1";
+  private static final String ALGORITHM = "HmacSHA256";
+
+  private final SecureRandom random = new SecureRandom();
+  private final String self;
+  private final SecretKeySpec key;
+
+  Handshake(String self, String secret) {
+    this.self = self;
+    this.key = new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM);
+  }
+
+  void listen(Connection connection, BiConsumer<String, Lane> proved) {
+    String greeting = VERSION + " " + challenge();
+    connection.expectHandshake(
+        frame -> {
+          String hello = new String(frame.body(), UTF_8);
+          String[] words = hello.split(" ", -1);
+          if (words.length != 5
+              || !same(words[4], sign(greeting, hello.substring(0, hello.lastIndexOf(' '))))) {
+            connection.close("it does not know the cluster secret");
+          } else if (!words[1].equals(self)) {
+            connection.close(words[0] + " expected " + words[1] + " at this address");
+          } else {
+            write(connection, sign(greeting, hello));
+            proved.accept(words[0], Lane.valueOf(words[2]));
+          }
+        });
+    write(connection, greeting);
+  }
+
+  void dial(Connection connection, String peer, Lane lane, Runnable proved) {
+    connection.expectHandshake(
+        first -> {
+          String greeting = new String(first.body(), UTF_8);
+          if (!greeting.startsWith(VERSION + " ")) {
+            connection.close("it does not speak " + VERSION);
+            return;
+          }
+          String claim = String.join(" ", self, peer, lane.name(), challenge());
+          String hello = claim + " " + sign(greeting, claim);
+          connection.expectHandshake(
+              second -> {
+                if (same(new String(second.body(), UTF_8), sign(greeting, hello))) {
+                  proved.run();
+                } else {
+                  connection.close("it does not know the cluster secret");
+                }
+              });
+          write(connection, hello);
+        });
+  }
+
+  private String challenge() {
+    byte[] bytes = new byte[16];
+    random.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private String sign(String greeting, String text) {
+    try {
+      Mac mac = Mac.getInstance(ALGORITHM);
+      mac.init(key);
+      return HexFormat.of().formatHex(mac.doFinal((greeting + "\n" + text).getBytes(UTF_8)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Every JDK has " + ALGORITHM, e);
+    }
+  }
+
+  private static boolean same(String first, String second) {
+    return MessageDigest.isEqual(first.getBytes(UTF_8), second.getBytes(UTF_8));
+  }
+
+  private static void write(Connection connection, String text) {
+    connection.write(new Frame(Frame.HANDSHAKE, text.getBytes(UTF_8)).encode());
+  }
+}

@@ -1,0 +1,13 @@
+package dev.unpick.replication.link;
+
+/**
+ * A kind of traffic. Each has its own connection to a peer, so that bulk never delays a heartbeat.
+ * Lanes go on the wire by name.
+ */
+public enum Lane {
+  RAFT,
+  SNAPSHOTS,
+  COMMANDS,
+  MESSAGES,
+  ADMIN
+}

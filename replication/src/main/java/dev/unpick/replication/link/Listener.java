@@ -1,0 +1,131 @@
+package dev.unpick.replication.link;
+
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.NetSocket;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits connections that prove the secret, and gives their requests to each lane's service. */
+final class Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
+
+  private static final int MAX_STRANGERS = 2048;
+  private static final int HANDSHAKE_SWEEPS = 20;
+
+  /** A peer that leaves this much of its responses unread is cut off. */
+  private static final long MAX_UNREAD_BYTES = 2L * Links.MAX_BODY_BYTES;
+
+  private record Origin(String peer, Lane lane) {}
+
+  private final Handshake handshake;
+  private final Executor eventLoop;
+  private final Map<Lane, Links.Service> services = new ConcurrentHashMap<>();
+  private final Set<Inbound> strangers = new HashSet<>();
+  private final Map<Origin, Inbound> admitted = new HashMap<>();
+  private boolean warnedThisSweep;
+
+  Listener(Handshake handshake, Executor eventLoop) {
+    this.handshake = handshake;
+    this.eventLoop = eventLoop;
+  }
+
+  void serve(Lane lane, Links.Service service) {
+    services.put(lane, service);
+  }
+
+  void accept(NetSocket socket) {
+    if (strangers.size() >= MAX_STRANGERS) {
+      socket.close();
+      return;
+    }
+    var inbound = new Inbound(socket);
+    strangers.add(inbound);
+    handshake.listen(inbound.connection, inbound::admit);
+  }
+
+  void sweep() {
+    warnedThisSweep = false;
+    for (Inbound stranger : List.copyOf(strangers)) {
+      if (++stranger.sweeps > HANDSHAKE_SWEEPS) {
+        stranger.connection.close("it did not finish the handshake");
+      }
+    }
+  }
+
+  private final class Inbound {
+    final Connection connection;
+    final String address;
+    @Nullable Origin origin;
+    int sweeps;
+
+    Inbound(NetSocket socket) {
+      address = String.valueOf(socket.remoteAddress());
+      connection = new Connection(socket, this::closed);
+    }
+
+    void admit(String peer, Lane lane) {
+      var proved = new Origin(peer, lane);
+      origin = proved;
+      strangers.remove(this);
+      Inbound older = admitted.put(proved, this);
+      if (older != null) {
+        older.connection.close("it has dialed again");
+      }
+      connection.trust(frame -> receive(proved, frame));
+    }
+
+    void receive(Origin from, Frame frame) {
+      if (frame.id() == Frame.PING) {
+        connection.write(frame.encode());
+        return;
+      }
+      Links.Service service = services.get(from.lane());
+      if (service == null) {
+        connection.close("this node is still starting");
+        return;
+      }
+      long id = frame.id();
+      try {
+        service.handle(from.peer(), frame.body(), response -> respond(id, response));
+      } catch (RuntimeException e) {
+        LOG.error("A request from {} could not be handled", from.peer(), e);
+        connection.close(e.toString());
+      }
+    }
+
+    void respond(long id, byte[] response) {
+      Buffer encoded = new Frame(id, response).encode();
+      eventLoop.execute(
+          () -> {
+            if (connection.unwrittenBytes() > MAX_UNREAD_BYTES) {
+              connection.close("it does not read its responses");
+            } else {
+              connection.write(encoded);
+            }
+          });
+    }
+
+    void closed(String reason) {
+      if (origin == null) {
+        strangers.remove(this);
+        if (!warnedThisSweep) {
+          warnedThisSweep = true;
+          LOG.warn("Turned away a connection from {}: {}", address, reason);
+        }
+      } else if (admitted.remove(origin, this)) {
+        Links.Service service = services.get(origin.lane());
+        if (service != null) {
+          service.peerLost(origin.peer());
+        }
+      }
+    }
+  }
+}

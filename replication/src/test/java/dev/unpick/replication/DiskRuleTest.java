@@ -1,0 +1,183 @@
+package dev.unpick.replication;
+
+import static dev.unpick.replication.LogStatus.Disk.CURRENT;
+import static dev.unpick.replication.LogStatus.Disk.UNPROVEN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DiskRuleTest {
+  @TempDir Path root;
+
+  enum Harm {
+    WIPED,
+    ROLLED_BACK,
+    ROLLED_BACK_AND_REBOOTED,
+    LAST_ENTRY_DAMAGED
+  }
+
+  /** Only the leader and the harmed replica had the entry, so the other two must not elect. */
+  @ParameterizedTest
+  @EnumSource
+  void anAcknowledgedEntrySurvives(Harm harm) throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("early");
+      group.awaitEverywhere("early");
+      String leader = group.leader().name;
+      String harmed = group.followers().getFirst();
+      String lagging = group.followers().getLast();
+      group.backUp(harmed);
+      group.kill(lagging);
+      group.write("acknowledged");
+      group.kill(harmed);
+      group.kill(leader);
+      inflict(harm, group, harmed);
+
+      TestNode suspect = group.start(harmed);
+      TestNode stale = group.start(lagging);
+      Await.until(
+          "it has heard all but one",
+          () -> suspect.log.status().waitingFor().equals(List.of(leader)));
+      giveThemTimeToElect();
+      assertThat(List.of(suspect.leadingTerm, stale.leadingTerm)).containsOnly(0L);
+      assertThat(suspect.disk()).isEqualTo(UNPROVEN);
+
+      group.start(leader);
+      group.write("late");
+      group.awaitEverywhere("early", "acknowledged", "late");
+      group.awaitCurrent();
+    }
+  }
+
+  @Test
+  void anOrdinaryRestartBesideADeadReplicaDoesNotHalt() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.kill("c");
+      group.write("1");
+      for (String name : List.of("a", "b")) {
+        group.kill(name);
+      }
+      assertThat(group.start("a").disk()).isEqualTo(CURRENT);
+      assertThat(group.start("b").disk()).isEqualTo(CURRENT);
+      group.write("2");
+      group.awaitEverywhere("1", "2");
+    }
+  }
+
+  @Test
+  void aWipedReplicaOfFiveRejoinsBesideADeadOne() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c", "d", "e").startAll()) {
+      group.write("1");
+      List<String> followers = group.followers();
+      group.kill(followers.get(0));
+      group.kill(followers.get(1));
+      group.wipe(followers.get(1));
+      group.start(followers.get(1));
+      group.awaitCurrent();
+      group.awaitEverywhere("1");
+    }
+  }
+
+  @Test
+  void afterEveryMachineRestartsTheOnlyGoodLogWins() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("1");
+      group.awaitEverywhere("1");
+      rebootAll(group);
+      group.wipe("a");
+      group.wipe("b");
+      group.startAll();
+      group.write("2");
+      group.awaitEverywhere("1", "2");
+    }
+  }
+
+  @Test
+  void anOperatorResumesWithoutAReplicaThatIsGone() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("1");
+      group.awaitEverywhere("1");
+      rebootAll(group);
+      group.wipe("a");
+      List<TestNode> rest = List.of(group.start("a"), group.start("b"));
+      Await.until(
+          "they wait",
+          () -> rest.stream().allMatch(it -> it.log.status().waitingFor().equals(List.of("c"))));
+
+      rest.forEach(node -> node.log.resumeWithout(Set.of("c")));
+      group.write("2");
+      group.awaitEverywhere("1", "2");
+    }
+  }
+
+  @Test
+  void anOperatorResumesFromOneSurvivorAndRegrowsTheGroup() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("1");
+      group.awaitEverywhere("1");
+      rebootAll(group);
+      group.start("a").log.resumeWithout(Set.of("b", "c"));
+      group.write("2");
+
+      List<String> members = List.of("a", "d", "e");
+      List<TestNode> joining =
+          List.of(group.start("d", members, List.of()), group.start("e", members, List.of()));
+      Await.until("they may follow", () -> joining.stream().noneMatch(it -> it.disk() == UNPROVEN));
+      assertThat(group.leader().log.changeMembers(members).join()).isEqualTo(members);
+      group.awaitEverywhere("1", "2");
+    }
+  }
+
+  @Test
+  void aDamagedVoteIsReportedAsCorruption() throws IOException {
+    try (var group = new TestGroup(root, "a").startAll()) {
+      group.write("1");
+      group.kill("a");
+      Files.write(group.folder("a").resolve("vote"), new byte[512]);
+      assertThatThrownBy(() -> group.start("a")).isInstanceOf(CorruptionException.class);
+    }
+  }
+
+  private static void rebootAll(TestGroup group) throws IOException {
+    for (String name : List.of("a", "b", "c")) {
+      group.kill(name);
+      group.loseMark(name);
+    }
+  }
+
+  private static void inflict(Harm harm, TestGroup group, String name) throws IOException {
+    switch (harm) {
+      case WIPED -> group.wipe(name);
+      case ROLLED_BACK -> group.rollBack(name);
+      case ROLLED_BACK_AND_REBOOTED -> {
+        group.rollBack(name);
+        group.loseMark(name);
+      }
+      case LAST_ENTRY_DAMAGED -> {
+        Path segment = group.folder(name).resolve("log/00000000000000000001.log1");
+        String bytes = Files.readString(segment, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            segment, bytes.replace("acknowledged", "acknowledgeD"), StandardCharsets.ISO_8859_1);
+      }
+    }
+  }
+
+  /** Nothing signals an election that does not happen. Without the gate, one takes about 100 ms. */
+  private static void giveThemTimeToElect() {
+    new CompletableFuture<Boolean>().completeOnTimeout(true, 600, TimeUnit.MILLISECONDS).join();
+  }
+}

@@ -1,0 +1,184 @@
+package dev.unpick.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReplicatedLogTest {
+  @TempDir Path root;
+
+  @Test
+  void oneReplicaKeepsItsEntriesAcrossARestart() throws IOException {
+    try (var group = new TestGroup(root, "a").startAll()) {
+      group.write("1", "2");
+      assertThat(group.leader().log.snapshot().join()).isTrue();
+      group.write("3");
+      group.kill("a");
+      group.loseMark("a");
+      group.start("a");
+      group.write("4");
+      group.awaitEverywhere("1", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void fiveReplicasOutliveTwoLeaders() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c", "d", "e").startAll()) {
+      group.write("1");
+      group.kill(group.leader().name);
+      group.write("2");
+      group.kill(group.leader().name);
+      group.write("3");
+      group.awaitEverywhere("1", "2", "3");
+    }
+  }
+
+  @Test
+  void aTermThatHasPassedNeitherProposesNorConfirms() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      TestNode leader = group.leader();
+      long first = leader.leadingTerm;
+      assertThat(leader.log.confirmLeadership(first).join()).isTrue();
+
+      leader.log.standAgain(first);
+      Await.until("it leads again", () -> leader.leadingTerm > first);
+      assertThat(leader.log.confirmLeadership(first).join()).isFalse();
+      assertThat(leader.propose(first, "stale").join()).isFalse();
+      group.write("fresh");
+      group.awaitEverywhere("fresh");
+    }
+  }
+
+  @Test
+  void aLeaderWithoutAMajorityConfirmsNothingAndBoundsItsProposals() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      TestNode leader = group.leader();
+      long term = leader.leadingTerm;
+      group.followers().forEach(group::kill);
+
+      assertThat(leader.log.confirmLeadership(term).join()).isFalse();
+      List<CompletableFuture<Boolean>> outcomes =
+          IntStream.rangeClosed(0, ReplicatedLog.MAX_PROPOSALS)
+              .mapToObj(i -> leader.propose(term, "entry " + i))
+              .toList();
+      assertThat(outcomes.getLast()).isCompletedWithValue(false);
+      assertThat(outcomes.stream().map(CompletableFuture::join)).containsOnly(false);
+    }
+  }
+
+  @Test
+  void anOldLeadersUncommittedEntriesAreReplaced() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("kept");
+      TestNode old = group.leader();
+      List<String> others = group.followers();
+      others.forEach(group::kill);
+      var _ = old.propose(old.leadingTerm, "lost");
+      group.kill(old.name);
+      for (String name : others) {
+        group.start(name);
+      }
+      group.write("new");
+      group.start(old.name);
+      group.awaitEverywhere("kept", "new");
+
+      group.kill(old.name);
+      assertThat(group.start(old.name).disk()).isEqualTo(LogStatus.Disk.CURRENT);
+    }
+  }
+
+  @Test
+  void leadershipGoesToTheNamedReplica() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("1");
+      TestNode successor = group.node(group.followers().getLast());
+      assertThat(group.leader().log.transferLeadership(successor.name)).isTrue();
+      Await.until("it leads", () -> successor.leadingTerm > 0);
+      assertThat(successor.entries).containsExactly("1");
+    }
+  }
+
+  @Test
+  void aLaggingFollowerFetchesOnlyTheFilesThatItLacks() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      String large = "x".repeat(3 << 20);
+      group.write(large);
+      group.awaitEverywhere(large);
+      String lagging = group.followers().getFirst();
+      assertThat(group.node(lagging).log.snapshot().join()).isTrue();
+      group.kill(lagging);
+      Path witness =
+          Files.createLink(root.resolve("witness"), find(group.folder(lagging), "entry-0"));
+      // What a fetch that was killed halfway leaves behind.
+      Path interrupted = Files.createDirectories(group.folder(lagging).resolve("snapshots/temp"));
+      Files.writeString(interrupted.resolve("entry-1"), "half");
+      Files.writeString(interrupted.resolve("entry-3"), "stray");
+
+      for (String entry : List.of(large + "y", "last")) {
+        group.write(entry);
+        assertThat(group.leader().log.snapshot().join()).isTrue();
+      }
+      TestNode follower = group.start(lagging);
+      group.awaitEverywhere(large, large + "y", "last");
+
+      Await.until("it is installed", () -> follower.fetchedSnapshot != null);
+      Path fetched = Objects.requireNonNull(follower.fetchedSnapshot);
+      assertThat(Files.isSameFile(fetched.resolve("entry-0"), witness)).isTrue();
+    }
+  }
+
+  @Test
+  void initialStateReachesAReplicaThatLosesItsDisk() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c")) {
+      for (String name : List.of("a", "b", "c")) {
+        group.start(name, List.of("a", "b", "c"), List.of("loaded"));
+      }
+      group.awaitCurrent();
+      group.write("live");
+      List<String> followers = group.followers();
+      group.kill(followers.getFirst());
+      group.wipe(followers.getFirst());
+      group.start(followers.getFirst());
+      group.awaitEverywhere("loaded", "live");
+    }
+  }
+
+  @Test
+  void aDeadReplicaIsReplaced() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("1");
+      String survivor = group.followers().getFirst();
+      group.kill(group.followers().getLast());
+      TestNode leader = group.leader();
+      List<String> members = List.of(leader.name, survivor, "d");
+      group.start("d", members, List.of());
+      Await.until(
+          "the newcomer may follow", () -> group.node("d").disk() != LogStatus.Disk.UNPROVEN);
+
+      assertThat(leader.log.changeMembers(members).join()).hasSameElementsAs(members);
+      group.awaitCurrent();
+      group.kill(leader.name);
+      group.write("2");
+      group.awaitEverywhere("1", "2");
+    }
+  }
+
+  private static Path find(Path folder, String name) throws IOException {
+    try (Stream<Path> files =
+        Files.find(folder, 3, (Path path, BasicFileAttributes _) -> path.endsWith(name))) {
+      return files.findFirst().orElseThrow();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.unpick.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.unpick.replication.jraft.JraftReplication;
+import dev.unpick.replication.link.LinkConfig;
+import dev.unpick.replication.link.Links;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** A node with one replica, whose state is the list of its entries. */
+final class TestNode implements LogListener, AutoCloseable {
+  final String name;
+  final List<String> entries = new CopyOnWriteArrayList<>();
+  final Links links;
+  final ReplicatedLog log;
+  volatile long leadingTerm;
+  volatile @Nullable Exception failure;
+  volatile @Nullable Path fetchedSnapshot;
+  private final Replication replication;
+
+  TestNode(LinkConfig config, Path folder, Path marks, List<String> members, List<String> initial)
+      throws IOException {
+    name = config.self();
+    entries.addAll(initial);
+    links = Links.open(config);
+    replication = new JraftReplication(links, marks);
+    try {
+      log = replication.open("test", folder, members, this);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Completes with whether the entry committed. */
+  CompletableFuture<Boolean> propose(long term, String entry) {
+    var outcome = new CompletableFuture<Boolean>();
+    log.propose(
+        term,
+        entry.getBytes(UTF_8),
+        new ReplicatedLog.Proposal() {
+          @Override
+          public void committed(long index) {
+            entries.add(entry);
+            outcome.complete(true);
+          }
+
+          @Override
+          public void failed(String reason) {
+            outcome.complete(false);
+          }
+        });
+    return outcome;
+  }
+
+  LogStatus.Disk disk() {
+    return log.status().disk();
+  }
+
+  @Override
+  public void committed(long index, ByteBuffer entry) {
+    entries.add(UTF_8.decode(entry).toString());
+  }
+
+  @Override
+  public void leadershipStarted(long term) {
+    leadingTerm = term;
+  }
+
+  @Override
+  public void leadershipEnded() {
+    leadingTerm = 0;
+  }
+
+  @Override
+  public boolean hasInitialState() {
+    return !entries.isEmpty();
+  }
+
+  /** One file for each entry, so that later snapshots share files with earlier ones. */
+  @Override
+  public CompletableFuture<Map<String, String>> saveSnapshot(Path directory) {
+    Map<String, String> checksums = new HashMap<>();
+    try {
+      for (int i = 0; i < entries.size(); i++) {
+        Files.writeString(directory.resolve("entry-" + i), entries.get(i));
+        checksums.put("entry-" + i, Integer.toString(entries.get(i).hashCode()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return CompletableFuture.completedFuture(checksums);
+  }
+
+  @Override
+  public void loadSnapshot(Path directory, boolean fetched) throws IOException {
+    entries.clear();
+    for (int i = 0; Files.exists(directory.resolve("entry-" + i)); i++) {
+      entries.add(Files.readString(directory.resolve("entry-" + i)));
+    }
+    fetchedSnapshot = fetched ? directory : null;
+  }
+
+  @Override
+  public void failed(Exception cause) {
+    failure = cause;
+  }
+
+  /** The links go first, so peers see what they would of a killed process. */
+  @Override
+  public void close() {
+    links.close();
+    replication.close();
+  }
+}

@@ -1,0 +1,7 @@
+<configuration>
+  <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder><pattern>%d{ss.SSS} %-5level [%thread] %logger{0} %msg%n</pattern></encoder>
+  </appender>
+  <logger name="com.alipay" level="${jraft.log:-OFF}"/>
+  <root level="${log:-OFF}"><appender-ref ref="out"/></root>
+</configuration>
