@@ -50,6 +50,7 @@ final class Mails {
     message.setRecipient(Message.RecipientType.TO, to);
     message.setSubject(BREAKS.matcher(mail.subject()).replaceAll(" "), "UTF-8");
     message.setText(mail.body(), "UTF-8");
+    message.setHeader("Unpick-Kind", attempt.kind());
     if (!attempt.amends().isEmpty()) {
       String ids =
           attempt.amends().stream()
