@@ -76,6 +76,12 @@ public final class Connectors implements AutoCloseable {
   public static void check(Catalog catalog, Map<String, ConnectorConfig> configs) {
     for (Deployment deployment : catalog.services()) {
       for (EffectKind<?> kind : deployment.service().effects()) {
+        if (kind.route() instanceof EffectKind.Inside<?> route
+            && catalog.find(route.endpoint().service()).isEmpty()) {
+          throw new IllegalArgumentException(
+              "The effect %s.%s goes into %s, whose service is not in the cluster file"
+                  .formatted(deployment.name(), kind.name(), route.endpoint()));
+        }
         if (kind.route() instanceof EffectKind.Outside<?> route) {
           String misfit = misfit(kind, configs.get(route.connector()));
           if (misfit != null) {

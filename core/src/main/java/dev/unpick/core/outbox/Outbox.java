@@ -1,21 +1,38 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import dev.unpick.sdk.Compensation;
+import dev.unpick.sdk.EffectKind;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's outside effects. */
+/**
+ * One partition's outside effects. Actions and repairs only say what is wanted. The outbox knows
+ * what each receiver holds, and closes the gap one committed operation at a time.
+ */
 public final class Outbox {
   /** What the outbox needs from its partition. All of it joins the open batch. */
   public interface Host {
@@ -30,17 +47,48 @@ public final class Outbox {
     /** Hands an attempt to its connector once the open batch is committed. */
     void dispatch(Attempt attempt);
 
-    /** Runs a result's handler exactly once, soon. {@link #resultRan} then says where. */
+    /**
+     * Runs a result's handler exactly once, soon but not within this call. {@link #resultRan} then
+     * says where.
+     */
     void runResult(Origin.Result origin, String key, String handler, String input);
 
     /** Has the coordinator apply a verdict on a result's action in a follow-up repair. */
     void requestVerdict(Ruling.Verdict verdict);
   }
 
-  public Outbox(Staging staging, Deployment service, int partition, Settings settings, Host host) {}
+  private final Deployment service;
+  private final int partition;
+  private final Book book;
+  private final Listings listings;
+  private final Lanes lanes;
+  private final Register<Long> releasedEpoch;
+  private final Reconciler reconciler;
+  private final Dispatcher dispatcher;
+  private final Desk desk;
+
+  public Outbox(Staging staging, Catalog catalog, int partition, Settings settings, Host host) {
+    this.service = catalog.ofPartition(partition);
+    this.partition = partition;
+    book = new Book(staging, partition);
+    listings = new Listings(staging, partition);
+    lanes = new Lanes(staging, catalog, service);
+    releasedEpoch = staging.register(Book.QUEUES, 'e', Codec.NUMBER, 0L);
+    reconciler =
+        new Reconciler(service, book, listings, lanes, new Results(service, host), releasedEpoch);
+    dispatcher = new Dispatcher(settings, book, lanes, reconciler, host);
+    desk = new Desk(service, book, listings, reconciler);
+  }
 
   /** A live action has requested effects. */
-  public void requested(Action action, long now) {}
+  public void requested(Action action, long now) {
+    for (Run.Effect effect : action.run().effects()) {
+      var entry = new Entry(id(action.position(), effect.name()));
+      entry.key = action.key();
+      entry.wanted = effect;
+      reconciler.reconcile(entry, now);
+    }
+  }
 
   /** A repair has published an action whose effects differ from those that counted before. */
   public void revised(
@@ -49,41 +97,180 @@ public final class Outbox {
       List<Run.Effect> after,
       long repair,
       long epoch,
-      long now) {}
+      long now) {
+    var fresh = LinkedHashMap.<String, Run.Effect>newLinkedHashMap(after.size());
+    after.forEach(effect -> fresh.put(effect.name(), effect));
+    for (Run.Effect old : before) {
+      Run.Effect right = fresh.remove(old.name());
+      if (!old.equals(right)) {
+        revise(action, old, right, repair, epoch, now);
+      }
+    }
+    fresh.values().forEach(right -> revise(action, null, right, repair, epoch, now));
+  }
+
+  private void revise(
+      Action action,
+      Run.@Nullable Effect before,
+      Run.@Nullable Effect after,
+      long repair,
+      long epoch,
+      long now) {
+    Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
+    EffectId id = id(action.position(), subject.name());
+    Entry entry = book.find(id);
+    if (entry == null) {
+      entry = before == null ? new Entry(id) : Entry.delivered(id);
+    }
+    if (entry.implied) {
+      entry.held = before;
+      entry.implied = false;
+    }
+    entry.key = action.key();
+    entry.wanted = after;
+    entry.epoch = epoch;
+    entry.holder = 0;
+    entry.left = false;
+    if (before == null && isLate(action, subject, now)) {
+      entry.question = Cause.LATE;
+    }
+    listings.open(entry, repair, subject);
+    reconciler.reconcile(entry, now);
+  }
+
+  private boolean isLate(Action action, Run.Effect effect, long now) {
+    EffectKind<?> kind = service.effect(effect.kind());
+    return kind == null
+        || kind.isTooLate(Duration.of(now - action.wallMicros(), ChronoUnit.MICROS));
+  }
 
   /** What publishing one changed, new or vanished effect would mean now. Changes nothing. */
   public Tally.Outside forecast(
       Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
-    return new Tally.Outside(0, 0, 0, 0);
+    Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
+    Entry entry = book.find(id(action.position(), subject.name()));
+    Run.Effect held = entry == null || entry.implied ? before : entry.held;
+    Operation operation = entry == null ? null : entry.operation;
+    if (entry != null && operation != null) {
+      Entry carrier = reconciler.carrierOf(entry);
+      boolean inDoubt = Objects.requireNonNull(carrier.operation).mayHaveArrived();
+      if (inDoubt && carrier.operation.cause != null) {
+        return new Tally.Outside(0, 0, 0, 1);
+      }
+      held = inDoubt || carrier.stage == Stage.IN_FLIGHT ? operation.target : held;
+    }
+    if (Objects.equals(held, after)) {
+      return new Tally.Outside(1, 0, 0, 0);
+    }
+    if (held == null) {
+      boolean late =
+          before == null ? isLate(action, subject, now) : entry != null && entry.question != null;
+      return late ? new Tally.Outside(0, 0, 0, 1) : new Tally.Outside(0, 1, 0, 0);
+    }
+    EffectKind<?> kind = service.effect(held.kind());
+    return kind == null || kind.compensation() instanceof Compensation.None
+        ? new Tally.Outside(0, 0, 0, 1)
+        : new Tally.Outside(0, 0, 1, 0);
   }
 
-  public void resultRan(Origin.Result origin, Position position, long now) {}
+  /** The handler that {@link Host#runResult} asked for has run, with whatever outcome. */
+  public void resultRan(Origin.Result origin, Position position, long now) {
+    Entry entry = book.find(id(origin.action(), origin.effect()));
+    if (entry != null && entry.result != null) {
+      entry.result = new Entry.Result(position, entry.result.handler(), entry.result.operation());
+      book.save(entry);
+      if (!entry.implied) {
+        reconciler.reconcile(entry, now);
+      }
+    }
+  }
 
   public Reply submit(OutboxCommand command, long now) {
-    return new Reply.Accepted();
+    return switch (command) {
+      case OutboxCommand.Attempted report -> {
+        dispatcher.attempted(report, now);
+        yield new Reply.Accepted();
+      }
+      case OutboxCommand.Resolve resolve -> desk.resolve(resolve, now);
+    };
   }
 
   /** Every follow-up to the repairs up to this epoch is done, so their corrections may leave. */
-  public void releaseCorrections(long epoch) {}
+  public void releaseCorrections(long epoch) {
+    if (epoch > releasedEpoch.get()) {
+      releasedEpoch.set(epoch);
+      dispatcher.correctionsReleased();
+    }
+  }
 
   /** Starts a bounded number of the attempts that are due. Called before each drain. */
-  public void pump(long now) {}
+  public void pump(long now) {
+    dispatcher.pump(now);
+  }
 
   /** Compensations that will change a result, and that their receivers have yet to answer once. */
   public long awaitedResults() {
-    return 0;
+    return book.awaited();
   }
 
   /** Effects of repairs that are neither settled, nor pending at a receiver, nor with a person. */
   public long unanswered() {
-    return 0;
+    return book.unanswered();
   }
 
   /** The oldest action whose history an open effect still needs, or {@link Position#END}. */
   public Position pin() {
-    return Position.END;
+    return book.oldestOpen(lanes.count());
   }
 
   /** No repair will touch actions before this clock value again. */
-  public void expire(long clock) {}
+  public void expire(long clock) {
+    book.expire(Math.min(clock, pin().clock()));
+  }
+
+  /**
+   * A page of the effects that a repair has published, in the order of their actions.
+   *
+   * @param after the last effect of the page before; null to start. A short page is the last
+   */
+  public List<EffectView> listed(long repair, @Nullable EffectId after, int limit) {
+    var views = new ArrayList<EffectView>();
+    // Entries expire oldest first, so those that are gone are skipped in one step.
+    EffectId start = id(Position.before(book.expiredBefore()), "");
+    boolean resumes =
+        after != null && start.action().position().isBefore(after.action().position());
+    for (EffectId id : listings.page(repair, resumes ? after : start, limit)) {
+      Entry entry = book.get(id);
+      views.add(desk.view(entry, Objects.requireNonNull(entry.listing(repair))));
+    }
+    return views;
+  }
+
+  /** How many of a repair's published effects have each status, by kind. */
+  public Map<String, Map<Status, Long>> counts(long repair) {
+    return listings.counts(repair);
+  }
+
+  /** A page of the effects that wait for a person, live ones too, oldest first. */
+  public List<EffectView> awaitingDecision(@Nullable EffectId after, int limit) {
+    return book.page(Stage.PARKED, 0, after, limit).stream()
+        .map(book::get)
+        .map(entry -> desk.view(entry, entry.listings.isEmpty() ? null : entry.listings.getLast()))
+        .toList();
+  }
+
+  public long awaitingDecisionCount() {
+    return book.parked();
+  }
+
+  /** One effect as a repair lists it, or null if that repair has not published it. */
+  public @Nullable EffectView find(long repair, EffectId id) {
+    Entry entry = book.find(id);
+    Entry.Listing listing = entry == null ? null : entry.listing(repair);
+    return entry == null || listing == null ? null : desk.view(entry, listing);
+  }
+
+  private EffectId id(Position action, String name) {
+    return new EffectId(new ActionId(partition, action), name);
+  }
 }

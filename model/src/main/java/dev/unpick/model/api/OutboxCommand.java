@@ -26,6 +26,8 @@ public sealed interface OutboxCommand extends Command {
     /** It has not been carried out. Try it, or try again. */
     SEND,
     /** Leave the receiver as it is. */
-    LEAVE
+    LEAVE,
+    /** A compensation that was confirmed has since failed. This opens a new, linked effect. */
+    FAILED
   }
 }

@@ -1,0 +1,192 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.Timelines;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outbox's stored state: the entries, and the queues and counts that follow from them. The
+ * queues are on disk, so a backlog costs no memory and a new leader need not read it.
+ */
+final class Book {
+  static final int ENTRIES = Spaces.OUTBOX;
+  static final int QUEUES = Spaces.OUTBOX + 1;
+  static final int LISTINGS = Spaces.OUTBOX + 2;
+
+  private record Queue(Stage stage, int lane) {
+    static Queue of(Stage stage, int lane) {
+      return new Queue(stage, stage.isInLane() ? lane : 0);
+    }
+  }
+
+  private final Staging staging;
+  private final int partition;
+  private final Shelf<EffectId, Entry> entries;
+  private final EffectSets<Queue> queues;
+  private final EffectSets<String> recipients;
+  private final Timelines<Boolean, EffectId> timers;
+  private final Register<Long> unanswered;
+  private final Register<Long> awaited;
+  private final Register<Long> parked;
+  private final Register<Long> expiredBefore;
+
+  Book(Staging staging, int partition) {
+    this.staging = staging;
+    this.partition = partition;
+    entries = staging.shelf(ENTRIES, Book::key, EntryCodec.ENTRY);
+    queues =
+        new EffectSets<>(
+            staging, QUEUES, 'q', partition, (out, q) -> out.constant(q.stage()).number(q.lane()));
+    recipients = new EffectSets<>(staging, QUEUES, 'r', partition, Encoder::text);
+    timers = new Timelines<>(staging, QUEUES, 't', (_, _) -> {}, EntryCodec.ID);
+    unanswered = staging.register(QUEUES, 'u', Codec.NUMBER, 0L);
+    awaited = staging.register(QUEUES, 'a', Codec.NUMBER, 0L);
+    parked = staging.register(QUEUES, 'p', Codec.NUMBER, 0L);
+    expiredBefore = staging.register(QUEUES, 'x', Codec.NUMBER, 0L);
+  }
+
+  /** Keys start with the action's clock, so that old entries can be cleared as one range. */
+  private static byte[] key(EffectId id) {
+    Position position = id.action().position();
+    return new Encoder()
+        .fixed(position.clock())
+        .number(position.partition())
+        .text(position.suffix())
+        .text(id.name())
+        .toBytes();
+  }
+
+  @Nullable Entry find(EffectId id) {
+    // The key leaves the partition out, and an id from elsewhere must not find a namesake here.
+    return id.action().partition() != partition
+            || id.action().position().clock() < expiredBefore.get()
+        ? null
+        : entries.get(id);
+  }
+
+  Entry get(EffectId id) {
+    return Objects.requireNonNull(entries.get(id), "A queued effect has no entry");
+  }
+
+  /** Most effects go out at the first try. Such an entry says nothing that history does not. */
+  void save(Entry entry) {
+    boolean needless = entry.implied && entry.operations == 1 && entry.result == null;
+    entries.put(entry.id, needless ? null : entry);
+  }
+
+  /** Moves an entry to another queue. The time matters only for {@link Stage#DELAYED}. */
+  void file(Entry entry, Stage stage, int lane, long dueMicros) {
+    long timer = stage == Stage.DELAYED ? dueMicros : 0;
+    if (timer != entry.timerMicros) {
+      if (entry.timerMicros != 0) {
+        timers.remove(true, timerOf(entry));
+      }
+      entry.timerMicros = timer;
+      if (timer != 0) {
+        timers.put(true, timerOf(entry), 1, entry.id);
+      }
+    }
+    if (stage != entry.stage || (stage.isInLane() && lane != entry.lane)) {
+      if (entry.stage != Stage.SETTLED) {
+        queues.remove(Queue.of(entry.stage, entry.lane), entry.id);
+      }
+      if (stage != Stage.SETTLED) {
+        queues.add(Queue.of(stage, lane), entry.id);
+      }
+      recount(parked, entry.stage == Stage.PARKED, stage == Stage.PARKED);
+      entry.stage = stage;
+      entry.lane = lane;
+    }
+  }
+
+  private static Position timerOf(Entry entry) {
+    return new Position(entry.timerMicros, 0, entry.id.toString());
+  }
+
+  /** Notes whose correction the entry is waiting to be part of, if anyone's. */
+  void gather(Entry entry, @Nullable String recipient) {
+    if (!Objects.equals(recipient, entry.recipient)) {
+      if (entry.recipient != null) {
+        recipients.remove(entry.recipient, entry.id);
+      }
+      if (recipient != null) {
+        recipients.add(recipient, entry.id);
+      }
+      entry.recipient = recipient;
+    }
+  }
+
+  void count(Entry entry, boolean isUnanswered, boolean isAwaited) {
+    recount(unanswered, entry.countsAsUnanswered, isUnanswered);
+    recount(awaited, entry.countsAsAwaited, isAwaited);
+    entry.countsAsUnanswered = isUnanswered;
+    entry.countsAsAwaited = isAwaited;
+  }
+
+  private static void recount(Register<Long> count, boolean before, boolean after) {
+    if (before != after) {
+      count.set(count.get() + (after ? 1 : -1));
+    }
+  }
+
+  @Nullable EffectId first(Stage stage, int lane) {
+    return queues.next(Queue.of(stage, lane), null);
+  }
+
+  List<EffectId> page(Stage stage, int lane, @Nullable EffectId after, int limit) {
+    return queues.page(Queue.of(stage, lane), after, limit);
+  }
+
+  List<EffectId> gathered(String recipient, int limit) {
+    return recipients.page(recipient, null, limit);
+  }
+
+  @Nullable EffectId due(long now) {
+    var timer = timers.ceiling(true, Position.START, 1);
+    return timer != null && timer.position().clock() <= now ? timer.value() : null;
+  }
+
+  long unanswered() {
+    return unanswered.get();
+  }
+
+  long awaited() {
+    return awaited.get();
+  }
+
+  long parked() {
+    return parked.get();
+  }
+
+  Position oldestOpen(int lanes) {
+    Position oldest = Position.END;
+    for (Stage stage : Stage.values()) {
+      for (int lane = 0; lane < (stage.isInLane() ? lanes : 1); lane++) {
+        EffectId first = first(stage, lane);
+        oldest = first == null ? oldest : Position.min(oldest, first.action().position());
+      }
+    }
+    return oldest;
+  }
+
+  long expiredBefore() {
+    return expiredBefore.get();
+  }
+
+  void expire(long clock) {
+    if (clock > expiredBefore.get()) {
+      expiredBefore.set(clock);
+      staging.clearBelow(ENTRIES, Keys.of(clock));
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.unpick.core.outbox;
+
+/** Why an outside effect awaits a decision. */
+public enum Cause {
+  /** It first appeared in a repair, long after its time. */
+  LATE,
+  /** It was sent and is wrong, and its kind declares no compensation. */
+  NO_COMPENSATION,
+  /** The service's code failed to make the reversal or correction. */
+  COMPENSATION_THREW,
+  /** The receiver refused it for good. */
+  REFUSED,
+  /** It may or may not have arrived, and there is no safe way to find out. */
+  OUTCOME_UNKNOWN,
+  /** It certainly has not arrived, after all its retries. */
+  UNREACHABLE,
+  /** A compensation that had been confirmed has since failed. */
+  FAILED_LATER,
+  /** The service no longer declares its kind. */
+  KIND_MISSING
+}

@@ -1,0 +1,214 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.sdk.EffectKind;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the attempts that are due, a bounded number at a time, and takes their outcomes. */
+final class Dispatcher {
+  /** How many entries one pump takes from one queue, which keeps it to about a millisecond. */
+  private static final int MAX_PER_PUMP = 256;
+
+  /** How long to wait before looking at more held effects, if none of the last lot was free. */
+  private static final long HELD_PAUSE_MICROS = 50_000;
+
+  private final Settings settings;
+  private final Book book;
+  private final Lanes lanes;
+  private final Reconciler reconciler;
+  private final Operations operations;
+  private final Outbox.Host host;
+  private @Nullable EffectId heldCursor;
+  private long heldPausedMicros;
+  private @Nullable EffectId gatheringCursor;
+  private boolean gatheringMayEnd = true;
+
+  Dispatcher(Settings settings, Book book, Lanes lanes, Reconciler reconciler, Outbox.Host host) {
+    this.settings = settings;
+    this.book = book;
+    this.lanes = lanes;
+    this.reconciler = reconciler;
+    this.operations = new Operations(settings, book, reconciler, host);
+    this.host = host;
+    // An earlier leader's attempts may or may not have left. Their time is up at once.
+    for (int lane = 0; lane < lanes.count(); lane++) {
+      for (EffectId id : book.page(Stage.IN_FLIGHT, lane, null, Integer.MAX_VALUE)) {
+        lanes.get(lane).flights.put(id, Long.MIN_VALUE);
+      }
+    }
+  }
+
+  void pump(long now) {
+    if (lanes.count() == 0 && !gatheringMayEnd) {
+      return;
+    }
+    EffectId due;
+    for (int i = 0; i < MAX_PER_PUMP && (due = book.due(now)) != null; i++) {
+      reconciler.reconcile(book.get(due), now);
+    }
+    releaseHeld(now);
+    releaseGathered(now);
+    for (int number = 0; number < lanes.count(); number++) {
+      Lane lane = lanes.get(number);
+      giveUpOnSilent(lane, now);
+      if (lane.mayHaveWork) {
+        lane.mayHaveWork = false;
+        boolean isEmpty = drain(lane, Stage.READY, now) && drain(lane, Stage.READY_FOR_REPAIR, now);
+        lane.mayHaveWork = lane.mayHaveWork || !isEmpty;
+      }
+    }
+  }
+
+  /** Goes round the held effects, since only the partition knows when an action is final. */
+  private void releaseHeld(long now) {
+    if (Math.abs(now - heldPausedMicros) < HELD_PAUSE_MICROS) {
+      return;
+    }
+    List<EffectId> page = book.page(Stage.HELD, 0, heldCursor, MAX_PER_PUMP);
+    heldCursor = page.size() < MAX_PER_PUMP ? null : page.getLast();
+    heldPausedMicros = now;
+    for (EffectId id : page) {
+      Entry entry = book.get(id);
+      long holder = host.holder(entry.position(), entry.holder);
+      if (holder != entry.holder) {
+        entry.holder = holder;
+        reconciler.reconcile(entry, now);
+        heldPausedMicros = 0;
+      }
+    }
+  }
+
+  void correctionsReleased() {
+    gatheringCursor = null;
+    gatheringMayEnd = true;
+  }
+
+  private void releaseGathered(long now) {
+    if (gatheringMayEnd) {
+      List<EffectId> page = book.page(Stage.GATHERING, 0, gatheringCursor, MAX_PER_PUMP);
+      gatheringMayEnd = page.size() == MAX_PER_PUMP;
+      for (EffectId id : page) {
+        reconciler.reconcile(book.get(id), now);
+        gatheringCursor = id;
+      }
+    }
+  }
+
+  private void giveUpOnSilent(Lane lane, long now) {
+    Map.Entry<EffectId, Long> oldest;
+    while ((oldest = lane.flights.firstEntry()) != null && oldest.getValue() < now) {
+      String reason = "Its sender stopped, or lost the lead, before the outcome was saved";
+      end(book.get(oldest.getKey()), Outcome.unknown(reason), now);
+    }
+  }
+
+  /** Returns whether the queue is now empty. */
+  private boolean drain(Lane lane, Stage stage, long now) {
+    for (int i = 0; i < MAX_PER_PUMP; i++) {
+      EffectId id = book.first(stage, lane.number);
+      if (id == null || !lane.hasRoom(stage == Stage.READY, now)) {
+        return id == null;
+      }
+      Entry entry = book.get(id);
+      if (prepare(entry, now)) {
+        start(entry, lane, now);
+      } else {
+        reconciler.reconcile(entry, now);
+      }
+    }
+    return false;
+  }
+
+  /** Gives the entry an operation with a safe next attempt, or else a reason to wait. */
+  private boolean prepare(Entry entry, long now) {
+    Operation operation = entry.operation;
+    if (reconciler.causeOf(entry) != null) {
+      return false;
+    }
+    // What may have arrived is not held: it has to be settled while its key is still known.
+    if (operation == null || !operation.mayHaveArrived()) {
+      entry.holder = host.holder(entry.position(), 0);
+      if (entry.holder != 0) {
+        return false;
+      }
+    }
+    EffectKind<?> kind = reconciler.kindOrThrow(entry);
+    if (operation == null) {
+      operation = operations.open(kind, entry, now);
+    }
+    Retries.choose(kind, operation, now);
+    return operation.cause == null;
+  }
+
+  private void start(Entry entry, Lane lane, long now) {
+    Operation operation = Objects.requireNonNull(entry.operation);
+    EffectKind<?> kind = reconciler.kindOrThrow(entry);
+    long deadline = Retries.begin(kind, operation, now);
+    Attempt.Verb verb =
+        operation.step == Operation.Step.VOID ? Attempt.Verb.VOID : Attempt.Verb.SEND;
+    host.dispatch(
+        new Attempt(
+            entry.id,
+            operation.latestAttempt(),
+            operation.lookingUp ? Attempt.Verb.LOOK_UP : verb,
+            lanes.target(kind, operation.payload()),
+            kind.name(),
+            entry.id.key(settings.cluster(), operation.number),
+            operation.subject.reference(),
+            operation.payload(),
+            operation.step == Operation.Step.SEND
+                ? List.of()
+                : reconciler.groupOf(entry).stream().map(this::sendKey).toList(),
+            deadline));
+    lane.started(entry.id, deadline + Attempt.MAX_DURATION_MICROS, now);
+    reconciler.launch(entry);
+  }
+
+  private String sendKey(Entry entry) {
+    EffectId sender =
+        entry.linkedTo == null ? entry.id : new EffectId(entry.id.action(), entry.linkedTo);
+    return sender.key(settings.cluster(), entry.heldOperation);
+  }
+
+  void attempted(OutboxCommand.Attempted report, long now) {
+    Entry entry = book.find(report.effect());
+    Operation operation = entry == null ? null : entry.operation;
+    if (entry == null || operation == null || !operation.owns(report.number())) {
+      return;
+    }
+    Outcome outcome = report.outcome();
+    if (entry.stage == Stage.IN_FLIGHT && report.number() == operation.latestAttempt()) {
+      lanes.get(entry.lane).heard(outcome, now);
+      end(entry, outcome, now);
+    } else if (outcome.kind() == Outcome.Kind.DONE) {
+      reconciler.complete(entry, outcome.text(), now);
+    } else if (outcome.kind() == Outcome.Kind.NOT_SENT
+        && operation.doubt == report.number()
+        && entry.stage == Stage.PARKED) {
+      // The only attempt that was in doubt has reported after all, so nobody needs to be asked.
+      Retries.restart(operation, now);
+      reconciler.reconcile(entry, now);
+    }
+  }
+
+  private void end(Entry entry, Outcome outcome, long now) {
+    if (outcome.kind() == Outcome.Kind.DONE) {
+      reconciler.complete(entry, outcome.text(), now);
+      return;
+    }
+    Operation operation = Objects.requireNonNull(entry.operation);
+    Retries.learn(operation, outcome, now);
+    if (reconciler.causeOf(entry) == null) {
+      Retries.choose(reconciler.kindOrThrow(entry), operation, now);
+    }
+    reconciler.land(entry);
+    reconciler.reconcile(entry, now);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.history.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An outside effect as listings show it.
+ *
+ * @param repair the repair that the status belongs to; 0 for a live effect that no repair changed
+ * @param sent the payload that reached the receiver, or may have, and is wrong or in doubt
+ * @param right the payload that should stand, or null if nothing should
+ * @param note what it waits for, or what the receiver said
+ * @param cause set while it waits for a person
+ * @param resolutions what a person may now say about it
+ * @param linkedTo the effect whose compensation failed late, and so opened this one
+ */
+public record EffectView(
+    EffectId id,
+    long repair,
+    String kind,
+    String reference,
+    Status status,
+    @Nullable String sent,
+    @Nullable String right,
+    String note,
+    @Nullable Cause cause,
+    List<Resolution> resolutions,
+    List<Decision> decisions,
+    @Nullable EffectId linkedTo) {
+  /** What a person said about an effect. */
+  public record Decision(
+      Resolution resolution,
+      String principal,
+      String reason,
+      String idempotencyKey,
+      long atMicros) {}
+}

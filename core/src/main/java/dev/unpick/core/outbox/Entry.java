@@ -1,0 +1,176 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the outbox knows about one effect: what is right, what its receiver has, and the way.
+ */
+final class Entry {
+  static final int NONE = -1;
+
+  /**
+   * What one repair made of the effect.
+   *
+   * @param subject the effect before the repair, or after it if it is new
+   * @param takenBack what the receiver has confirmed a compensation of, if anything
+   * @param takenBackOperation the operation that had sent that
+   */
+  record Listing(
+      long repair,
+      Status status,
+      Run.Effect subject,
+      Run.@Nullable Effect right,
+      Run.@Nullable Effect takenBack,
+      int takenBackOperation) {
+    boolean isOpen() {
+      return status == Status.PENDING || status == Status.AWAITING_DECISION;
+    }
+
+    Listing with(Status next) {
+      return new Listing(repair, next, subject, right, takenBack, takenBackOperation);
+    }
+
+    Listing compensating(Run.Effect sent, int operation) {
+      return isOpen() && takenBack == null
+          ? new Listing(repair, status, subject, right, sent, operation)
+          : this;
+    }
+  }
+
+  /**
+   * The child action that took the receiver's answer.
+   *
+   * @param position null until it has run
+   * @param operation the send whose answer it now has, or {@link #NONE} if it has been undone
+   */
+  record Result(@Nullable Position position, String handler, int operation) {}
+
+  final EffectId id;
+
+  /** The key of the action that requested it. */
+  String key = "";
+
+  /** For an effect that a late failure opened, the name of the one whose send it takes back. */
+  @Nullable String linkedTo;
+
+  /** Set while {@link #wanted} and {@link #held} are left out, both being what history says. */
+  boolean implied;
+
+  Run.@Nullable Effect wanted;
+  Run.@Nullable Effect held;
+
+  /** The operation that sent what is held. */
+  int heldOperation;
+
+  /** The receiver's answer to that, until a child action has it. */
+  String answer = "";
+
+  int operations;
+  @Nullable Operation operation;
+  @Nullable Result result;
+
+  /** A question that a person must answer before the next operation. */
+  @Nullable Cause question;
+
+  /** Whether a person has chosen to leave the receiver as it is. A later repair asks again. */
+  boolean left;
+
+  long holder;
+  long epoch;
+  List<Listing> listings = List.of();
+  List<EffectView.Decision> decisions = List.of();
+
+  // Where the book has filed it, so that the book can take it out again.
+  Stage stage = Stage.SETTLED;
+  int lane;
+  long timerMicros;
+  @Nullable String recipient;
+  boolean countsAsUnanswered;
+  boolean countsAsAwaited;
+
+  Entry(EffectId id) {
+    this.id = id;
+  }
+
+  /** What having no stored entry means: the effect that history shows went out at the first go. */
+  static Entry delivered(EffectId id) {
+    var entry = new Entry(id);
+    entry.implied = true;
+    entry.operations = 1;
+    return entry;
+  }
+
+  Position position() {
+    return id.action().position();
+  }
+
+  boolean isRight() {
+    return Objects.equals(held, wanted);
+  }
+
+  /** The effect whose kind decides what happens next. Only for an entry that has work to do. */
+  Run.Effect subject() {
+    return Objects.requireNonNull(
+        operation != null ? operation.subject : held != null ? held : wanted);
+  }
+
+  /** Effects with the same addressee can share one correction. */
+  String addressee() {
+    return subject().kind() + " " + subject().reference();
+  }
+
+  /** What a correction would leave its recipient believing. */
+  Run.@Nullable Effect corrected() {
+    return held != null
+            && wanted != null
+            && held.kind().equals(wanted.kind())
+            && held.reference().equals(wanted.reference())
+        ? wanted
+        : null;
+  }
+
+  /** Whether a repair has overtaken the operation. A void or reversal serves any new version. */
+  boolean hasOutgrown(Operation open) {
+    return isRight()
+        || switch (open.step) {
+          case SEND -> !Objects.equals(open.target, wanted);
+          case CORRECT -> !Objects.equals(open.target, corrected());
+          case VOID, REVERSE -> false;
+        };
+  }
+
+  /** Notes that the receiver has what was sent. */
+  void received(Run.Effect sent, int number, String receiversAnswer) {
+    held = sent;
+    heldOperation = number;
+    answer = receiversAnswer;
+    question = null;
+  }
+
+  /** Notes that what the receiver held has been taken back, or corrected to something else. */
+  void compensated(Run.@Nullable Effect now) {
+    Run.Effect sent = Objects.requireNonNull(held);
+    listings = listings.stream().map(listing -> listing.compensating(sent, heldOperation)).toList();
+    held = now;
+  }
+
+  @Nullable Listing listing(long repair) {
+    for (Listing listing : listings) {
+      if (listing.repair() == repair) {
+        return listing;
+      }
+    }
+    return null;
+  }
+
+  static <T> List<T> plus(List<T> list, T item) {
+    return list.isEmpty() ? List.of(item) : Stream.concat(list.stream(), Stream.of(item)).toList();
+  }
+}

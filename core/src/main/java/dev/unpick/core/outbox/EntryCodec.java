@@ -1,0 +1,177 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of one entry. An entry names the same few effects often, so each is kept once.
+ */
+final class EntryCodec {
+  static final Codec<EffectId> ID =
+      new Codec<>(
+          (out, id) ->
+              out.number(id.action().partition()).position(id.action().position()).text(id.name()),
+          in -> new EffectId(new ActionId(in.count(), in.position()), in.text()));
+  static final Codec<Entry> ENTRY =
+      new Codec<>(
+          (out, entry) -> new EntryCodec(entry.id).write(out, entry),
+          in -> new EntryCodec(ID.reader().apply(in)).read(in));
+
+  private static final int FORMAT = 1;
+  private static final List<Stage> STAGES = List.of(Stage.values());
+  private static final List<Cause> CAUSES = List.of(Cause.values());
+  private static final List<Operation.Step> STEPS = List.of(Operation.Step.values());
+  private static final List<Resolution> RESOLUTIONS = List.of(Resolution.values());
+  static final List<Status> STATUSES = List.of(Status.values());
+
+  private final EffectId id;
+  private final List<Run.Effect> seen = new ArrayList<>(2);
+
+  private EntryCodec(EffectId id) {
+    this.id = id;
+  }
+
+  private void write(Encoder out, Entry entry) {
+    ID.writer().accept(out, id);
+    out.number(FORMAT).number(entry.operations).number(entry.heldOperation);
+    out.optional(
+        entry.result,
+        (o, result) ->
+            o.optional(result.position(), Encoder::position)
+                .text(result.handler())
+                .signed(result.operation()));
+    out.flag(entry.implied);
+    if (entry.implied) {
+      return;
+    }
+    out.text(entry.key).optional(entry.linkedTo, Encoder::text).text(entry.answer);
+    effect(effect(out, entry.wanted), entry.held).optional(entry.operation, this::write);
+    out.optional(entry.question, Encoder::constant).flag(entry.left);
+    out.number(entry.holder).number(entry.epoch).list(entry.listings, this::write);
+    out.list(
+        entry.decisions,
+        (o, decision) ->
+            o.constant(decision.resolution())
+                .text(decision.principal())
+                .text(decision.reason())
+                .text(decision.idempotencyKey())
+                .number(decision.atMicros()));
+    out.constant(entry.stage).number(entry.lane).number(entry.timerMicros);
+    out.optional(entry.recipient, Encoder::text);
+    out.flag(entry.countsAsUnanswered).flag(entry.countsAsAwaited);
+  }
+
+  private Entry read(Decoder in) {
+    var entry = new Entry(id);
+    entry.operations = in.expectFormat("outbox entry", FORMAT).count();
+    entry.heldOperation = in.count();
+    entry.result =
+        in.optional(
+            i -> new Entry.Result(i.optional(Decoder::position), i.text(), (int) i.signed()));
+    entry.implied = in.flag();
+    if (entry.implied) {
+      return entry;
+    }
+    entry.key = in.text();
+    entry.linkedTo = in.optional(Decoder::text);
+    entry.answer = in.text();
+    entry.wanted = effect(in);
+    entry.held = effect(in);
+    entry.operation = in.optional(this::operation);
+    entry.question = in.optional(i -> i.constant(CAUSES));
+    entry.left = in.flag();
+    entry.holder = in.number();
+    entry.epoch = in.number();
+    entry.listings = in.list(this::listing);
+    entry.decisions =
+        in.list(
+            i ->
+                new EffectView.Decision(
+                    i.constant(RESOLUTIONS), i.text(), i.text(), i.text(), i.number()));
+    entry.stage = in.constant(STAGES);
+    entry.lane = in.count();
+    entry.timerMicros = in.number();
+    entry.recipient = in.optional(Decoder::text);
+    entry.countsAsUnanswered = in.flag();
+    entry.countsAsAwaited = in.flag();
+    return entry;
+  }
+
+  private void write(Encoder out, Operation operation) {
+    out.constant(operation.step).number(operation.number);
+    effect(effect(out, operation.subject), operation.target).text(operation.composed);
+    out.optional(operation.carrier, ID.writer()).list(operation.members, ID.writer());
+    out.number(operation.attempts).flag(operation.lookingUp).signed(operation.doubt);
+    out.flag(operation.pending).number(operation.failures).number(operation.startedMicros);
+    out.signed(operation.firstSeenMicros - operation.startedMicros).number(operation.dueMicros);
+    out.optional(operation.cause, Encoder::constant).text(operation.note);
+  }
+
+  private Operation operation(Decoder in) {
+    var operation =
+        new Operation(
+            in.constant(STEPS), in.count(), Objects.requireNonNull(effect(in)), effect(in));
+    operation.composed = in.text();
+    operation.carrier = in.optional(ID.reader());
+    operation.members = in.list(ID.reader());
+    operation.attempts = in.count();
+    operation.lookingUp = in.flag();
+    operation.doubt = (int) in.signed();
+    operation.pending = in.flag();
+    operation.failures = in.count();
+    operation.startedMicros = in.number();
+    operation.firstSeenMicros = operation.startedMicros + in.signed();
+    operation.dueMicros = in.number();
+    operation.cause = in.optional(i -> i.constant(CAUSES));
+    operation.note = in.text();
+    return operation;
+  }
+
+  private void write(Encoder out, Entry.Listing listing) {
+    out.number(listing.repair()).constant(listing.status());
+    effect(effect(effect(out, listing.subject()), listing.right()), listing.takenBack());
+    out.number(listing.takenBackOperation());
+  }
+
+  private Entry.Listing listing(Decoder in) {
+    return new Entry.Listing(
+        in.number(),
+        in.constant(STATUSES),
+        Objects.requireNonNull(effect(in)),
+        effect(in),
+        effect(in),
+        in.count());
+  }
+
+  /** 0 is none, n is the nth effect of this entry, and the first mention spells it out. */
+  private Encoder effect(Encoder out, Run.@Nullable Effect effect) {
+    if (effect == null || seen.contains(effect)) {
+      return out.number(seen.indexOf(effect) + 1L);
+    }
+    seen.add(effect);
+    return out.number(seen.size())
+        .text(effect.name().equals(id.name()) ? "" : effect.name())
+        .text(effect.kind())
+        .text(effect.reference())
+        .text(effect.payload());
+  }
+
+  private Run.@Nullable Effect effect(Decoder in) {
+    int number = in.count();
+    if (number > seen.size()) {
+      String name = in.text();
+      seen.add(new Run.Effect(name.isEmpty() ? id.name() : name, in.text(), in.text(), in.text()));
+    }
+    return number == 0 ? null : seen.get(number - 1);
+  }
+}

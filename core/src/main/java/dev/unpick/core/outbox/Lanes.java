@@ -1,0 +1,96 @@
+package dev.unpick.core.outbox;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Run;
+import dev.unpick.sdk.EffectKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds each effect's receiver and lane. Lanes are numbered as they are first used. */
+final class Lanes {
+  private static final int INSIDE_WINDOW = 2048;
+  private static final int OUTSIDE_WINDOW = 256;
+
+  /** Where an unknown outcome goes to a person, a crash costs a decision for each of these. */
+  private static final int BLIND_WINDOW = 32;
+
+  /** The partition is the receiver's, or 0 for a connector. */
+  private record Name(String kind, int partition) {}
+
+  private final Catalog catalog;
+  private final Deployment service;
+  private final Register<List<Name>> names;
+  private final List<Lane> byNumber = new ArrayList<>();
+  private final Map<Name, Lane> byName = new HashMap<>();
+  private final Map<String, Pace> paces = new HashMap<>();
+
+  Lanes(Staging staging, Catalog catalog, Deployment service) {
+    this.catalog = catalog;
+    this.service = service;
+    Codec<List<Name>> codec =
+        new Codec<>(
+            (out, all) -> out.list(all, (o, name) -> o.text(name.kind).number(name.partition)),
+            in -> in.list(i -> new Name(i.text(), i.count())));
+    names = staging.register(Book.QUEUES, 'l', codec, List.of());
+    for (Name name : names.get()) {
+      add(name);
+    }
+  }
+
+  private Lane add(Name name) {
+    EffectKind<?> kind = service.effect(name.kind);
+    int window = BLIND_WINDOW;
+    if (kind != null && (kind.isSearchable() || Retries.keyLifetimeMicros(kind) > 0)) {
+      window = name.partition == 0 ? OUTSIDE_WINDOW : INSIDE_WINDOW;
+    }
+    double rate = kind == null ? Double.POSITIVE_INFINITY : kind.ratePerSecond();
+    Pace pace = paces.computeIfAbsent(name.kind, _ -> new Pace(rate / service.partitions()));
+    var lane = new Lane(byNumber.size(), window, pace);
+    byNumber.add(lane);
+    byName.put(name, lane);
+    return lane;
+  }
+
+  int count() {
+    return byNumber.size();
+  }
+
+  Lane get(int number) {
+    return byNumber.get(number);
+  }
+
+  Lane of(EffectKind<?> kind, Run.Effect effect) {
+    int partition =
+        target(kind, effect.payload()) instanceof Attempt.Inside inside ? inside.partition() : 0;
+    var name = new Name(kind.name(), partition);
+    Lane lane = byName.get(name);
+    if (lane == null) {
+      lane = add(name);
+      names.set(Entry.plus(names.get(), name));
+    }
+    return lane;
+  }
+
+  Attempt.Target target(EffectKind<?> kind, String payload) {
+    return switch (kind.route()) {
+      case EffectKind.Outside<?> outside -> new Attempt.Outside(outside.connector());
+      case EffectKind.Inside<?> inside -> {
+        Deployment receiver = catalog.serviceOrThrow(inside.endpoint().service());
+        String key =
+            receiver.partitions() == 1
+                ? ""
+                : Json.read(payload, JsonNode.class).path(inside.endpoint().keyField()).asText();
+        yield new Attempt.Inside(receiver.partitionOf(key), inside.endpoint().name());
+      }
+    };
+  }
+}

@@ -1,0 +1,117 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Each repair's effects and their statuses. Nothing else changes a status, and none ever falls. */
+final class Listings {
+  private final EffectSets<Long> members;
+  private final Shelf<Long, Counts> counts;
+
+  /** By kind of effect, then by status. */
+  private record Counts(Map<String, Map<Status, Long>> byKind) {
+    static final Codec<Counts> CODEC =
+        new Codec<>(
+            (out, counts) ->
+                out.list(
+                    counts.byKind.entrySet(),
+                    (o, kind) ->
+                        o.text(kind.getKey())
+                            .list(
+                                kind.getValue().entrySet(),
+                                (p, n) -> p.constant(n.getKey()).number(n.getValue()))),
+            in -> {
+              var counts = new Counts(new TreeMap<>());
+              for (int kinds = in.length(); kinds > 0; kinds--) {
+                String kind = in.text();
+                for (int statuses = in.length(); statuses > 0; statuses--) {
+                  counts.add(kind, in.constant(EntryCodec.STATUSES), in.number());
+                }
+              }
+              return counts;
+            });
+
+    void add(String kind, Status status, long delta) {
+      byKind
+          .computeIfAbsent(kind, _ -> new EnumMap<>(Status.class))
+          .merge(status, delta, (old, more) -> old + more == 0 ? null : old + more);
+    }
+  }
+
+  Listings(Staging staging, int partition) {
+    members = new EffectSets<>(staging, Book.LISTINGS, 'm', partition, Encoder::number);
+    counts = staging.shelf(Book.LISTINGS, 'c', (Long repair) -> Keys.of(repair), Counts.CODEC);
+  }
+
+  /** Lists an entry as pending in a repair, unless that repair already lists it. */
+  void open(Entry entry, long repair, Run.Effect subject) {
+    if (entry.listing(repair) == null) {
+      var listing = new Entry.Listing(repair, Status.PENDING, subject, entry.wanted, null, 0);
+      entry.listings = Entry.plus(entry.listings, listing);
+      members.add(repair, entry.id);
+      count(listing, 1);
+    }
+  }
+
+  /** Raises an entry's open statuses to what its stage shows. */
+  void update(Entry entry) {
+    if (!entry.listings.isEmpty()
+        && (entry.stage == Stage.SETTLED || entry.stage == Stage.PARKED)) {
+      entry.listings = entry.listings.stream().map(listing -> raise(entry, listing)).toList();
+    }
+  }
+
+  private Entry.Listing raise(Entry entry, Entry.Listing listing) {
+    Status status;
+    if (entry.stage == Stage.PARKED) {
+      status = Status.AWAITING_DECISION;
+    } else if (listing.takenBack() != null) {
+      status = Status.COMPENSATED;
+    } else {
+      // Like an action that a person keeps, an effect that is left standing counts as re-executed.
+      boolean stands =
+          entry.held != null || (entry.operation != null && entry.operation.mayHaveArrived());
+      status = stands ? Status.RE_EXECUTED : Status.UNDONE;
+    }
+    if (status.rank() <= listing.status().rank()) {
+      return listing;
+    }
+    Entry.Listing raised = listing.with(status);
+    count(listing, -1);
+    count(raised, 1);
+    return raised;
+  }
+
+  private void count(Entry.Listing listing, long delta) {
+    Counts all =
+        Objects.requireNonNullElseGet(
+            counts.get(listing.repair()), () -> new Counts(new TreeMap<>()));
+    all.add(listing.subject().kind(), listing.status(), delta);
+    counts.put(listing.repair(), all);
+  }
+
+  List<EffectId> page(long repair, @Nullable EffectId after, int limit) {
+    return members.page(repair, after, limit);
+  }
+
+  Map<String, Map<Status, Long>> counts(long repair) {
+    var copy = new TreeMap<String, Map<Status, Long>>();
+    Counts all = counts.get(repair);
+    if (all != null) {
+      all.byKind.forEach((kind, statuses) -> copy.put(kind, new TreeMap<>(statuses)));
+    }
+    return copy;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Run;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request under one idempotency key, with all its attempts. Its payload is frozen, and it can
+ * be abandoned only while it certainly has had no effect.
+ */
+final class Operation {
+  static final int NO_DOUBT = 0;
+  static final int MANY_DOUBTS = -1;
+
+  /** An attempt's number starts with its operation's, so a stale report cannot end a later one. */
+  private static final int ATTEMPT_BITS = 16;
+
+  enum Step {
+    SEND,
+    VOID,
+    REVERSE,
+    CORRECT
+  }
+
+  final Step step;
+  final int number;
+
+  /** The effect that is sent, or that is taken back. */
+  final Run.Effect subject;
+
+  /** What the receiver holds once this is done. */
+  final Run.@Nullable Effect target;
+
+  /** The payload of a reversal or a correction. */
+  String composed = "";
+
+  /** The effect whose operation carries this correction, if that is another one. */
+  @Nullable EffectId carrier;
+
+  /** In the carrier of a correction, every effect that it corrects. */
+  List<EffectId> members = List.of();
+
+  int attempts;
+
+  /** Whether the latest attempt, or the one that comes next, only looks the key up. */
+  boolean lookingUp;
+
+  /** The one attempt that may have had its effect, or one of the two constants. */
+  int doubt = NO_DOUBT;
+
+  boolean pending;
+  int failures;
+  long startedMicros;
+
+  /** The receiver cannot have seen the key before this, so it remembers the key from here on. */
+  long firstSeenMicros;
+
+  long dueMicros;
+  @Nullable Cause cause;
+  String note = "";
+
+  Operation(Step step, int number, Run.Effect subject, Run.@Nullable Effect target) {
+    this.step = step;
+    this.number = number;
+    this.subject = subject;
+    this.target = target;
+  }
+
+  int latestAttempt() {
+    return (number << ATTEMPT_BITS) + attempts;
+  }
+
+  boolean owns(int attempt) {
+    return attempt > number << ATTEMPT_BITS && attempt <= latestAttempt();
+  }
+
+  boolean mayHaveArrived() {
+    return doubt != NO_DOUBT || pending;
+  }
+
+  String payload() {
+    return step == Step.SEND || step == Step.VOID ? subject.payload() : composed;
+  }
+
+  void park(Cause why, String detail) {
+    cause = why;
+    note = detail;
+  }
+}

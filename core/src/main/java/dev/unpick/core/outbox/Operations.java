@@ -1,0 +1,110 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.outbox.Operation.Step;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Run;
+import dev.unpick.sdk.Compensation;
+import dev.unpick.sdk.EffectKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** Opens the operation that brings a receiver one step closer to what is right. */
+final class Operations {
+  /** The most effects that one correction covers. */
+  private static final int MAX_MERGED = 1000;
+
+  private static final int MAX_NOTE_CHARS = 300;
+
+  private final Settings settings;
+  private final Book book;
+  private final Reconciler reconciler;
+  private final Outbox.Host host;
+
+  Operations(Settings settings, Book book, Reconciler reconciler, Outbox.Host host) {
+    this.settings = settings;
+    this.book = book;
+    this.reconciler = reconciler;
+    this.host = host;
+  }
+
+  <P extends Record> Operation open(EffectKind<P> kind, Entry entry, long now) {
+    Run.Effect subject = entry.subject();
+    int number = entry.operations++;
+    Operation operation =
+        entry.held == null
+            ? new Operation(Step.SEND, number, subject, subject)
+            : switch (kind.compensation()) {
+              case Compensation.Voiding<P> _ -> new Operation(Step.VOID, number, subject, null);
+              case Compensation.Reversal<P> reversal ->
+                  compose(
+                      new Operation(Step.REVERSE, number, subject, null),
+                      () -> reversal.opposite().apply(read(kind, subject)));
+              case Compensation.Correction<P> correction -> merge(kind, correction, entry, number);
+              case Compensation.None<P> _ ->
+                  throw new IllegalStateException(entry.id + " cannot be compensated");
+            };
+    operation.startedMicros = now;
+    operation.firstSeenMicros = now;
+    entry.operation = operation;
+    return operation;
+  }
+
+  /** One correction for all of the recipient's effects that are ready for it, oldest first. */
+  private <P extends Record> Operation merge(
+      EffectKind<P> kind, Compensation.Correction<P> correction, Entry carrier, int number) {
+    var group = new ArrayList<>(List.of(carrier));
+    for (EffectId id : book.gathered(carrier.addressee(), MAX_MERGED)) {
+      Entry member = book.get(id);
+      if (!id.equals(carrier.id)
+          && !reconciler.isGathering(member)
+          && host.holder(member.position(), member.holder) == 0) {
+        Operation share = new Operation(Step.CORRECT, number, member.subject(), member.corrected());
+        share.carrier = carrier.id;
+        member.operation = share;
+        member.holder = 0;
+        group.add(member);
+      }
+    }
+    group.sort(Comparator.comparing(Entry::position).thenComparing(member -> member.id.name()));
+    var operation = new Operation(Step.CORRECT, number, carrier.subject(), carrier.corrected());
+    operation.members = group.stream().map(member -> member.id).toList();
+    return compose(
+        operation,
+        () -> correction.compose().apply(group.stream().map(each -> change(kind, each)).toList()));
+  }
+
+  private static <P extends Record> Compensation.Change<P> change(EffectKind<P> kind, Entry entry) {
+    Run.Effect right = entry.corrected();
+    return new Compensation.Change<>(
+        read(kind, entry.subject()), right == null ? null : read(kind, right));
+  }
+
+  private static <P extends Record> P read(EffectKind<P> kind, Run.Effect effect) {
+    return Json.read(effect.payload(), kind.payload());
+  }
+
+  /** Runs the service's own code, which may throw or loop without harming anything else. */
+  private Operation compose(Operation operation, Supplier<Record> code) {
+    try {
+      settings.beforeHandler().run();
+      String payload = Json.write(Objects.requireNonNull(code.get(), "It returned null"));
+      if (payload.length() > Limits.OUTPUT_CHARS) {
+        throw new IllegalArgumentException("It is over " + Limits.OUTPUT_CHARS + " characters");
+      }
+      operation.composed = payload;
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      String what = e.toString();
+      operation.park(
+          Cause.COMPENSATION_THREW, what.substring(0, Math.min(what.length(), MAX_NOTE_CHARS)));
+    }
+    return operation;
+  }
+}

@@ -1,0 +1,214 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.model.Deployment;
+import dev.unpick.sdk.Compensation;
+import dev.unpick.sdk.EffectKind;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what each effect waits for, from what is wanted, what the receiver holds and the open
+ * operation. Whoever changes an entry calls {@link #reconcile}, which is safe to repeat.
+ */
+final class Reconciler {
+  /** Corrections stop waiting for a result whose receiver has failed this often. */
+  private static final int MAX_AWAITED_FAILURES = 6;
+
+  private final Deployment service;
+  private final Book book;
+  private final Listings listings;
+  private final Lanes lanes;
+  private final Results results;
+  private final Register<Long> releasedEpoch;
+
+  Reconciler(
+      Deployment service,
+      Book book,
+      Listings listings,
+      Lanes lanes,
+      Results results,
+      Register<Long> releasedEpoch) {
+    this.service = service;
+    this.book = book;
+    this.listings = listings;
+    this.lanes = lanes;
+    this.results = results;
+    this.releasedEpoch = releasedEpoch;
+  }
+
+  /** The entry whose operation acts for this one: itself, unless it shares a correction. */
+  Entry carrierOf(Entry entry) {
+    return entry.operation == null || entry.operation.carrier == null
+        ? entry
+        : book.get(entry.operation.carrier);
+  }
+
+  /** Every entry that a carrier's operation acts for. */
+  List<Entry> groupOf(Entry carrier) {
+    return carrier.operation == null || carrier.operation.members.size() < 2
+        ? List.of(carrier)
+        : carrier.operation.members.stream().map(book::get).toList();
+  }
+
+  /** The entry must have been saved before, if it is part of a group. */
+  void reconcile(Entry entry, long now) {
+    Entry carrier = carrierOf(entry);
+    if (carrier.stage == Stage.IN_FLIGHT) {
+      file(entry, entry.stage, entry.lane, carrier);
+      return;
+    }
+    List<Entry> group = groupOf(carrier);
+    if (carrier.operation != null && !carrier.operation.mayHaveArrived() && isOutgrown(group)) {
+      abandon(carrier, now);
+    } else {
+      place(carrier, group, now);
+    }
+  }
+
+  private static boolean isOutgrown(List<Entry> group) {
+    for (Entry member : group) {
+      if (member.hasOutgrown(Objects.requireNonNull(member.operation))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes an attempt out of flight. The caller then reconciles its entry. */
+  void land(Entry carrier) {
+    if (carrier.stage == Stage.IN_FLIGHT) {
+      lanes.get(carrier.lane).flights.remove(carrier.id);
+      book.file(carrier, Stage.SETTLED, 0, 0);
+    }
+  }
+
+  /** Drops an operation that certainly had no effect. The next one gets a new key. */
+  void abandon(Entry carrier, long now) {
+    for (Entry member : groupOf(carrier)) {
+      member.operation = null;
+      place(member, List.of(member), now);
+    }
+  }
+
+  /** The receiver has carried the operation out. */
+  void complete(Entry carrier, String answer, long now) {
+    land(carrier);
+    for (Entry member : groupOf(carrier)) {
+      Operation operation = Objects.requireNonNull(member.operation);
+      if (operation.step == Operation.Step.SEND) {
+        member.received(operation.subject, operation.number, answer);
+      } else {
+        member.compensated(operation.target);
+      }
+      member.operation = null;
+      member.left = false;
+      place(member, List.of(member), now);
+    }
+  }
+
+  /** An attempt of the carrier's operation has been dispatched. */
+  void launch(Entry carrier) {
+    for (Entry member : groupOf(carrier)) {
+      boolean carries = member.id.equals(carrier.id);
+      file(member, carries ? Stage.IN_FLIGHT : Stage.MERGED, carrier.lane, carrier);
+    }
+  }
+
+  private void place(Entry carrier, List<Entry> group, long now) {
+    Stage stage = stageOf(carrier, now);
+    int lane = 0;
+    if (stage.isInLane()) {
+      Lane chosen = lanes.of(kindOrThrow(carrier), carrier.subject());
+      chosen.mayHaveWork = true;
+      lane = chosen.number;
+    }
+    for (Entry member : group) {
+      if (stage == Stage.PARKED) {
+        file(member, member.left ? Stage.SETTLED : Stage.PARKED, 0, carrier);
+      } else {
+        file(member, member.id.equals(carrier.id) ? stage : Stage.MERGED, lane, carrier);
+      }
+    }
+  }
+
+  private Stage stageOf(Entry entry, long now) {
+    Operation operation = entry.operation;
+    if (operation == null && entry.isRight()) {
+      entry.question = null;
+      return Stage.SETTLED;
+    }
+    if (causeOf(entry) != null) {
+      return Stage.PARKED;
+    }
+    if (operation != null && operation.dueMicros > now) {
+      return Stage.DELAYED;
+    }
+    if (entry.holder != 0) {
+      return Stage.HELD;
+    }
+    if (operation == null && isGathering(entry)) {
+      return Stage.GATHERING;
+    }
+    return entry.listings.isEmpty() ? Stage.READY : Stage.READY_FOR_REPAIR;
+  }
+
+  boolean isGathering(Entry entry) {
+    return entry.epoch > releasedEpoch.get()
+        && kindOrThrow(entry).compensation() instanceof Compensation.Correction;
+  }
+
+  /** Why a carrier with work to do cannot go on without a person, if it cannot. */
+  @Nullable Cause causeOf(Entry carrier) {
+    if (carrier.operation != null && carrier.operation.cause != null) {
+      return carrier.operation.cause;
+    }
+    EffectKind<?> kind = service.effect(carrier.subject().kind());
+    if (kind == null) {
+      return Cause.KIND_MISSING;
+    }
+    if (carrier.operation != null) {
+      return null;
+    }
+    if (carrier.held == null || carrier.question == Cause.FAILED_LATER) {
+      return carrier.question;
+    }
+    return kind.compensation() instanceof Compensation.None ? Cause.NO_COMPENSATION : null;
+  }
+
+  EffectKind<?> kindOrThrow(Entry entry) {
+    return Objects.requireNonNull(service.effect(entry.subject().kind()));
+  }
+
+  /** Saves an entry with all that follows from its stage: queue, statuses, counts and result. */
+  private void file(Entry entry, Stage stage, int lane, Entry carrier) {
+    Operation operation = carrier.operation;
+    book.file(entry, stage, lane, operation == null ? 0 : operation.dueMicros);
+    boolean moving = stage != Stage.SETTLED && stage != Stage.PARKED;
+    boolean needsCorrection =
+        moving
+            && operation == null
+            && entry.held != null
+            && kindOrThrow(entry).compensation() instanceof Compensation.Correction;
+    book.gather(entry, needsCorrection ? entry.addressee() : null);
+    listings.update(entry);
+    boolean unanswered =
+        moving && !entry.listings.isEmpty() && (operation == null || !operation.pending);
+    boolean awaited = false;
+    if (results.concerns(entry)) {
+      // While a rebooking follows a void, the result waits, so that it changes only once.
+      boolean imminent =
+          unanswered
+              && (stage.isInLane() || stage == Stage.DELAYED)
+              && (operation == null || operation.failures < MAX_AWAITED_FAILURES);
+      awaited = imminent || !results.align(entry);
+    }
+    book.count(entry, unanswered || awaited, awaited);
+    if (!awaited) {
+      entry.answer = "";
+    }
+    entry.implied = stage == Stage.SETTLED && entry.listings.isEmpty() && entry.decisions.isEmpty();
+    book.save(entry);
+  }
+}

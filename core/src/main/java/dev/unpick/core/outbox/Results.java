@@ -1,0 +1,98 @@
+package dev.unpick.core.outbox;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import java.lang.reflect.RecordComponent;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the child action that took a receiver's answer in step with what the receiver holds. */
+final class Results {
+  private final Deployment service;
+  private final Outbox.Host host;
+  private final Map<Class<?>, List<RecordComponent>> components = new HashMap<>();
+
+  Results(Deployment service, Outbox.Host host) {
+    this.service = service;
+    this.host = host;
+  }
+
+  /** Whether the effect has a result, or is on its way to one. */
+  boolean concerns(Entry entry) {
+    return entry.linkedTo == null
+        && (entry.result != null || handler(entry.held) != null || handler(entry.wanted) != null);
+  }
+
+  private @Nullable Endpoint<?> handler(Run.@Nullable Effect effect) {
+    EffectKind<?> kind = effect == null ? null : service.effect(effect.kind());
+    return kind == null ? null : kind.resultHandler().orElse(null);
+  }
+
+  /** Returns false if the child must change but has not run yet, so that it has no name. */
+  boolean align(Entry entry) {
+    Run.Effect held = entry.held;
+    Endpoint<?> handler = handler(held);
+    Entry.Result result = entry.result;
+    int operation = held == null ? Entry.NONE : entry.heldOperation;
+    if (result != null && result.operation() != operation) {
+      if (result.position() == null) {
+        return false;
+      }
+      var child = new ActionId(entry.id.action().partition(), result.position());
+      if (held != null && handler != null && handler.name().equals(result.handler())) {
+        String input = input(handler, entry, held);
+        host.requestVerdict(new Ruling.Verdict(child, Ruling.Choice.REPLACE, input, 0));
+      } else if (result.operation() != Entry.NONE) {
+        host.requestVerdict(new Ruling.Verdict(child, Ruling.Choice.UNDO, "", 0));
+      }
+      boolean isOrphan =
+          held != null && (handler == null || !handler.name().equals(result.handler()));
+      result = isOrphan ? null : new Entry.Result(result.position(), result.handler(), operation);
+    }
+    entry.result = result;
+    if (result == null && held != null && handler != null) {
+      entry.result = new Entry.Result(null, handler.name(), operation);
+      var origin = new Origin.Result(entry.position(), entry.id.name());
+      host.runResult(origin, entry.key, handler.name(), input(handler, entry, held));
+    }
+    return true;
+  }
+
+  /** Takes only the members that the handler declares, since receivers add to their answers. */
+  private String input(Endpoint<?> handler, Entry entry, Run.Effect held) {
+    JsonNode answer = parse(entry.answer);
+    ObjectNode input = Json.MAPPER.createObjectNode();
+    for (RecordComponent part :
+        components.computeIfAbsent(handler.input(), type -> List.of(type.getRecordComponents()))) {
+      String name = part.getName();
+      if (name.equals(handler.keyField())) {
+        input.set(
+            name, part.getType() == String.class ? input.textNode(entry.key) : parse(entry.key));
+      } else if (name.equals("reference")) {
+        input.put(name, held.reference());
+      } else if (answer.has(name)) {
+        input.set(name, answer.get(name));
+      }
+    }
+    return Json.write(input);
+  }
+
+  /** What is not JSON leaves members missing. The child action then fails, on record. */
+  private static JsonNode parse(String json) {
+    try {
+      return Json.read(json, JsonNode.class);
+    } catch (IllegalArgumentException _) {
+      return Json.MAPPER.nullNode();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.unpick.core.outbox;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.sdk.EffectKind;
+
+/** Whether, when and how an operation that is not done is tried again. */
+final class Retries {
+  private static final long START_WITHIN_MICROS = 10_000_000;
+  private static final long FIRST_DELAY_MICROS = 100_000;
+  private static final long MAX_DELAY_MICROS = HOURS.toMicros(1);
+
+  /** An operation goes to a person once it has failed both this often and for its patience. */
+  private static final int MIN_FAILURES = 10;
+
+  private static final long PATIENCE_MICROS = HOURS.toMicros(1);
+  private static final long THROTTLED_PATIENCE_MICROS = DAYS.toMicros(3);
+  private static final long PENDING_PATIENCE_MICROS = DAYS.toMicros(45);
+
+  private Retries() {}
+
+  static long keyLifetimeMicros(EffectKind<?> kind) {
+    return MICROSECONDS.convert(
+        kind.route() instanceof EffectKind.Inside
+            ? Limits.IDEMPOTENCY_LIFETIME
+            : kind.deduplication());
+  }
+
+  /** The last moment at which a repeat is sure to arrive while the receiver knows the key. */
+  private static long lastSafeRepeat(EffectKind<?> kind, Operation operation) {
+    long lifetime = Math.min(keyLifetimeMicros(kind), Long.MAX_VALUE / 2);
+    long margin = Math.min(Attempt.MAX_DURATION_MICROS, lifetime / 4);
+    return lifetime == 0 ? Long.MIN_VALUE : operation.firstSeenMicros + lifetime - margin;
+  }
+
+  /**
+   * Chooses between a request and a look-up, or parks the operation if neither is safe. Only
+   * deduplication licenses a repeat. A look-up that found nothing never does: the search may lag,
+   * and a leader that was paused may yet send the first attempt.
+   */
+  static void choose(EffectKind<?> kind, Operation operation, long now) {
+    if (!operation.mayHaveArrived()) {
+      operation.lookingUp = false;
+      return;
+    }
+    boolean mayRepeat = now < lastSafeRepeat(kind, operation);
+    operation.lookingUp = kind.isSearchable() && (operation.lookingUp || !mayRepeat);
+    if (!operation.lookingUp && !mayRepeat) {
+      operation.park(Cause.OUTCOME_UNKNOWN, operation.note);
+    }
+  }
+
+  /** Counts the next attempt, and returns the time after which it must not start. */
+  static long begin(EffectKind<?> kind, Operation operation, long now) {
+    operation.attempts++;
+    operation.dueMicros = 0;
+    if (!operation.mayHaveArrived()) {
+      operation.firstSeenMicros = now;
+    } else if (!operation.lookingUp) {
+      return Math.min(now + START_WITHIN_MICROS, lastSafeRepeat(kind, operation));
+    }
+    return now + START_WITHIN_MICROS;
+  }
+
+  /** Takes the outcome of the latest attempt, which is anything but done. */
+  static void learn(Operation operation, Outcome outcome, long now) {
+    boolean wasLookUp = operation.lookingUp;
+    operation.note = outcome.text();
+    operation.lookingUp = true;
+    switch (outcome.kind()) {
+      case REFUSED -> {
+        operation.doubt = Operation.NO_DOUBT;
+        operation.pending = false;
+        operation.park(Cause.REFUSED, outcome.text());
+        return;
+      }
+      case PENDING -> {
+        operation.doubt = Operation.MANY_DOUBTS;
+        operation.pending = true;
+      }
+      case UNKNOWN -> {
+        if (!wasLookUp) {
+          operation.doubt =
+              operation.mayHaveArrived() ? Operation.MANY_DOUBTS : operation.latestAttempt();
+        }
+        // Requests and look-ups take turns, so that neither being broken stops the other.
+        operation.lookingUp = !wasLookUp;
+      }
+      case NOT_SENT, NOT_FOUND -> operation.lookingUp = !wasLookUp;
+      case DONE -> throw new IllegalArgumentException("A finished operation is not retried");
+    }
+    operation.failures++;
+    schedule(operation, outcome.retryAfterMicros(), now);
+  }
+
+  /** The delay grows with the time spent failing, so recovery is noticed an eighth late at most. */
+  private static void schedule(Operation operation, long retryAfterMicros, long now) {
+    long age = now - operation.startedMicros;
+    long patience = retryAfterMicros > 0 ? THROTTLED_PATIENCE_MICROS : PATIENCE_MICROS;
+    if (operation.failures >= MIN_FAILURES
+        && age >= (operation.pending ? PENDING_PATIENCE_MICROS : patience)) {
+      operation.park(
+          operation.mayHaveArrived() ? Cause.OUTCOME_UNKNOWN : Cause.UNREACHABLE, operation.note);
+      return;
+    }
+    long least = FIRST_DELAY_MICROS << Math.min(operation.failures - 1, 3);
+    long delay = Math.clamp(age / 8, least, MAX_DELAY_MICROS);
+    operation.dueMicros = now + Math.max(delay, retryAfterMicros);
+  }
+
+  /** Starts afresh under the same key, on the word that nothing has arrived. */
+  static void restart(Operation operation, long now) {
+    operation.doubt = Operation.NO_DOUBT;
+    operation.pending = false;
+    operation.cause = null;
+    operation.failures = 0;
+    operation.startedMicros = now;
+    operation.dueMicros = 0;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.unpick.core.outbox;
+
+/** What an effect waits for. Each one that is not settled is in exactly one queue, its stage's. */
+enum Stage {
+  /** Nothing: the receiver holds what is right, or a person has left it as it is. */
+  SETTLED,
+  /** Its turn, as a live effect. */
+  READY,
+  /** Its turn, after all live effects. */
+  READY_FOR_REPAIR,
+  /** The outcome of an attempt. */
+  IN_FLIGHT,
+  /** The time of its next attempt. */
+  DELAYED,
+  /** Its action, which is under repair, to be final. */
+  HELD,
+  /** The follow-ups of its repair, so that its recipient is corrected only once. */
+  GATHERING,
+  /** The effect that carries the correction which they share. */
+  MERGED,
+  /** A person. */
+  PARKED;
+
+  /** Whether each {@link Lane} has a queue of its own for this stage. */
+  boolean isInLane() {
+    return this == READY || this == READY_FOR_REPAIR || this == IN_FLIGHT;
+  }
+}
