@@ -20,7 +20,7 @@ public final class FrameReader implements AutoCloseable {
   /** A read that takes longer has gone to the disk. */
   private static final long COLD_READ_NANOS = 40_000;
 
-  /** Waiting a nanosecond for each 32 bytes is about 3% of the time to read the whole file. */
+  /** A disk streams about a byte a nanosecond, so this is 3% of the time to read a whole file. */
   private static final int BYTES_PER_NANO_WAITED = 32;
 
   private static final int MIN_COLD_READS = 32;

@@ -32,7 +32,7 @@ final class Archive {
     filterBytes = budget.filterBytes();
     lookups = new Lookups(budget.cacheBytes(), background);
     records = new RecordFinder(lookups);
-    sealer = new SegmentSealer(folder);
+    sealer = new SegmentSealer(folder, background.lane("train", 1));
     sealing = background.lane("seal", 1);
     upkeep = background.lane("upkeep", 1);
     expireBefore = state.expireBefore();

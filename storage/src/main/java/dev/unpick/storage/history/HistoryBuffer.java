@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The newest history, in memory. Once frozen, it is shared with the thread that seals it. */
 final class HistoryBuffer {
   /** Small, because a repair wants about one record of each block that it decompresses. */
-  static final int BLOCK_BYTES = Integer.getInteger("block", 1024);
+  static final int BLOCK_BYTES = 1024;
 
   final PostingBuffer postings = new PostingBuffer();
   private final List<RecordBlock> blocks = new ArrayList<>();

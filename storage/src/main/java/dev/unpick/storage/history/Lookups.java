@@ -30,11 +30,7 @@ final class Lookups {
   }
 
   FrameReader open(Path path) {
-    return FrameReader.scattered(
-        path,
-        cold -> {
-          if (!Boolean.getBoolean("nowarm")) warming.run(() -> warm(cold));
-        });
+    return FrameReader.scattered(path, cold -> warming.run(() -> warm(cold)));
   }
 
   /** Brings a file into the system's cache, where a repair would wait for it a page at a time. */

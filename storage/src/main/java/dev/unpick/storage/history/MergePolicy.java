@@ -15,13 +15,7 @@ record MergePolicy(int minInputs, int growth, long maxBytes, long maxSpanMicros,
   static final int MAX_INPUTS = 24;
 
   /** Every run costs each look-up a probe, so runs are merged eagerly. */
-  static final MergePolicy RUNS =
-      new MergePolicy(
-          Integer.getInteger("fanin", 4),
-          Integer.getInteger("growth", 2),
-          8L << 30,
-          Long.MAX_VALUE,
-          2);
+  static final MergePolicy RUNS = new MergePolicy(6, 3, 8L << 30, Long.MAX_VALUE, 2);
 
   /** Segments cost only a link in each checkpoint, so they are merged seldom. */
   static final MergePolicy SEGMENTS =

@@ -4,9 +4,13 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
+import dev.unpick.storage.file.Background;
 import dev.unpick.storage.file.Encoder;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses buffered records into segments. Blocks are small, so a dictionary holds what records
@@ -14,19 +18,22 @@ import java.util.List;
  * steps, since a service's first records are seldom typical.
  */
 final class SegmentSealer {
-  private static final int LEVEL = Integer.getInteger("level", 1);
-  private static final int DICTIONARY_BYTES = Integer.getInteger("dict", 16 << 10);
+  private static final int LEVEL = -1;
+  private static final int DICTIONARY_BYTES = 16 << 10;
   private static final int MIN_SAMPLE_BYTES = 4 * DICTIONARY_BYTES;
-  private static final int MAX_SAMPLE_BYTES = 32 * DICTIONARY_BYTES;
+  private static final int MAX_SAMPLE_BYTES = 16 * DICTIONARY_BYTES;
   private static final long MIN_FAMILY_BYTES = 1 << 20;
   private static final long MAX_FAMILY_BYTES = 1 << 30;
 
   private final Path folder;
+  private final Background.Lane trainer;
   private byte[] dictionary = {};
   private long family;
+  private @Nullable CompletableFuture<byte[]> training;
 
-  SegmentSealer(Path folder) {
+  SegmentSealer(Path folder, Background.Lane trainer) {
     this.folder = folder;
+    this.trainer = trainer;
   }
 
   /** Takes up the dictionary of the newest segment. */
@@ -38,9 +45,7 @@ final class SegmentSealer {
   }
 
   Part seal(List<RecordBlock> blocks, long lastClock, List<Segment> earlier) {
-    if (dictionary.length == 0 || isFamilyComplete(earlier)) {
-      train(blocks);
-    }
+    renewDictionary(blocks, earlier);
     try (var compressor = new ZstdCompressCtx();
         var writer = new SegmentWriter(folder, blocks.getFirst().firstClock())) {
       compressor.setLevel(LEVEL).setMagicless(true).setDictID(false).setContentSize(false);
@@ -76,21 +81,40 @@ final class SegmentSealer {
     return inFamily >= Math.clamp(3 * before, MIN_FAMILY_BYTES, MAX_FAMILY_BYTES);
   }
 
-  private void train(List<RecordBlock> blocks) {
+  /** Training takes as long as sealing several buffers, so sealing goes on without its result. */
+  private void renewDictionary(List<RecordBlock> blocks, List<Segment> earlier) {
+    if (training == null) {
+      if (dictionary.length == 0 || isFamilyComplete(earlier)) {
+        List<byte[]> sample = sample(blocks);
+        training = sample.isEmpty() ? null : trainer.supply(() -> train(sample));
+      }
+    } else if (training.isDone()) {
+      byte[] trained = Background.await(training);
+      training = null;
+      if (trained.length > 0) {
+        dictionary = trained;
+        family++;
+      }
+    }
+  }
+
+  private static List<byte[]> sample(List<RecordBlock> blocks) {
     long bytes = blocks.stream().mapToLong(RecordBlock::length).sum();
-    if (bytes < MIN_SAMPLE_BYTES) {
-      return;
-    }
+    long stride = Math.ceilDiv(bytes, MAX_SAMPLE_BYTES);
+    return IntStream.range(0, bytes < MIN_SAMPLE_BYTES ? 0 : blocks.size())
+        .filter(index -> index % stride == 0)
+        .mapToObj(index -> blocks.get(index).bytes())
+        .toList();
+  }
+
+  private static byte[] train(List<byte[]> sample) {
     var trainer = new ZstdDictTrainer(MAX_SAMPLE_BYTES, DICTIONARY_BYTES, LEVEL);
-    int stride = (int) Math.ceilDiv(bytes, MAX_SAMPLE_BYTES);
-    for (int index = 0; index < blocks.size(); index += stride) {
-      trainer.addSample(blocks.get(index).bytes());
-    }
+    sample.forEach(trainer::addSample);
     try {
-      dictionary = trainer.trainSamples();
-      family++;
+      return trainer.trainSamples();
     } catch (ZstdException _) {
       // Too few or too odd samples. The dictionary in hand is still valid, if less apt.
+      return new byte[0];
     }
   }
 }

@@ -18,8 +18,9 @@ import java.util.function.LongPredicate;
 
 /**
  * Loads one store with synthetic actions, restarts it, and times what a leader and a repair ask.
- * Arguments: a folder, the number of actions, the store's memory in MiB, and actions a second (0
- * for flat out). A folder that holds the actions already is only read.
+ * With -DhistoryOnly=true it puts no rows. Arguments: a folder, the number of actions, the store's
+ * memory in MiB, and actions a second (0 for flat out). A folder that holds the actions already is
+ * only read.
  */
 public final class StoreBenchmark {
   private static final int ROUNDS = 5;
