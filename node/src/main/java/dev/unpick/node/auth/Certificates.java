@@ -1,0 +1,179 @@
+package dev.unpick.node.auth;
+
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.config.TlsFiles;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** Makes a cluster's own certificate authority, and a certificate for each node. */
+@SuppressWarnings("JavaUtilDate") // Bouncy Castle takes dates.
+public final class Certificates {
+  private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3650);
+  private static final Duration NODE_LIFETIME = Duration.ofDays(730);
+  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+  private static final int SERIAL_BITS = 127;
+
+  private Certificates() {}
+
+  /**
+   * Issues a certificate to each node that has none, or with {@code renew} to all. An authority
+   * that exists is never replaced.
+   *
+   * @return the names of the nodes that got one
+   */
+  public static List<String> issue(Cluster cluster, boolean renew) {
+    List<NodeSpec> nodes =
+        cluster.nodes().stream()
+            .filter(node -> renew || !Files.exists(cluster.tlsFiles(node).certificate()))
+            .toList();
+    try {
+      if (!Files.exists(cluster.authority())) {
+        createAuthority(cluster);
+      }
+      for (NodeSpec node : nodes) {
+        issue(cluster, node);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalArgumentException("The certificates cannot be made: " + e.getMessage(), e);
+    }
+    return nodes.stream().map(NodeSpec::name).toList();
+  }
+
+  /** Only whoever issues certificates needs this file. No node does. */
+  public static Path authorityKey(Cluster cluster) {
+    return cluster.authority().resolveSibling("authority.key");
+  }
+
+  private static void createAuthority(Cluster cluster)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    KeyPair keys = newKeys();
+    X500Name name = name("Unpick " + cluster.name());
+    var certificate =
+        certificate(name, name, keys.getPublic(), AUTHORITY_LIFETIME)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    write(authorityKey(cluster), new JcaPKCS8Generator(keys.getPrivate(), null));
+    write(cluster.authority(), sign(certificate, keys.getPrivate()));
+  }
+
+  private static void issue(Cluster cluster, NodeSpec node)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    if (!Files.exists(authorityKey(cluster))) {
+      throw new IllegalArgumentException(
+          "%s needs a certificate, but %s is not on this machine. Run `unpick certificates` where it is"
+              .formatted(node.name(), authorityKey(cluster)));
+    }
+    var authority = read(cluster.authority(), X509CertificateHolder.class);
+    KeyPair keys = newKeys();
+    int kind = IPAddress.isValid(node.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
+    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    var certificate =
+        certificate(authority.getSubject(), name(node.name()), keys.getPublic(), NODE_LIFETIME)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new JcaX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
+            .addExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(new GeneralName(kind, node.host())));
+    PrivateKey signer =
+        new JcaPEMKeyConverter().getPrivateKey(read(authorityKey(cluster), PrivateKeyInfo.class));
+    TlsFiles files = cluster.tlsFiles(node);
+    write(files.key(), new JcaPKCS8Generator(keys.getPrivate(), null));
+    write(files.certificate(), sign(certificate, signer));
+  }
+
+  private static X509v3CertificateBuilder certificate(
+      X500Name issuer, X500Name subject, PublicKey key, Duration lifetime)
+      throws IOException, GeneralSecurityException {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(SERIAL_BITS, new SecureRandom()).add(BigInteger.ONE),
+            Date.from(now.minus(CLOCK_SKEW)),
+            Date.from(now.plus(lifetime)),
+            subject,
+            key)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+  }
+
+  private static X509CertificateHolder sign(X509v3CertificateBuilder certificate, PrivateKey key)
+      throws OperatorCreationException {
+    return certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+  }
+
+  private static X500Name name(String commonName) {
+    return new X500NameBuilder().addRDN(BCStyle.CN, commonName).build();
+  }
+
+  private static KeyPair newKeys() throws GeneralSecurityException {
+    var generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(256);
+    return generator.generateKeyPair();
+  }
+
+  private static <T> T read(Path file, Class<T> type) throws IOException {
+    try (var pem = new PEMParser(Files.newBufferedReader(file))) {
+      Object content = pem.readObject();
+      if (!type.isInstance(content)) {
+        throw new IllegalArgumentException(file + " is not what `unpick certificates` wrote there");
+      }
+      return type.cast(content);
+    }
+  }
+
+  private static void write(Path file, Object content) throws IOException {
+    var text = new StringWriter();
+    try (var pem = new JcaPEMWriter(text)) {
+      pem.writeObject(content);
+    }
+    SecretFiles.replace(file, text.toString());
+  }
+}

@@ -1,0 +1,138 @@
+package dev.unpick.node.local;
+
+import dev.unpick.node.auth.Certificates;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.NodeSpec;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The nodes of a cluster file whose host is this machine. They outlive this program. */
+public final class LocalCluster {
+  private static final Duration START_PATIENCE = Duration.ofSeconds(60);
+  private static final Duration PATIENCE_PER_PROCESS_PER_CORE = Duration.ofSeconds(15);
+
+  private final Cluster cluster;
+  private final List<LocalNode> nodes;
+
+  public LocalCluster(Cluster cluster) {
+    this.cluster = cluster;
+    nodes =
+        cluster.nodes().stream()
+            .filter(LocalCluster::isHere)
+            .map(spec -> new LocalNode(cluster, spec))
+            .toList();
+  }
+
+  public static LocalCluster of(Path clusterFile) {
+    return new LocalCluster(ClusterFile.read(clusterFile));
+  }
+
+  public Cluster cluster() {
+    return cluster;
+  }
+
+  public List<LocalNode> nodes() {
+    return nodes;
+  }
+
+  public LocalNode node(String name) {
+    NodeSpec spec = cluster.nodeOrThrow(name);
+    return nodes.stream()
+        .filter(node -> node.spec().equals(spec))
+        .findFirst()
+        .orElseThrow(() -> new LocalFailure(name + " runs on " + spec.host() + ", not here"));
+  }
+
+  /** Makes the keys and certificates that are missing. {@link #up} does this too. */
+  public void createSecrets() {
+    if (nodes.size() < cluster.nodes().size()) {
+      // Each machine would make its own, and none would trust the others.
+      return;
+    }
+    KeyRing.createIfMissing(cluster.secrets());
+    if (cluster.tls()) {
+      Certificates.issue(cluster, false);
+    }
+  }
+
+  /**
+   * Starts the nodes that are not running and waits until all are ready. If that fails, it stops
+   * those that it started.
+   */
+  public void up(Consumer<String> progress) {
+    if (nodes.isEmpty()) {
+      throw new LocalFailure("No node of " + cluster.file() + " has this machine as its host");
+    }
+    createSecrets();
+    List<LocalNode> stopped = nodes.stream().filter(node -> !node.isRunning()).toList();
+    try {
+      stopped.forEach(LocalNode::start);
+      awaitReady(progress);
+    } catch (RuntimeException e) {
+      inParallel(stopped, LocalNode::kill);
+      throw e;
+    }
+  }
+
+  /** Waits until every node is ready, or throws with the log of one that is not. */
+  public void awaitReady(Consumer<String> progress) {
+    var waiting = new ArrayList<>(nodes);
+    Duration patience =
+        START_PATIENCE.plus(
+            PATIENCE_PER_PROCESS_PER_CORE
+                .multipliedBy(nodes.size())
+                .dividedBy(Runtime.getRuntime().availableProcessors()));
+    boolean ready =
+        Waiting.until(
+            () -> {
+              waiting.removeIf(LocalNode::isReadyOrThrow);
+              progress.accept(
+                  "%d of %d nodes are ready"
+                      .formatted(nodes.size() - waiting.size(), nodes.size()));
+              return waiting.isEmpty();
+            },
+            patience);
+    if (!ready) {
+      throw waiting.getFirst().failure("is not ready after " + patience.toSeconds() + " s");
+    }
+  }
+
+  /** Stops every node cleanly. The data stays. */
+  public void down() {
+    inParallel(nodes, LocalNode::stop);
+  }
+
+  /** Kills every node. Quicker than {@link #down}, and loses nothing that was acknowledged. */
+  public void kill() {
+    inParallel(nodes, LocalNode::kill);
+  }
+
+  private static void inParallel(List<LocalNode> nodes, Consumer<LocalNode> action) {
+    CompletableFuture.allOf(
+            nodes.stream()
+                .map(
+                    node ->
+                        CompletableFuture.runAsync(
+                            () -> action.accept(node), Thread::startVirtualThread))
+                .toArray(CompletableFuture[]::new))
+        .join();
+  }
+
+  private static boolean isHere(NodeSpec node) {
+    try {
+      InetAddress address = InetAddress.getByName(node.host());
+      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    } catch (IOException unknownHost) {
+      return false;
+    }
+  }
+}

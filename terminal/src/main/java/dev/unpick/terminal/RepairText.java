@@ -1,0 +1,195 @@
+package dev.unpick.terminal;
+
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.RepairSummary;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** A plan or a repair, as every command shows it. */
+public final class RepairText {
+  private static final int EXAMPLES_PER_SERVICE = 2;
+  private static final int LINES_PER_EXAMPLE = 3;
+
+  private RepairText() {}
+
+  /** What it undoes, re-executes, compensates and asks, by service, with examples. */
+  public static String summary(RepairSummary summary) {
+    RepairView repair = summary.repair();
+    var parts = new ArrayList<String>();
+    parts.add(ChangeText.block("Repair " + repair.id() + ": " + stage(repair), orders(summary)));
+    if (!summary.services().isEmpty()) {
+      parts.add(actions(summary));
+      parts.add(outside(summary));
+      parts.add(examples(summary));
+    } else if (repair.state() == RepairView.State.PLANNED
+        || repair.state() == RepairView.State.DONE) {
+      parts.add("It affects no action. Check the principal's name and the range of time.");
+    }
+    parts.add(String.join("\n", cautions(summary)));
+    parts.removeIf(String::isEmpty);
+    return String.join("\n\n", parts);
+  }
+
+  /** One line: how far it is, and which partition holds it up. */
+  public static String progress(RepairView repair) {
+    String actions = Words.count(sum(repair, Tally::actionCount), "action");
+    String published = Words.number(sum(repair, Tally::published));
+    String frontier =
+        repair.frontierMicros() > 0 ? ", up to " + Words.time(repair.frontierMicros()) : "";
+    String headline =
+        switch (repair.state()) {
+          case WAITING -> "waiting for another repair to finish";
+          case DRAFTING, PLANNED -> repair.state() + ": " + actions;
+          case APPLYING, NEEDS_APPROVAL -> repair.state() + ": " + published + " of " + actions;
+          case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
+          case DISCARDED -> "discarded";
+        };
+    List<String> holdups = holdups(repair);
+    if (holdups.isEmpty()) {
+      return headline + (repair.state() == RepairView.State.APPLYING ? frontier : "");
+    }
+    return headline + "; " + holdups.getFirst() + (holdups.size() > 1 ? " (and others)" : "");
+  }
+
+  /** Which partitions it waits for and why, one line for each reason. */
+  public static List<String> holdups(RepairView repair) {
+    var lines = new ArrayList<String>();
+    if (!repair.notBlocked().isEmpty()) {
+      lines.add("not yet blocked in " + Words.some(repair.notBlocked()));
+    }
+    var byReason = new LinkedHashMap<String, List<String>>();
+    for (RepairView.Holdup holdup : repair.holdingUp()) {
+      byReason.computeIfAbsent(holdup.why(), _ -> new ArrayList<>()).add(holdup.partition());
+    }
+    byReason.forEach((why, names) -> lines.add("waits for " + Words.some(names) + ": " + why));
+    return lines;
+  }
+
+  /** What it was ordered to do, in a few words. */
+  public static String subject(RepairView repair) {
+    List<String> rulings =
+        repair.rulings().stream()
+            .filter(ruling -> !(ruling instanceof Ruling.Verdict))
+            .map(RepairText::ruling)
+            .toList();
+    return rulings.isEmpty() ? "decisions" : Words.some(rulings);
+  }
+
+  public static long sum(RepairView repair, ToLongFunction<Tally> count) {
+    return repair.partitions().stream().map(RepairView.Share::tally).mapToLong(count).sum();
+  }
+
+  private static String stage(RepairView repair) {
+    return switch (repair.state()) {
+      case WAITING -> "waiting for another repair to finish";
+      case DRAFTING -> "still drafting, so the counts will grow. Nothing has been changed";
+      case PLANNED -> "planned. Nothing has been changed";
+      case APPLYING -> "applying";
+      case NEEDS_APPROVAL ->
+          "paused, having outgrown its limit of %s outside effects"
+              .formatted(repair.outsideLimit());
+      case DONE ->
+          "done at "
+              + Words.time(repair.doneMicros())
+              + (repair.settled() ? "" : ", with compensations or follow-ups still open");
+      case DISCARDED -> "discarded";
+    };
+  }
+
+  private static String ruling(Ruling ruling) {
+    return switch (ruling) {
+      case Ruling.Revoke revoke ->
+          "revoke "
+              + revoke.principal()
+              + (revoke.sinceMicros() > 0 ? " since " + Words.time(revoke.sinceMicros()) : "")
+              + (revoke.untilMicros() < Long.MAX_VALUE
+                  ? " until " + Words.time(revoke.untilMicros())
+                  : "");
+      case Ruling.Reinstate reinstate -> "reinstate " + reinstate.principal();
+      case Ruling.Verdict verdict -> "decide " + verdict.action();
+    };
+  }
+
+  private static List<String> orders(RepairSummary summary) {
+    var lines = new ArrayList<String>();
+    lines.add(
+        subject(summary.repair())
+            + (summary.verdicts() > 0
+                ? " (" + Words.count(summary.verdicts(), "decision") + ")"
+                : ""));
+    for (RepairView.Order order : summary.repair().orders()) {
+      lines.add(
+          "%s %s by %s: %s"
+              .formatted(
+                  Words.time(order.atMicros()),
+                  order.command(),
+                  order.principal(),
+                  order.reason()));
+    }
+    return lines;
+  }
+
+  private static String actions(RepairSummary summary) {
+    var table = new TextTable("Actions", "undone", "re-executed", "to decide");
+    summary.services().forEach(impact -> addActions(table, impact.service(), impact.actions()));
+    if (summary.services().size() > 1) {
+      addActions(table, "all", summary.actions());
+    }
+    return table.toString();
+  }
+
+  private static void addActions(TextTable table, String name, Tally.Actions actions) {
+    table.add(name, actions.undone(), actions.reExecuted(), actions.awaitingDecision());
+  }
+
+  private static String outside(RepairSummary summary) {
+    var table =
+        new TextTable("Outside effects", "dropped unsent", "sent", "compensated", "to decide");
+    for (RepairSummary.Impact impact : summary.services()) {
+      impact
+          .outside()
+          .forEach(
+              (kind, counts) ->
+                  table.add(
+                      impact.service() + "." + kind,
+                      counts.dropped(),
+                      counts.sent(),
+                      counts.compensated(),
+                      counts.awaitingDecision()));
+    }
+    return table.isEmpty() ? "  Nothing goes to the outside world." : table.toString();
+  }
+
+  private static String examples(RepairSummary summary) {
+    List<String> examples =
+        summary.services().stream()
+            .flatMap(impact -> impact.examples().stream().limit(EXAMPLES_PER_SERVICE))
+            .map(example -> ChangeText.affected(example, LINES_PER_EXAMPLE))
+            .toList();
+    return examples.isEmpty() ? "" : ChangeText.block("Examples (before -> after)", examples);
+  }
+
+  private static List<String> cautions(RepairSummary summary) {
+    RepairView repair = summary.repair();
+    var lines = new ArrayList<String>();
+    holdups(repair).forEach(holdup -> lines.add("Incomplete: " + holdup));
+    if (repair.expiredBeforeMicros() != 0) {
+      lines.add(
+          "History before %s has expired, so nothing earlier is repaired."
+              .formatted(Words.time(repair.expiredBeforeMicros())));
+    }
+    if (summary.wouldSucceed() > 0) {
+      lines.add(
+          Words.count(summary.wouldSucceed(), "refused request")
+              + " would have succeeded. A repair does not run them.");
+    }
+    if (!summary.withoutExamples().isEmpty()) {
+      lines.add("No answer, and so no examples, from " + Words.some(summary.withoutExamples()));
+    }
+    return lines;
+  }
+}
