@@ -1,0 +1,163 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Reply;
+import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.replication.link.Address;
+import dev.unpick.replication.link.LinkConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/** Nodes in this process whose groups run a {@link CounterMachine}. "out" hosts no replica. */
+final class CounterCluster implements AutoCloseable {
+  static final List<String> THREE = List.of("a", "b", "c");
+
+  private static final long SNAPSHOT_BYTES = 1 << 20;
+
+  final Map<String, Address> addresses = new HashMap<>();
+  volatile Runnable onHold = () -> {};
+  Placement placement;
+  private final Path root;
+  private final Map<String, HostedGroups> running = new ConcurrentHashMap<>();
+
+  CounterCluster(Path root, List<List<String>> replicas) throws IOException {
+    this.root = root;
+    placement = new Placement(replicas);
+    List<ServerSocket> sockets = new ArrayList<>();
+    for (String name : List.of("a", "b", "c", "d", "out")) {
+      var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+      sockets.add(socket);
+      addresses.put(
+          name, new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort()));
+    }
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    boolean[] held = {false};
+    Waiting.until(() -> held[0] = condition.getAsBoolean(), Duration.ofSeconds(60));
+    if (!held[0]) {
+      throw new AssertionError("Gave up waiting until " + what);
+    }
+  }
+
+  CounterCluster startAll() throws IOException {
+    for (String name : placement.replicas().stream().flatMap(List::stream).distinct().toList()) {
+      start(name);
+    }
+    start("out");
+    awaitHealthy();
+    return this;
+  }
+
+  void start(String name) throws IOException {
+    var links =
+        new LinkConfig(
+            name, Objects.requireNonNull(addresses.get(name)), addresses, "secret", null);
+    var config =
+        new GroupsConfig(
+            links,
+            data(name),
+            placement,
+            new Catalog(),
+            Settings.defaults("test"),
+            Map.of(),
+            8 << 20,
+            SNAPSHOT_BYTES,
+            marks(name));
+    running.put(
+        name,
+        new HostedGroups(
+            config,
+            (_, _, _, store, term, _) -> new CounterMachine(store, term, () -> onHold.run())));
+  }
+
+  HostedGroups node(String name) {
+    return Objects.requireNonNull(running.get(name));
+  }
+
+  void kill(String name) {
+    Objects.requireNonNull(running.remove(name)).halt();
+  }
+
+  void stop(String name) {
+    Objects.requireNonNull(running.remove(name)).close();
+  }
+
+  Path data(String name) {
+    return root.resolve(name);
+  }
+
+  Path marks(String name) {
+    return root.resolve("marks-" + name);
+  }
+
+  /** Runs one command through the node that hosts nothing. */
+  Reply run(int group, String verb, String input) {
+    return node("out")
+        .execute(group, List.of(CounterMachine.command(verb, input)))
+        .join()
+        .getFirst();
+  }
+
+  long add(int group) {
+    leader(group);
+    return CounterMachine.countOf(run(group, "add", "x"));
+  }
+
+  long read(int group) {
+    leader(group);
+    return CounterMachine.countOf(run(group, "read", ""));
+  }
+
+  String leader(int group) {
+    List<String> found = new ArrayList<>();
+    await(
+        "group " + group + " has a leader",
+        () -> {
+          node("out").status(group).join().stream()
+              .filter(status -> status.state() == State.LEADER)
+              .forEach(status -> found.add(status.node()));
+          return !found.isEmpty();
+        });
+    return found.getFirst();
+  }
+
+  ReplicaStatus status(String name) {
+    return node(name).localStatus().getFirst();
+  }
+
+  void awaitHealthy() {
+    await(
+        "every replica is healthy",
+        () ->
+            running.values().stream()
+                .flatMap(node -> node.localStatus().stream())
+                .allMatch(status -> status.healthy() && status.leader() != null));
+  }
+
+  void awaitCaughtUp(String name) {
+    long applied = status(leader(0)).appliedIndex();
+    await(
+        name + " has caught up",
+        () -> status(name).healthy() && status(name).appliedIndex() >= applied);
+  }
+
+  @Override
+  public void close() {
+    running.values().parallelStream().forEach(HostedGroups::halt);
+  }
+}

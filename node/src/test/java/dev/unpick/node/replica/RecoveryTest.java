@@ -1,0 +1,171 @@
+package dev.unpick.node.replica;
+
+import static dev.unpick.node.replica.CounterCluster.THREE;
+import static dev.unpick.node.replica.CounterCluster.await;
+import static dev.unpick.node.replica.CounterMachine.command;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.storage.DiskStore;
+import dev.unpick.storage.StoreOptions;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RecoveryTest {
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft/vote", "raft/log", "raft/snapshots", "store"})
+  void aDamagedReplicaIsRebuiltFromItsPeers(String part) throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.awaitCaughtUp("c");
+      cluster.stop("c");
+      assertThat(cluster.add(0)).isEqualTo(2);
+      scramble(GroupsConfig.replicaFolder(cluster.data("c"), 0).resolve(part));
+
+      cluster.start("c");
+      cluster.awaitCaughtUp("c");
+      assertThat(countOn(cluster, "c")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void damagedFilesStayWhenNoPeerCanReplaceThem() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(List.of("a"))).startAll()) {
+      cluster.add(0);
+      cluster.stop("a");
+      Path folder = GroupsConfig.replicaFolder(cluster.data("a"), 0);
+      byte[] vote = Files.readAllBytes(folder.resolve("raft/vote"));
+      scramble(folder.resolve("raft/vote"));
+      cluster.start("a");
+      await("it gives up", () -> cluster.status("a").state() == State.FAILED);
+      assertThat(cluster.status("a").problem()).contains("damaged", "vote");
+
+      cluster.stop("a");
+      Files.write(folder.resolve("raft/vote"), vote);
+      cluster.start("a");
+      assertThat(cluster.read(0)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aReplicaThatCannotWriteRecoversOnceItCan() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(List.of("a"))).startAll()) {
+      cluster.add(0);
+      cluster.kill("a");
+      Path log = GroupsConfig.replicaFolder(cluster.data("a"), 0).resolve("raft/log");
+      Path obstacle = Files.createDirectory(log.resolve("00000000000000009999.log1"));
+      cluster.start("a");
+      await("it fails", () -> cluster.status("a").state() == State.FAILED);
+
+      Files.delete(obstacle);
+      assertThat(cluster.add(0)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aBulkLoadIsTheInitialStateEvenOfAWipedReplica() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE))) {
+      try (var store = DiskStore.open(root.resolve("load"), StoreOptions.ofMemory(8 << 20))) {
+        var machine = new CounterMachine(store, 0, () -> {});
+        machine.submit(1, command("add", "loaded"), 0);
+        store.apply(Objects.requireNonNull(machine.drain(0).batch()));
+        var checkpoint = store.checkpoint(0).join();
+        THREE.forEach(
+            name -> DiskStore.install(checkpoint, GroupsConfig.storeFolder(cluster.data(name), 0)));
+      }
+      cluster.startAll();
+      assertThat(cluster.add(0)).isEqualTo(2);
+
+      cluster.kill("c");
+      Folders.delete(cluster.data("c"));
+      cluster.start("c");
+      cluster.awaitCaughtUp("c");
+      assertThat(countOn(cluster, "c")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void theLeadersReplicaMovesToANewNode() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      String leaving = cluster.leader(0);
+      List<String> members =
+          Stream.of("a", "b", "c", "d").filter(name -> !name.equals(leaving)).toList();
+      cluster.placement = new Placement(List.of(members));
+      Stream.of("a", "b", "c", "out")
+          .forEach(name -> cluster.node(name).reconfigure(cluster.addresses, cluster.placement));
+      cluster.start("d");
+      await("d may follow", () -> cluster.status("d").state() == State.CATCHING_UP);
+
+      cluster.node("out").changeReplicas(0, members).join();
+      cluster.kill(leaving);
+      cluster.awaitCaughtUp("d");
+      cluster.kill(members.getFirst());
+      assertThat(cluster.add(0)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void anOperatorResumesOnlyAHaltedGroupAndOnlyWithoutTheDead() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.awaitCaughtUp("a");
+      Groups operator = cluster.node("out");
+      assertThatThrownBy(() -> operator.resumeWithout(0, Set.of("c")).join())
+          .hasCauseInstanceOf(IllegalStateException.class);
+      for (String name : THREE) {
+        cluster.kill(name);
+        Folders.delete(cluster.marks(name));
+      }
+      cluster.start("a");
+      cluster.start("b");
+      await(
+          "they wait",
+          () ->
+              operator.status(0).join().stream()
+                      .filter(it -> String.valueOf(it.problem()).contains("[c]"))
+                      .count()
+                  == 2);
+
+      assertThatThrownBy(() -> operator.resumeWithout(0, Set.of("b", "c")).join())
+          .hasMessageContaining("b is not gone");
+      operator.resumeWithout(0, Set.of("c")).join();
+      assertThat(cluster.add(0)).isEqualTo(2);
+    }
+  }
+
+  private static long countOn(CounterCluster cluster, String name) {
+    cluster.stop(name);
+    try (var store = DiskStore.openReadOnly(GroupsConfig.storeFolder(cluster.data(name), 0))) {
+      return CounterMachine.countIn(store);
+    }
+  }
+
+  /** Overwrites every file below a path, and keeps its length. */
+  private static void scramble(Path path) throws IOException {
+    try (Stream<Path> files = Files.walk(path)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        for (int i = 0; i < bytes.length; i += 7) {
+          bytes[i] ^= 0x55;
+        }
+        Files.write(file, bytes);
+      }
+    }
+  }
+}
