@@ -48,13 +48,13 @@ final class Lines {
         out.writeStringField("op", Op.INVOKE.toString());
         out.writeStringField("handler", invoke.handler());
         out.writeFieldName("input");
-        out.writeRawValue(Batches.oneLine(invoke.input()));
+        out.writeRawValue(Batches.embeddable(invoke.input()));
       }
       case Request.Edit edit -> {
         row(out, edit.op(), edit.table(), edit.key());
         if (!edit.fields().isEmpty()) {
           out.writeFieldName("fields");
-          out.writeRawValue(Batches.oneLine(edit.fields()));
+          out.writeRawValue(Batches.embeddable(edit.fields()));
         }
         strings(out, "clear", edit.clear());
       }

@@ -12,8 +12,18 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
   /** The clients' writes that a node answered in the last whole second. */
   public record Traffic(long writesPerSecond, double p50Millis, double p99Millis) {}
 
-  /** The leader is null if no node that is up claims to lead. */
-  public record Group(int number, String name, @Nullable String leader, List<String> replicas) {}
+  /**
+   * The coordinator or a partition.
+   *
+   * @param leader null if no node that is up claims to lead
+   * @param troubles one line for each replica that is not well
+   */
+  public record Group(
+      int number,
+      String name,
+      @Nullable String leader,
+      List<String> replicas,
+      List<String> troubles) {}
 
   public boolean allLed() {
     return groups.stream().allMatch(group -> group.leader() != null);

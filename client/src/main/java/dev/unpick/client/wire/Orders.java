@@ -28,5 +28,11 @@ public final class Orders {
 
   public record Discard(String reason) {}
 
+  /** Moves a group to the nodes that the cluster file now gives it. */
+  public record Move(String reason) {}
+
+  /** Resumes a group without replicas that are gone for good, and without what only they held. */
+  public record Resume(List<String> gone, String reason) {}
+
   public record Listing(List<RepairView> repairs) {}
 }

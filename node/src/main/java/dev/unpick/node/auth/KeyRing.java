@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public record KeyRing(List<OctetSequenceKey> keys) {
   private static final String FILE = "keys.json";
+  private static final String PEER_FILE = "peers.secret";
   private static final int KEY_BITS = 256;
 
   public static KeyRing open(Path secrets) {
@@ -46,16 +47,31 @@ public record KeyRing(List<OctetSequenceKey> keys) {
   }
 
   public static KeyRing createIfMissing(Path secrets) {
+    createIfMissing(secrets.resolve(PEER_FILE), generate().getKeyValue() + "\n");
+    createIfMissing(secrets.resolve(FILE), text(List.of(generate())));
+    return open(secrets);
+  }
+
+  /** What nodes prove to each other that they know. It signs nothing that clients hold. */
+  public static String peerSecret(Path secrets) {
+    Path file = secrets.resolve(PEER_FILE);
     try {
-      if (!Files.exists(secrets.resolve(FILE))) {
-        SecretFiles.create(secrets.resolve(FILE), text(List.of(generate())));
+      return Files.readString(file).strip();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("Cannot read the nodes' shared secret at " + file, e);
+    }
+  }
+
+  private static void createIfMissing(Path file, String text) {
+    try {
+      if (!Files.exists(file)) {
+        SecretFiles.create(file, text);
       }
     } catch (FileAlreadyExistsException _) {
       // Another process won, and its keys are the cluster's.
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot write keys in " + secrets, e);
+      throw new UncheckedIOException("Cannot write " + file, e);
     }
-    return open(secrets);
   }
 
   /** Adds a key for new tokens. Tokens that the older keys signed stay valid. */

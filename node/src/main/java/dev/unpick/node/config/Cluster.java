@@ -14,7 +14,7 @@ import java.util.Map;
  * A checked cluster file, with its defaults filled in and its paths absolute.
  *
  * @param groups by number: the coordinator, then each service's partitions
- * @param secrets the folder of keys, certificates and connectors' passwords
+ * @param secrets the folder of keys and certificates
  * @param requestsPerSecond the most that one principal may send to one node; 0 for no limit
  */
 public record Cluster(
@@ -47,6 +47,11 @@ public record Cluster(
 
   public List<GroupSpec> groupsOn(NodeSpec node) {
     return groups.stream().filter(group -> group.replicas().contains(node)).toList();
+  }
+
+  /** Whether every node is on loopback. */
+  public boolean isLocal() {
+    return ClusterFile.areLocal(nodes);
   }
 
   /** Where clients reach a node. */

@@ -97,8 +97,6 @@ public final class ClusterFile {
     Document.Limits limits = requireNonNullElse(document.limits(), new Document.Limits(null));
     int rate = requireNonNullElse(limits.requestsPerSecond(), DEFAULT_REQUESTS_PER_SECOND);
     check(rate >= 0, "limits.requestsPerSecond must be 0, for no limit, or more");
-    boolean local =
-        nodes.stream().allMatch(node -> isLoopback(node.host()) && isLoopback(node.listen()));
     var cluster =
         new Cluster(
             file,
@@ -117,7 +115,7 @@ public final class ClusterFile {
             groups,
             requireNonNullElse(document.connectors(), Map.of()),
             folder.resolve(requireNonNullElse(document.secrets(), "secrets")).normalize(),
-            requireNonNullElse(document.tls(), !local),
+            requireNonNullElse(document.tls(), !areLocal(nodes)),
             Duration.ofDays(retentionDays),
             rate);
     nodes.forEach(cluster::url);
@@ -175,19 +173,23 @@ public final class ClusterFile {
       claims.add(
           "the data folder %s on %s"
               .formatted(node.data(), isLoopback(host) ? "this machine" : host));
-      for (int port : List.of(node.port(), node.raftPort(), node.peerPort())) {
+      for (int port : List.of(node.port(), node.peerPort())) {
         check(
             port >= 1 && port <= 65_535,
             "%s would use the port %d, which does not exist",
             node.name(),
             port);
-        claims.add("the port %d on %s (a process takes three ports)".formatted(port, host));
+        claims.add("the port %d on %s (a process takes two ports)".formatted(port, host));
       }
       for (String claim : claims) {
         String other = owners.putIfAbsent(claim, node.name());
         check(other == null, "%s and %s both have %s", String.valueOf(other), node.name(), claim);
       }
     }
+  }
+
+  static boolean areLocal(List<NodeSpec> nodes) {
+    return nodes.stream().allMatch(node -> isLoopback(node.host()) && isLoopback(node.listen()));
   }
 
   /** Judged without a name server, so that every machine reads the file alike. */

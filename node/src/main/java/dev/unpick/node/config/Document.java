@@ -37,7 +37,6 @@ record Document(
       @Nullable Boolean processPerReplica,
       @Nullable String host,
       @Nullable String listen,
-      @Nullable Integer raftPort,
       @Nullable Integer peerPort,
       @Nullable String data,
       @Nullable String memory) {}

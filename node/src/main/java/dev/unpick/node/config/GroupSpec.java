@@ -9,4 +9,8 @@ import java.util.List;
  * @param replicas the first is the preferred leader
  * @param automatic whether the replicas were chosen by rule, and not named in the file
  */
-public record GroupSpec(int number, String name, List<NodeSpec> replicas, boolean automatic) {}
+public record GroupSpec(int number, String name, List<NodeSpec> replicas, boolean automatic) {
+  public List<String> nodeNames() {
+    return replicas.stream().map(NodeSpec::name).toList();
+  }
+}

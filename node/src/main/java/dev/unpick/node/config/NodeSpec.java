@@ -8,7 +8,7 @@ import java.nio.file.Path;
  * @param host where clients and other nodes reach it
  * @param listen the address that it binds
  * @param port for clients
- * @param peerPort for messages and forwarded commands between nodes
+ * @param peerPort for everything between nodes, Raft included
  * @param memoryMegabytes the most heap that its launcher gives it
  */
 public record NodeSpec(
@@ -16,7 +16,6 @@ public record NodeSpec(
     String host,
     String listen,
     int port,
-    int raftPort,
     int peerPort,
     Path data,
     int memoryMegabytes) {}

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** A place for replicas: one process that holds them all, or one process for each. */
 final class Site {
-  private static final int PORTS_PER_PROCESS = 3;
+  private static final int PORTS_PER_PROCESS = 2;
   private static final int MAX_COUNT = 1000;
   private static final int LEAST_MEGABYTES = 64;
   private static final Pattern MEMORY = Pattern.compile("(\\d{1,6})([mMgG])");
@@ -89,8 +89,8 @@ final class Site {
   private void startProcess(String process) {
     boolean alone = entry.count() == null && !isSplit();
     check(
-        alone || (entry.raftPort() == null && entry.peerPort() == null),
-        "%s stands for several processes, so it cannot set raftPort or peerPort",
+        alone || entry.peerPort() == null,
+        "%s stands for several processes, so it cannot set peerPort",
         entry.name());
     // An entry's sites take turns, so that a new service's processes move no earlier one's ports.
     int turn = processes.size() * requireNonNullElse(entry.count(), 1) + index;
@@ -102,8 +102,7 @@ final class Site {
             host(),
             requireNonNullElse(entry.listen(), host()),
             port,
-            requireNonNullElse(entry.raftPort(), port + 1),
-            requireNonNullElse(entry.peerPort(), port + 2),
+            requireNonNullElse(entry.peerPort(), port + 1),
             alone && entry.data() != null ? data : data.resolve(process),
             megabytes()));
   }

@@ -1,0 +1,63 @@
+package dev.unpick.node;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.LayoutBase;
+import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.Json;
+import java.nio.charset.StandardCharsets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's log: one JSON object a line, so that no client's text can forge an entry. */
+final class Logs {
+  private Logs() {}
+
+  /** {@code UNPICK_LOG} sets the level. Libraries stay at warnings unless it is debug. */
+  static void toStandardOutputAsJson() {
+    var context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    context.reset();
+    var encoder = new LayoutWrappingEncoder<ILoggingEvent>();
+    encoder.setContext(context);
+    encoder.setCharset(StandardCharsets.UTF_8);
+    encoder.setLayout(new JsonLines());
+    encoder.start();
+    var appender = new ConsoleAppender<ILoggingEvent>();
+    appender.setContext(context);
+    appender.setEncoder(encoder);
+    appender.start();
+    Level level = Level.toLevel(System.getenv("UNPICK_LOG"), Level.INFO);
+    context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
+    context
+        .getLogger(Logger.ROOT_LOGGER_NAME)
+        .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.WARN : Level.INFO);
+    context.getLogger("dev.unpick").setLevel(level);
+    // The Raft library reports each failed dial. Replication logs what matters itself.
+    context
+        .getLogger("com.alipay")
+        .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.OFF : Level.INFO);
+  }
+
+  private static final class JsonLines extends LayoutBase<ILoggingEvent> {
+    @Override
+    public String doLayout(ILoggingEvent event) {
+      ObjectNode line =
+          Json.MAPPER
+              .createObjectNode()
+              .put("time", event.getInstant().toString())
+              .put("level", event.getLevel().toString())
+              .put("message", event.getFormattedMessage())
+              .put("logger", event.getLoggerName())
+              .put("thread", event.getThreadName());
+      event.getMDCPropertyMap().forEach(line::put);
+      if (event.getThrowableProxy() != null) {
+        line.put("error", ThrowableProxyUtil.asString(event.getThrowableProxy()));
+      }
+      return Json.write(line) + "\n";
+    }
+  }
+}

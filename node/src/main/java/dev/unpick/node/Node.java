@@ -1,0 +1,188 @@
+package dev.unpick.node;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.unpick.connectors.Connectors;
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.node.auth.Credentials;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.LayoutRecord;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.config.TlsFiles;
+import dev.unpick.node.http.HttpApi;
+import dev.unpick.node.http.Routes;
+import dev.unpick.node.replica.Groups;
+import dev.unpick.node.replica.GroupsConfig;
+import dev.unpick.node.replica.Placement;
+import dev.unpick.replication.link.Address;
+import dev.unpick.replication.link.LinkConfig;
+import dev.unpick.sdk.Service;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: its replicas, and the API in front of them. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeSpec self;
+  private final Credentials credentials;
+  private final Groups groups;
+  private final HttpApi api;
+  private final ScheduledExecutorService watcher =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("file-watcher").daemon().factory());
+  private volatile Cluster cluster;
+  private @Nullable FileTime fileSeen;
+
+  private Node(
+      Cluster cluster, NodeSpec self, Catalog catalog, Credentials credentials, Groups groups) {
+    this.cluster = cluster;
+    this.self = self;
+    this.credentials = credentials;
+    this.groups = groups;
+    api = new HttpApi(() -> this.cluster, self, catalog, groups, credentials);
+  }
+
+  /**
+   * Checks everything that it can before it touches the data folder. Returns once it listens, which
+   * may be before its groups have leaders.
+   *
+   * @param services all that the cluster's jars provide
+   * @throws IllegalArgumentException naming what is wrong with the set-up
+   */
+  public static Node start(
+      Cluster cluster, String name, List<Service> services, Runnable beforeHandler)
+      throws IOException {
+    NodeSpec self = cluster.nodeOrThrow(name);
+    Catalog catalog = cluster.catalog(services);
+    Connectors.check(catalog, cluster.connectors());
+    var credentials = new Credentials(cluster.name(), cluster.secrets());
+    LayoutRecord.verify(cluster, self);
+    Settings usual = Settings.defaults(cluster.name());
+    var settings =
+        new Settings(
+            cluster.name(),
+            cluster.retention(),
+            usual.cacheEntries(),
+            usual.sliceSteps(),
+            beforeHandler);
+    Groups groups =
+        Groups.open(
+            GroupsConfig.of(
+                links(cluster, self),
+                self.data(),
+                placement(cluster),
+                catalog,
+                settings,
+                cluster.connectors()));
+    var node = new Node(cluster, self, catalog, credentials, groups);
+    try {
+      LayoutRecord.save(cluster, self);
+      node.api.listen();
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    var _ = node.watcher.scheduleWithFixedDelay(node::followFiles, 1, 1, TimeUnit.SECONDS);
+    LOG.info(
+        "{} listens at {} and holds {}",
+        name,
+        cluster.url(self),
+        cluster.groupsOn(self).stream().map(GroupSpec::name).toList());
+    if (!cluster.tls() && !cluster.isLocal()) {
+      LOG.warn("TLS is off, so tokens and data cross the network in the clear");
+    }
+    return node;
+  }
+
+  private static LinkConfig links(Cluster cluster, NodeSpec self) {
+    TlsFiles files = cluster.tlsFiles(self);
+    if (cluster.tls()) {
+      for (Path file : List.of(files.authority(), files.certificate(), files.key())) {
+        if (!Files.isReadable(file)) {
+          throw new IllegalArgumentException(
+              "This cluster uses TLS, and %s cannot be read. Make the certificates with `unpick certificates`"
+                  .formatted(file));
+        }
+      }
+    }
+    return new LinkConfig(
+        self.name(),
+        new Address(self.listen(), self.peerPort()),
+        peers(cluster),
+        KeyRing.peerSecret(cluster.secrets()),
+        cluster.tls()
+            ? new LinkConfig.Tls(files.certificate(), files.key(), files.authority())
+            : null);
+  }
+
+  private static Map<String, Address> peers(Cluster cluster) {
+    return cluster.nodes().stream()
+        .collect(toMap(NodeSpec::name, node -> new Address(node.host(), node.peerPort())));
+  }
+
+  private static Placement placement(Cluster cluster) {
+    return new Placement(cluster.groups().stream().map(GroupSpec::nodeNames).toList());
+  }
+
+  /** Takes up new keys, and new nodes and placements. Anything else waits for a restart. */
+  private void followFiles() {
+    credentials.reload();
+    try {
+      FileTime modified = Files.getLastModifiedTime(cluster.file());
+      if (!modified.equals(fileSeen)) {
+        fileSeen = modified;
+        takeUp(ClusterFile.read(cluster.file()));
+      }
+    } catch (IOException _) {
+      // Editors replace a file by removing it first.
+    } catch (RuntimeException e) {
+      LOG.warn("Keeping the layout that this node has: {}", e.getMessage());
+    }
+  }
+
+  private void takeUp(Cluster changed) throws IOException {
+    if (changed.nodes().equals(cluster.nodes()) && changed.groups().equals(cluster.groups())) {
+      return;
+    }
+    if (!changed.services().equals(cluster.services())
+        || changed.tls() != cluster.tls()
+        || !changed.nodes().contains(self)) {
+      throw new IllegalArgumentException(
+          "a change to the services, to TLS or to this node needs a restart");
+    }
+    LayoutRecord.verify(changed, self);
+    LayoutRecord.save(changed, self);
+    groups.reconfigure(peers(changed), placement(changed));
+    cluster = changed;
+    LOG.info("Took up the nodes and placement in {}", changed.file());
+  }
+
+  List<Routes.Mounted> endpoints() {
+    return api.routes().mounted();
+  }
+
+  /**
+   * Hands leadership over while the API still answers, so that clients are led to the successor.
+   */
+  @Override
+  public void close() {
+    watcher.shutdown();
+    groups.close();
+    api.close();
+  }
+}

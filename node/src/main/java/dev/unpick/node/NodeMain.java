@@ -1,0 +1,54 @@
+package dev.unpick.node;
+
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.services.Fuel;
+import dev.unpick.node.services.ServiceJar;
+import dev.unpick.sdk.Service;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.LoggerFactory;
+
+/** A node's process. SIGTERM is a planned stop. */
+public final class NodeMain {
+  private static final int MISTAKE = 2;
+  private static final int BROKEN = 70;
+
+  private NodeMain() {}
+
+  public static void main(String[] arguments) throws InterruptedException {
+    if (arguments.length != 2) {
+      System.err.println("Give the cluster file and the node's name");
+      System.exit(MISTAKE);
+    }
+    Logs.toStandardOutputAsJson();
+    Thread.setDefaultUncaughtExceptionHandler(NodeMain::halt);
+    try {
+      Cluster cluster = ClusterFile.read(Path.of(arguments[0]));
+      List<Service> services =
+          cluster.jars().stream()
+              .flatMap(jar -> ServiceJar.load(jar.path(), jar.settings()).stream())
+              .toList();
+      Node node = Node.start(cluster, arguments[1], services, Fuel::refill);
+      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "planned-stop"));
+    } catch (IOException | IllegalArgumentException e) {
+      System.err.println(e.getMessage());
+      System.exit(MISTAKE);
+    }
+    new CountDownLatch(1).await();
+  }
+
+  /**
+   * A node without one of its threads would look alive and serve nobody. Its replicas take over.
+   */
+  private static void halt(Thread thread, Throwable failure) {
+    try {
+      LoggerFactory.getLogger(NodeMain.class)
+          .error("Stopping, since the thread {} failed", thread.getName(), failure);
+    } finally {
+      Runtime.getRuntime().halt(BROKEN);
+    }
+  }
+}

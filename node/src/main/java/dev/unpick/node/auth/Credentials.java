@@ -1,0 +1,75 @@
+package dev.unpick.node.auth;
+
+import dev.unpick.client.RefusedException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's view of its keys, which follows the file as keys are added and retired. Thread-safe. */
+public final class Credentials {
+  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+  private static final long LEAST_RELOAD_GAP = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private record Keys(KeyRing ring, Tokens tokens, Receipts receipts) {}
+
+  private final String cluster;
+  private final Path secrets;
+  private volatile Keys keys;
+  private volatile long nextEarlyReload = System.nanoTime();
+  private boolean unreadable;
+
+  public Credentials(String cluster, Path secrets) {
+    this.cluster = cluster;
+    this.secrets = secrets;
+    keys = load(KeyRing.open(secrets));
+  }
+
+  /** Throws a {@link RefusedException} unless the token is valid. */
+  public Identity authenticate(String token, Instant now) {
+    Keys used = keys;
+    try {
+      return used.tokens().verify(token, now);
+    } catch (RefusedException e) {
+      // Its key may have been added since the last look at the file.
+      if (System.nanoTime() - nextEarlyReload >= 0) {
+        reload();
+        nextEarlyReload = System.nanoTime() + LEAST_RELOAD_GAP;
+      }
+      if (keys.ring().equals(used.ring())) {
+        throw e;
+      }
+      return keys.tokens().verify(token, now);
+    }
+  }
+
+  public Tokens tokens() {
+    return keys.tokens();
+  }
+
+  public Receipts receipts() {
+    return keys.receipts();
+  }
+
+  /** Keeps the keys that it has if the file cannot be read, as while it is being copied. */
+  public synchronized void reload() {
+    try {
+      KeyRing ring = KeyRing.open(secrets);
+      unreadable = false;
+      if (!ring.equals(keys.ring())) {
+        keys = load(ring);
+        LOG.info("The keys are now {}", ring);
+      }
+    } catch (IllegalArgumentException e) {
+      if (!unreadable) {
+        LOG.warn("Keeping the keys {}: {}", keys.ring(), e.getMessage());
+      }
+      unreadable = true;
+    }
+  }
+
+  private Keys load(KeyRing ring) {
+    return new Keys(ring, new Tokens(cluster, ring), new Receipts(cluster, ring));
+  }
+}

@@ -1,0 +1,91 @@
+package dev.unpick.node.config;
+
+import static dev.unpick.node.config.ClusterFile.check;
+import static java.util.stream.Collectors.joining;
+
+import dev.unpick.model.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The layout that a data folder was last run with. It stops a node from taking up an edit to the
+ * cluster file that would misplace data: renumbered partitions, or replicas moved by accident.
+ */
+public record LayoutRecord(
+    int format,
+    String cluster,
+    String node,
+    List<Cluster.ServiceSpec> services,
+    List<List<String>> replicas) {
+  private static final int FORMAT = 1;
+  private static final String FILE = "layout.json";
+
+  /**
+   * Throws an {@link IllegalArgumentException}, and changes nothing, if the layout does not fit.
+   */
+  public static void verify(Cluster cluster, NodeSpec node) throws IOException {
+    Path file = node.data().resolve(FILE);
+    if (Files.exists(file)) {
+      try {
+        Json.read(Files.readString(file), LayoutRecord.class).admit(cluster, node);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "%s does not fit %s: %s".formatted(cluster.file(), file, e.getMessage()), e);
+      }
+    }
+  }
+
+  /** Call it while holding the data folder. */
+  public static void save(Cluster cluster, NodeSpec node) throws IOException {
+    var layout =
+        new LayoutRecord(
+            FORMAT,
+            cluster.name(),
+            node.name(),
+            cluster.services(),
+            cluster.groups().stream().map(GroupSpec::nodeNames).toList());
+    Path draft = Files.createDirectories(node.data()).resolve(FILE + ".tmp");
+    Files.writeString(
+        draft,
+        Json.write(layout) + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(draft, node.data().resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private void admit(Cluster next, NodeSpec self) {
+    check(format == FORMAT, "it has format %d, and this release reads format %d", format, FORMAT);
+    check(
+        cluster.equals(next.name()) && node.equals(self.name()),
+        "that folder belongs to the node %s of the cluster %s",
+        node,
+        cluster);
+    check(
+        next.services().size() >= services.size()
+            && next.services().subList(0, services.size()).equals(services),
+        "services may only be added at the end, and their partitions cannot change. They were: %s",
+        services.stream()
+            .map(it -> it.name() + " (" + it.partitions() + ")")
+            .collect(joining(", ")));
+    String moved =
+        next.groups().stream()
+            .limit(replicas.size())
+            .filter(
+                group ->
+                    group.automatic()
+                        && !Set.copyOf(group.nodeNames())
+                            .equals(Set.copyOf(replicas.get(group.number()))))
+            .map(group -> group.name() + " is on " + replicas.get(group.number()))
+            .collect(joining("; "));
+    check(
+        moved.isEmpty(),
+        "automatic placement would now move replicas. Give these groups a placement: %s",
+        moved);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.unpick.node.http;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.replica.Groups;
+import dev.unpick.node.replica.ReplicaStatus;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Changes to which nodes hold a group. Each answers with how the group's replicas then stand. */
+final class AdminRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(AdminRoutes.class);
+
+  private final Supplier<Cluster> cluster;
+  private final Groups groups;
+
+  record Replicas(List<ReplicaStatus> replicas) {}
+
+  AdminRoutes(Supplier<Cluster> cluster, Groups groups) {
+    this.cluster = cluster;
+    this.groups = groups;
+  }
+
+  void mount(Routes routes) {
+    routes.get("/v1/admin/groups/:group", Permission.INSPECT, exchange -> survey(group(exchange)));
+    routes.post("/v1/admin/groups/:group/move", Permission.OPERATE, this::move);
+    routes.post("/v1/admin/groups/:group/resume", Permission.OPERATE, this::resume);
+  }
+
+  /** The cluster file says where to, so that it and the group cannot be left to disagree. */
+  private Replicas move(Exchange exchange) {
+    GroupSpec group = group(exchange);
+    Control.Author author = exchange.author(exchange.body(Orders.Move.class).reason());
+    List<String> nodes = group.nodeNames();
+    LOG.warn("{} moves {} to {}: {}", author.principal(), group.name(), nodes, author.reason());
+    await(groups.changeReplicas(group.number(), nodes));
+    return survey(group);
+  }
+
+  private Replicas resume(Exchange exchange) {
+    GroupSpec group = group(exchange);
+    Orders.Resume order = exchange.body(Orders.Resume.class);
+    Control.Author author = exchange.author(order.reason());
+    order.gone().forEach(node -> Envelope.required("a node's name", node));
+    LOG.warn(
+        "{} resumes {} without {}: {}",
+        author.principal(),
+        group.name(),
+        order.gone(),
+        author.reason());
+    await(groups.resumeWithout(group.number(), Set.copyOf(order.gone())));
+    return survey(group);
+  }
+
+  private Replicas survey(GroupSpec group) {
+    return new Replicas(groups.status(group.number()).join());
+  }
+
+  private GroupSpec group(Exchange exchange) {
+    long number = exchange.pathNumber("group");
+    List<GroupSpec> all = cluster.get().groups();
+    if (number < 0 || number >= all.size()) {
+      throw new RefusedException(
+          Problem.NOT_FOUND, "The groups are numbered from 0 to " + (all.size() - 1));
+    }
+    return all.get((int) number);
+  }
+
+  private static void await(CompletableFuture<?> change) {
+    try {
+      change.join();
+    } catch (CompletionException e) {
+      throw new RefusedException(
+          Problem.CONFLICT, String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage()));
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.unpick.node.http;
+
+import static dev.unpick.node.http.Envelope.required;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.wire.Batches;
+import dev.unpick.client.wire.Op;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.node.auth.Credentials;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.sdk.Handler;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a request into a partition's command, if its sender's rights and the limits allow it. */
+final class Admission {
+  private final Catalog catalog;
+  private final Credentials credentials;
+  private final Rates rates;
+
+  record Routed(int group, Command command) {}
+
+  Admission(Catalog catalog, Credentials credentials, Rates rates) {
+    this.catalog = catalog;
+    this.credentials = credentials;
+    this.rates = rates;
+  }
+
+  Routed admit(Identity identity, Envelope request) throws IOException {
+    rates.admit(identity.principal());
+    Op op = request.checkedOp();
+    String name = required("service", request.service);
+    checkLength("service", name.length(), Limits.KEY_CHARS);
+    identity.require(op == Op.GET ? Permission.READ : Permission.WRITE, name);
+    Deployment service =
+        catalog
+            .find(name)
+            .orElseThrow(
+                () -> new RefusedException(Problem.NOT_FOUND, "There is no service " + name));
+    return switch (op) {
+      case INVOKE -> invoke(identity, service, request);
+      case GET -> get(service, request);
+      case SET -> edit(identity, service, request, EditInput.Kind.SET);
+      case INSERT -> edit(identity, service, request, EditInput.Kind.INSERT);
+      case DELETE -> edit(identity, service, request, EditInput.Kind.DELETE);
+      case SAVE -> edit(identity, service, request, EditInput.Kind.SAVE);
+    };
+  }
+
+  private Routed invoke(Identity identity, Deployment service, Envelope request)
+      throws IOException {
+    Handler<?> handler = service.latest(required("handler", request.handler));
+    if (handler == null) {
+      throw new RefusedException(
+          Problem.NOT_FOUND,
+          "%s has no handler %.80s. It has: %s"
+              .formatted(
+                  service.name(),
+                  request.handler,
+                  Schemas.publicHandlers(service).stream()
+                      .map(it -> it.endpoint().name())
+                      .toList()));
+    }
+    if (handler.isInternal()) {
+      throw new RefusedException(
+          Problem.FORBIDDEN, handler.endpoint() + " is internal: only services call it");
+    }
+    String input = required("input", request.input);
+    checkLength("input", input.length(), Limits.INPUT_CHARS);
+    String keyField = handler.endpoint().keyField();
+    String key = Batches.keyOf(input, keyField);
+    if (key == null) {
+      throw new IllegalArgumentException(
+          "The input of %s needs its key, %s, as text or a whole number"
+              .formatted(handler.endpoint(), keyField));
+    }
+    return new Routed(
+        partition(service, key),
+        new Command.Invoke(
+            identity.caller(),
+            idempotencyKey(request),
+            handler.endpoint().name(),
+            input,
+            receipts(request.receipts)));
+  }
+
+  private static Routed get(Deployment service, Envelope request) {
+    String key = required("key", request.key);
+    return new Routed(
+        partition(service, key),
+        new Command.Get(
+            table(service, request), key, requireNonNullElse(request.select, List.of())));
+  }
+
+  private Routed edit(
+      Identity identity, Deployment service, Envelope request, EditInput.Kind kind) {
+    String key = required("key", request.key);
+    var edit = new EditInput(kind, table(service, request), key, request.fields, request.clear);
+    return new Routed(
+        partition(service, key),
+        new Command.Edit(
+            identity.caller(), idempotencyKey(request), edit, receipts(request.receipts)));
+  }
+
+  private static String table(Deployment service, Envelope request) {
+    String table = required("table", request.table);
+    checkLength("table", table.length(), Limits.KEY_CHARS);
+    try {
+      return service.table(service.tableNumberOrThrow(table)).name();
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(Problem.NOT_FOUND, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static int partition(Deployment service, String key) {
+    checkLength("key", key.length(), Limits.KEY_CHARS);
+    return service.partitionOf(key);
+  }
+
+  private static String idempotencyKey(Envelope request) {
+    String key = requireNonNullElse(request.idempotencyKey, "");
+    checkLength("idempotencyKey", key.length(), Limits.KEY_CHARS);
+    return key;
+  }
+
+  private List<Receipt> receipts(@Nullable List<String> signed) {
+    return signed == null
+        ? List.of()
+        : signed.stream().map(credentials.receipts()::verify).toList();
+  }
+
+  static void checkLength(String what, int length, int limit) {
+    if (length > limit) {
+      throw new RefusedException(
+          Problem.TOO_LARGE, "The length of " + what + " may be at most " + limit);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.unpick.node.http;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.unpick.client.wire.Grants;
+import dev.unpick.client.wire.Topology;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.node.auth.Credentials;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.node.auth.Scope;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.replica.Groups;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What any holder of a token may learn: who it is, the schema and the routes. Also delegation. */
+final class DiscoveryRoutes {
+  private final Supplier<Cluster> cluster;
+  private final Catalog catalog;
+  private final Groups groups;
+  private final Credentials credentials;
+
+  DiscoveryRoutes(
+      Supplier<Cluster> cluster, Catalog catalog, Groups groups, Credentials credentials) {
+    this.cluster = cluster;
+    this.catalog = catalog;
+    this.groups = groups;
+    this.credentials = credentials;
+  }
+
+  void mount(Routes routes) {
+    routes.get("/v1/whoami", Permission.SIGN_IN, exchange -> holder(exchange.identity()));
+    routes.get(
+        "/v1/schema",
+        Permission.SIGN_IN,
+        exchange -> Schemas.describe(cluster.get().name(), catalog, exchange.identity()));
+    routes.get("/v1/routes", Permission.SIGN_IN, _ -> topology());
+    routes.get("/v1/openapi.yaml", Permission.SIGN_IN, DiscoveryRoutes::openApi);
+    routes.post("/v1/grants", Permission.DELEGATE, this::delegate);
+  }
+
+  private static @Nullable Object openApi(Exchange exchange) throws IOException {
+    try (InputStream file =
+        Objects.requireNonNull(DiscoveryRoutes.class.getResourceAsStream("/openapi.yaml"))) {
+      exchange
+          .response()
+          .putHeader(HttpHeaders.CONTENT_TYPE, "application/yaml")
+          .end(Buffer.buffer(file.readAllBytes()));
+      return null;
+    }
+  }
+
+  private Topology topology() {
+    Cluster layout = cluster.get();
+    return new Topology(
+        catalog.services().stream().collect(toMap(Deployment::name, DiscoveryRoutes::route)),
+        layout.groups().stream().map(group -> replicas(layout, group)).toList());
+  }
+
+  private static Topology.Service route(Deployment service) {
+    return new Topology.Service(
+        service.firstPartition(),
+        service.partitions(),
+        Schemas.publicHandlers(service).stream()
+            .collect(toMap(it -> it.endpoint().name(), it -> it.endpoint().keyField())));
+  }
+
+  private List<URI> replicas(Cluster layout, GroupSpec group) {
+    String leader = groups.leader(group.number());
+    return group.replicas().stream()
+        .sorted(Comparator.comparing(node -> !node.name().equals(leader)))
+        .map(layout::url)
+        .toList();
+  }
+
+  private Grants.Grant delegate(Exchange exchange) {
+    Grants.Delegate request = exchange.body(Grants.Delegate.class);
+    Identity parent = exchange.identity();
+    Integer seconds = request.lifetimeSeconds();
+    if (seconds != null && seconds < 1) {
+      throw new IllegalArgumentException("lifetimeSeconds must be 1 or more");
+    }
+    String grant = "grant:" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    Identity child =
+        parent.delegate(
+            request.name(),
+            grant,
+            request.scope() == null ? parent.scope() : Scope.parse(request.scope()),
+            seconds == null
+                ? parent.expires()
+                : Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS));
+    return new Grants.Grant(grant, credentials.tokens().mint(child), holder(child));
+  }
+
+  private static Grants.Holder holder(Identity identity) {
+    return new Grants.Holder(
+        identity.principal(),
+        identity.role().toString(),
+        identity.scope().toString(),
+        identity.caller().via(),
+        identity.expires().toString());
+  }
+}

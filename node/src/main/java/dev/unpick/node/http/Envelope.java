@@ -1,0 +1,124 @@
+package dev.unpick.node.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.wire.Batches;
+import dev.unpick.client.wire.Op;
+import dev.unpick.model.Limits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request as it was sent, alone or as a line of a batch. Null is a member that was left out.
+ */
+final class Envelope {
+  @Nullable String token;
+  @Nullable Op op;
+  @Nullable String service;
+  @Nullable String idempotencyKey;
+  @Nullable List<String> receipts;
+  @Nullable String handler;
+  @Nullable String input;
+  @Nullable String table;
+  @Nullable String key;
+  @Nullable ObjectNode fields;
+  @Nullable List<String> clear;
+  @Nullable List<String> select;
+
+  private Envelope() {}
+
+  /** Streams over the text. A handler's input is kept as it was written, and makes no tree. */
+  static Envelope parse(char[] text, int from, int to) throws IOException {
+    try (JsonParser in = Batches.JSON.createParser(text, from, to - from)) {
+      if (in.nextToken() != JsonToken.START_OBJECT) {
+        throw new IllegalArgumentException("A request must be a JSON object");
+      }
+      var envelope = new Envelope();
+      for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+        if (in.nextToken() != JsonToken.VALUE_NULL) {
+          envelope.read(name, in, text, from);
+        }
+      }
+      if (in.nextToken() != null) {
+        throw new IllegalArgumentException("There is more after the request's object");
+      }
+      return envelope;
+    }
+  }
+
+  private void read(String name, JsonParser in, char[] text, int from) throws IOException {
+    switch (name) {
+      case "token" -> token = string(name, in);
+      case "op" -> op = Op.parse(string(name, in));
+      case "service" -> service = string(name, in);
+      case "idempotencyKey" -> idempotencyKey = string(name, in);
+      case "receipts" -> receipts = strings(name, in);
+      case "handler" -> handler = string(name, in);
+      case "input" -> input = Batches.skipRaw(object(name, in), text, from);
+      case "table" -> table = string(name, in);
+      case "key" -> key = string(name, in);
+      case "fields" -> fields = Batches.member(object(name, in), ObjectNode.class);
+      case "clear" -> clear = strings(name, in);
+      case "select" -> select = strings(name, in);
+      default ->
+          throw new IllegalArgumentException("A request has no member \"%.60s\"".formatted(name));
+    }
+  }
+
+  /** Refuses members that its op would ignore: whoever sent them meant something else. */
+  Op checkedOp() {
+    Op what = required("op", op);
+    boolean invokes = what == Op.INVOKE;
+    allow("handler", handler, invokes);
+    allow("input", input, invokes);
+    allow("table", table, !invokes);
+    allow("key", key, !invokes);
+    allow("fields", fields, what == Op.SET || what == Op.INSERT || what == Op.SAVE);
+    allow("clear", clear, what == Op.SET);
+    allow("select", select, what == Op.GET);
+    allow("receipts", receipts, what != Op.GET);
+    return what;
+  }
+
+  private void allow(String name, @Nullable Object value, boolean allowed) {
+    if (value != null && !allowed) {
+      throw new IllegalArgumentException(op + " takes no " + name);
+    }
+  }
+
+  static <T> T required(String name, @Nullable T value) {
+    if (value == null) {
+      throw new IllegalArgumentException(name + " is missing");
+    }
+    return value;
+  }
+
+  private static JsonParser object(String name, JsonParser in) {
+    if (!in.isExpectedStartObjectToken()) {
+      throw new IllegalArgumentException(name + " must be an object");
+    }
+    return in;
+  }
+
+  private static String string(String name, JsonParser in) throws IOException {
+    if (!in.hasToken(JsonToken.VALUE_STRING)) {
+      throw new IllegalArgumentException(name + " must be a string");
+    }
+    return in.getText();
+  }
+
+  private static List<String> strings(String name, JsonParser in) throws IOException {
+    if (!in.isExpectedStartArrayToken()) {
+      throw new IllegalArgumentException(name + " must be an array of strings");
+    }
+    var values = new ArrayList<String>(2);
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      values.add(string("each of " + name, in));
+      Admission.checkLength(name, values.size(), Limits.RECEIPTS);
+    }
+    return values;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.unpick.node.http;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.node.auth.Credentials;
+import dev.unpick.node.auth.Tokens;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.config.TlsFiles;
+import dev.unpick.node.replica.Groups;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.util.function.Supplier;
+
+/** A node's port for clients. Mount any further routes, then listen. */
+public final class HttpApi implements AutoCloseable {
+  private static final int MAX_THREADS = 4;
+  private static final int IDLE_SECONDS = 120;
+  private static final int BACKLOG = 4096;
+
+  private final Vertx vertx;
+  private final int threads;
+  private final HttpServerOptions options;
+  private final Routes routes;
+  private final DataRoutes data;
+
+  /** The cluster is asked for each time, since its file may be read again. */
+  public HttpApi(
+      Supplier<Cluster> cluster,
+      NodeSpec self,
+      Catalog catalog,
+      Groups groups,
+      Credentials credentials) {
+    Cluster layout = cluster.get();
+    int cores = Runtime.getRuntime().availableProcessors();
+    threads = Math.clamp(Math.min(layout.groupsOn(self).size(), cores / 2), 1, MAX_THREADS);
+    vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(threads)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    options = serverOptions(layout, self);
+    var rates = new Rates(layout.requestsPerSecond());
+    var metrics = new Metrics();
+    routes = new Routes(vertx, credentials, rates);
+    data =
+        new DataRoutes(
+            self.name(), groups, credentials, new Admission(catalog, credentials, rates), metrics);
+    data.mount(routes);
+    new DiscoveryRoutes(cluster, catalog, groups, credentials).mount(routes);
+    new RepairRoutes(groups).mount(routes);
+    new AdminRoutes(cluster, groups).mount(routes);
+    new StatusRoutes(
+            self.name(),
+            cluster,
+            catalog,
+            groups,
+            metrics,
+            vertx.createHttpClient(peerOptions(layout)))
+        .mount(routes);
+    vertx.setPeriodic(
+        1000,
+        _ -> {
+          rates.nextSecond();
+          metrics.nextSecond();
+        });
+  }
+
+  public Routes routes() {
+    return routes;
+  }
+
+  public DataRoutes data() {
+    return data;
+  }
+
+  public void listen() throws IOException {
+    try {
+      vertx
+          .deployVerticle(
+              () -> _ -> vertx.createHttpServer(options).requestHandler(routes.router()).listen(),
+              new DeploymentOptions().setInstances(threads))
+          .await();
+    } catch (Exception e) {
+      // Vert.x throws a checked failure as it is.
+      throw new IOException(
+          "Cannot listen on %s:%d: %s"
+              .formatted(options.getHost(), options.getPort(), e.getMessage()),
+          e);
+    }
+  }
+
+  private static HttpServerOptions serverOptions(Cluster cluster, NodeSpec self) {
+    var options =
+        new HttpServerOptions()
+            .setHost(self.listen())
+            .setPort(self.port())
+            .setAcceptBacklog(BACKLOG)
+            .setIdleTimeout(IDLE_SECONDS)
+            .setHttp2ClearTextEnabled(false)
+            .setHandle100ContinueAutomatically(true)
+            .setMaxHeaderSize(2 * Tokens.MAX_CHARS)
+            .setMaxInitialLineLength(16 * 1024)
+            .setMaxChunkSize(1 << 20);
+    if (cluster.tls()) {
+      TlsFiles files = cluster.tlsFiles(self);
+      options
+          .setSsl(true)
+          .setKeyCertOptions(
+              new PemKeyCertOptions()
+                  .addCertPath(files.certificate().toString())
+                  .addKeyPath(files.key().toString()));
+    }
+    return options;
+  }
+
+  private static HttpClientOptions peerOptions(Cluster cluster) {
+    var options = new HttpClientOptions();
+    return cluster.tls()
+        ? options.setTrustOptions(new PemTrustOptions().addCertPath(cluster.authority().toString()))
+        : options;
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+  }
+}

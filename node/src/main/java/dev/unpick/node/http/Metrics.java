@@ -1,0 +1,116 @@
+package dev.unpick.node.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.ProblemDetails;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.node.replica.ReplicaStatus;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** What a node counts. No label names a principal, a row or an effect. Thread-safe. */
+final class Metrics {
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Timer writes =
+      timer("unpick.write.duration", "Saved writes, from receipt to answer");
+  private final Timer reads = timer("unpick.read.duration", "Reads, from receipt to answer");
+  private final Map<Problem, Counter> refusals = new EnumMap<>(Problem.class);
+  private final Map<MultiGauge, ToLongFunction<ReplicaStatus>> replicaGauges =
+      Map.of(
+          gauge("leader", "1 if it leads its group"),
+              it -> it.state() == ReplicaStatus.State.LEADER ? 1 : 0,
+          gauge("healthy", "1 if it counts towards its group's majority"),
+              it -> it.healthy() ? 1 : 0,
+          gauge("term", "Its Raft term"), ReplicaStatus::term,
+          gauge("unapplied.entries", "Log entries that it holds and has not applied"),
+              it -> it.lastIndex() - it.appliedIndex(),
+          gauge("queued.commands", "Commands that wait for it"), ReplicaStatus::queuedCommands);
+  private final Recorder writeMicros = new Recorder(2);
+  private long secondStarted = System.nanoTime();
+  private volatile ClusterStatus.Traffic lastSecond = new ClusterStatus.Traffic(0, 0, 0);
+
+  Metrics() {
+    new JvmMemoryMetrics().bindTo(registry);
+    for (Problem problem : Problem.values()) {
+      refusals.put(
+          problem,
+          Counter.builder("unpick.refusals")
+              .description("Refused reads and writes")
+              .tag("problem", ProblemDetails.slug(problem))
+              .register(registry));
+    }
+  }
+
+  private Timer timer(String name, String description) {
+    return Timer.builder(name)
+        .description(description)
+        .serviceLevelObjectives(
+            IntStream.of(2, 5, 10, 25, 50, 100, 250, 1000)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new))
+        .register(registry);
+  }
+
+  private MultiGauge gauge(String name, String description) {
+    return MultiGauge.builder("unpick.replica." + name).description(description).register(registry);
+  }
+
+  void answered(Reply reply, long nanos) {
+    switch (reply) {
+      case Reply.Done _ -> {
+        writes.record(nanos, TimeUnit.NANOSECONDS);
+        writeMicros.recordValue(nanos / 1000);
+      }
+      case Reply.Refused refusal -> requireNonNull(refusals.get(refusal.problem())).increment();
+      default -> reads.record(nanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  synchronized void nextSecond() {
+    long now = System.nanoTime();
+    Histogram micros = writeMicros.getIntervalHistogram();
+    lastSecond =
+        new ClusterStatus.Traffic(
+            Math.round(micros.getTotalCount() * 1e9 / (now - secondStarted)),
+            micros.getValueAtPercentile(50) / 1000.0,
+            micros.getValueAtPercentile(99) / 1000.0);
+    secondStarted = now;
+  }
+
+  ClusterStatus.Traffic lastSecond() {
+    return lastSecond;
+  }
+
+  synchronized String scrape(List<ReplicaStatus> replicas, IntFunction<String> groupName) {
+    replicaGauges.forEach(
+        (gauge, value) ->
+            gauge.register(
+                replicas.stream()
+                    .map(
+                        it ->
+                            MultiGauge.Row.of(
+                                Tags.of("group", groupName.apply(it.group())),
+                                value.applyAsLong(it)))
+                    .toList(),
+                true));
+    return registry.scrape();
+  }
+}

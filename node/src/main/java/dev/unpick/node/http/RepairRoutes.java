@@ -1,0 +1,128 @@
+package dev.unpick.node.http;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.node.replica.Groups;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's orders to the coordinator. */
+final class RepairRoutes {
+  private static final int MAX_TARGETS = 1000;
+  private static final int MAX_LISTED = 1000;
+
+  private final Groups groups;
+
+  RepairRoutes(Groups groups) {
+    this.groups = groups;
+  }
+
+  void mount(Routes routes) {
+    routes.post("/v1/revocations", Permission.OPERATE, this::revoke);
+    routes.post("/v1/reinstatements", Permission.OPERATE, this::reinstate);
+    routes.post("/v1/repairs/:id/apply", Permission.OPERATE, this::apply);
+    routes.post(
+        "/v1/repairs/:id/discard",
+        Permission.OPERATE,
+        exchange ->
+            one(
+                new Control.Discard(
+                    exchange.author(exchange.body(Orders.Discard.class).reason()),
+                    exchange.pathNumber("id"))));
+    routes.get(
+        "/v1/repairs/:id",
+        Permission.INSPECT,
+        exchange -> one(new Control.Show(exchange.pathNumber("id"))));
+    routes.get("/v1/repairs", Permission.INSPECT, this::list);
+  }
+
+  private RepairView revoke(Exchange exchange) {
+    Orders.Revoke order = exchange.body(Orders.Revoke.class);
+    Admission.checkLength("targets", order.targets().size(), MAX_TARGETS);
+    if (order.targets().isEmpty()) {
+      throw new IllegalArgumentException("targets must name one principal or more");
+    }
+    return one(
+        new Control.Revoke(
+            exchange.author(order.reason()),
+            order.targets().stream()
+                .map(target -> ruling(Envelope.required("a target", target)))
+                .toList(),
+            Boolean.TRUE.equals(order.apply())));
+  }
+
+  private static Ruling.Revoke ruling(Orders.Target target) {
+    Identity.checkPrincipal(target.principal());
+    long since = micros("since", target.since(), 0);
+    long until = micros("until", target.until(), Long.MAX_VALUE);
+    if (since >= until) {
+      throw new IllegalArgumentException("since must be before until, for " + target.principal());
+    }
+    return new Ruling.Revoke(target.principal(), since, until);
+  }
+
+  private static long micros(String name, @Nullable String time, long otherwise) {
+    try {
+      return time == null
+          ? otherwise
+          : ChronoUnit.MICROS.between(Instant.EPOCH, OffsetDateTime.parse(time));
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "%s must be a time with its offset, such as 2027-01-05T02:00:00Z, not \"%.60s\""
+              .formatted(name, time),
+          e);
+    }
+  }
+
+  private RepairView reinstate(Exchange exchange) {
+    Orders.Reinstate order = exchange.body(Orders.Reinstate.class);
+    Identity.checkPrincipal(order.principal());
+    return one(
+        new Control.Reinstate(
+            exchange.author(order.reason()),
+            order.principal(),
+            Boolean.TRUE.equals(order.apply())));
+  }
+
+  private RepairView apply(Exchange exchange) {
+    Orders.Apply order = exchange.body(Orders.Apply.class);
+    if (order.outsideLimit() != null && order.outsideLimit() < 0) {
+      throw new IllegalArgumentException("outsideLimit must be 0 or more");
+    }
+    return one(
+        new Control.Apply(
+            exchange.author(order.reason()), exchange.pathNumber("id"), order.outsideLimit()));
+  }
+
+  private Orders.Listing list(Exchange exchange) {
+    long limit = exchange.queryNumber("limit", 50);
+    if (limit < 1 || limit > MAX_LISTED) {
+      throw new IllegalArgumentException("limit must be from 1 to " + MAX_LISTED);
+    }
+    return new Orders.Listing(
+        ask(new Control.ListRepairs(exchange.queryNumber("before", Long.MAX_VALUE), (int) limit)));
+  }
+
+  private RepairView one(Control command) {
+    return ask(command).getFirst();
+  }
+
+  private List<RepairView> ask(Control command) {
+    Reply reply = groups.execute(Catalog.COORDINATOR, List.of(command)).join().getFirst();
+    if (reply instanceof Reply.Refused refusal) {
+      throw new RefusedException(refusal);
+    }
+    return ((Reply.Repairs) reply).repairs();
+  }
+}

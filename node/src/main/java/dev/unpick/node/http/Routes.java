@@ -1,0 +1,191 @@
+package dev.unpick.node.http;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.node.auth.Credentials;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Permission;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.nio.CharBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/** Mounts endpoints behind authentication, a permission, limits and one form of error. */
+public final class Routes {
+  private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
+  private static final int MAX_RUNNING = 1024;
+  private static final String BEARER = "Bearer ";
+  private static final Pattern TRACEPARENT =
+      Pattern.compile("00-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2}");
+
+  private final Router router;
+  private final Credentials credentials;
+  private final Rates rates;
+  private final Bodies bodies = new Bodies();
+  private final Semaphore running = new Semaphore(MAX_RUNNING);
+  private final List<Mounted> mounted = new ArrayList<>();
+
+  /** Runs on a virtual thread of its own, so it may block. */
+  @FunctionalInterface
+  public interface Endpoint {
+    /** Returns what to send as JSON, or null if it has sent its own response. */
+    @Nullable Object answer(Exchange exchange) throws Exception;
+  }
+
+  public record Mounted(HttpMethod method, String path, Permission permission) {}
+
+  Routes(Vertx vertx, Credentials credentials, Rates rates) {
+    this.credentials = credentials;
+    this.rates = rates;
+    router = Router.router(vertx);
+    router.errorHandler(
+        400, context -> refuse(context, Problem.BAD_REQUEST, "The path or the query is malformed"));
+    router.errorHandler(404, Routes::refuseAsUnknown);
+    router.errorHandler(405, Routes::refuseAsUnknown);
+    router.errorHandler(
+        500,
+        context ->
+            Responses.refuse(
+                context.response(),
+                Responses.explain(
+                    requireNonNullElseGet(context.failure(), IllegalStateException::new))));
+  }
+
+  /** For what needs no token, which must hold none of the cluster's data. */
+  public Router router() {
+    return router;
+  }
+
+  public List<Mounted> mounted() {
+    return List.copyOf(mounted);
+  }
+
+  public void get(String path, Permission permission, Endpoint endpoint) {
+    blocking(HttpMethod.GET, path, permission, endpoint);
+  }
+
+  public void post(String path, Permission permission, Endpoint endpoint) {
+    blocking(HttpMethod.POST, path, permission, endpoint);
+  }
+
+  private void blocking(HttpMethod method, String path, Permission permission, Endpoint endpoint) {
+    direct(
+        method,
+        path,
+        permission,
+        (context, received) -> {
+          rates.admit(received.identity().principal());
+          if (!running.tryAcquire()) {
+            throw new RefusedException(
+                Problem.OVERLOADED, "This node is answering too many requests");
+          }
+          var exchange = new Exchange(context, received.identity(), received.body().toString());
+          Thread.startVirtualThread(() -> run(endpoint, exchange));
+        });
+  }
+
+  record Received(Identity identity, CharBuffer body) {}
+
+  /** Mounts a handler that stays on the I/O thread. The body is read only for those permitted. */
+  void direct(
+      HttpMethod method,
+      String path,
+      Permission permission,
+      BiConsumer<RoutingContext, Received> handler) {
+    mounted.add(new Mounted(method, path, permission));
+    router
+        .route(method, path)
+        .handler(
+            context -> {
+              try {
+                Identity identity =
+                    credentials.authenticate(tokenOrThrow(context.request()), Instant.now());
+                identity.require(permission);
+                withBody(
+                    context, (_, body) -> handler.accept(context, new Received(identity, body)));
+              } catch (RefusedException e) {
+                Responses.refuse(context.response(), e.refusal());
+              }
+            });
+  }
+
+  void withBody(RoutingContext context, BiConsumer<RoutingContext, CharBuffer> handler) {
+    context.response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
+    bodies
+        .read(context)
+        .map(
+            body -> {
+              handler.accept(context, body);
+              return body;
+            })
+        .onFailure(failure -> Responses.refuse(context.response(), Responses.explain(failure)));
+  }
+
+  private void run(Endpoint endpoint, Exchange exchange) {
+    HttpServerRequest request = exchange.request();
+    MDC.put("principal", exchange.identity().principal());
+    Matcher trace = TRACEPARENT.matcher(String.valueOf(request.getHeader("traceparent")));
+    if (trace.matches()) {
+      MDC.put("trace_id", trace.group(1));
+    }
+    try {
+      Object answer = endpoint.answer(exchange);
+      if (answer != null) {
+        Responses.json(exchange.response(), 200, Json.write(answer));
+      }
+    } catch (Exception e) {
+      Responses.refuse(exchange.response(), Responses.explain(e));
+    } finally {
+      running.release();
+      if (request.method().equals(HttpMethod.POST)) {
+        LOG.info("POST {} {}", request.path(), exchange.response().getStatusCode());
+      }
+    }
+  }
+
+  static @Nullable String token(HttpServerRequest request) {
+    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+    return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        ? header.substring(BEARER.length()).strip()
+        : null;
+  }
+
+  private static String tokenOrThrow(HttpServerRequest request) {
+    String token = token(request);
+    if (token == null) {
+      throw new RefusedException(
+          Problem.UNAUTHENTICATED, "Send a token, as Authorization: Bearer TOKEN");
+    }
+    return token;
+  }
+
+  private static void refuseAsUnknown(RoutingContext context) {
+    HttpServerRequest request = context.request();
+    refuse(
+        context,
+        Problem.NOT_FOUND,
+        "There is no endpoint %s %.200s".formatted(request.method(), request.path()));
+  }
+
+  private static void refuse(RoutingContext context, Problem problem, String detail) {
+    Responses.refuse(context.response(), Reply.refuse(problem, detail));
+  }
+}

@@ -1,0 +1,206 @@
+package dev.unpick.node.http;
+
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.Topology;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.replica.Groups;
+import dev.unpick.node.replica.ReplicaStatus;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpResponseExpectation;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Health checks, metrics, and the status of this node and of the whole cluster. */
+final class StatusRoutes {
+  private static final long PEER_MILLIS = 1500;
+
+  private final String self;
+  private final Supplier<Cluster> cluster;
+  private final Catalog catalog;
+  private final Groups groups;
+  private final Metrics metrics;
+  private final HttpClient peers;
+
+  record NodeStatus(String name, ClusterStatus.Traffic traffic, List<ReplicaStatus> replicas) {}
+
+  StatusRoutes(
+      String self,
+      Supplier<Cluster> cluster,
+      Catalog catalog,
+      Groups groups,
+      Metrics metrics,
+      HttpClient peers) {
+    this.self = self;
+    this.cluster = cluster;
+    this.catalog = catalog;
+    this.groups = groups;
+    this.metrics = metrics;
+    this.peers = peers;
+  }
+
+  void mount(Routes routes) {
+    routes.router().get("/health/live").handler(context -> health(context, true));
+    routes
+        .router()
+        .get("/health/ready")
+        .handler(
+            context ->
+                health(
+                    context,
+                    groups.localStatus().stream()
+                        .allMatch(it -> it.healthy() && it.leader() != null)));
+    routes.router().get("/health/groups/:group").handler(this::standing);
+    routes.get("/v1/node", Permission.INSPECT, _ -> own());
+    routes.get("/v1/status", Permission.INSPECT, this::gather);
+    routes.get("/metrics", Permission.INSPECT, this::scrape);
+  }
+
+  private static void health(RoutingContext context, boolean ok) {
+    Responses.json(context.response(), ok ? 200 : 503, Json.write(Map.of("ok", ok)));
+  }
+
+  /** 200 only from the leader, so that a load balancer can follow it as the client does. */
+  private void standing(RoutingContext context) {
+    String group = context.pathParam("group");
+    Topology.Standing standing =
+        groups.localStatus().stream()
+            .filter(replica -> Integer.toString(replica.group()).equals(group))
+            .map(this::standing)
+            .findFirst()
+            .orElse(Topology.Standing.NONE);
+    Responses.json(
+        context.response(),
+        standing == Topology.Standing.LEADER ? 200 : 503,
+        Json.write(new Topology.Probe(standing)));
+  }
+
+  private Topology.Standing standing(ReplicaStatus replica) {
+    if (replica.state() == ReplicaStatus.State.LEADER) {
+      return Topology.Standing.LEADER;
+    }
+    return replica.healthy() && replica.leader() != null
+        ? Topology.Standing.FOLLOWER
+        : Topology.Standing.NONE;
+  }
+
+  private @Nullable Object scrape(Exchange exchange) {
+    exchange
+        .response()
+        .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")
+        .end(metrics.scrape(groups.localStatus(), catalog::groupName));
+    return null;
+  }
+
+  private NodeStatus own() {
+    return new NodeStatus(self, metrics.lastSecond(), groups.localStatus());
+  }
+
+  private ClusterStatus gather(Exchange exchange) {
+    Cluster layout = cluster.get();
+    List<CompletableFuture<Optional<NodeStatus>>> answers =
+        layout.nodes().stream().map(node -> ask(layout, node, exchange)).toList();
+    var nodes = new ArrayList<ClusterStatus.Node>();
+    var replicas = new ArrayList<ReplicaStatus>();
+    for (int i = 0; i < answers.size(); i++) {
+      NodeSpec node = layout.nodes().get(i);
+      Optional<NodeStatus> answer = answers.get(i).join();
+      nodes.add(
+          new ClusterStatus.Node(
+              node.name(),
+              layout.url(node),
+              answer.isPresent(),
+              answer.map(NodeStatus::traffic).orElse(null)));
+      answer.ifPresent(status -> replicas.addAll(status.replicas()));
+    }
+    return new ClusterStatus(
+        layout.name(),
+        nodes,
+        layout.groups().stream()
+            .map(
+                group ->
+                    summarise(
+                        group,
+                        replicas.stream().filter(it -> it.group() == group.number()).toList()))
+            .toList());
+  }
+
+  /** Asks with the caller's own token, so that a node needs no rights of its own here. */
+  private CompletableFuture<Optional<NodeStatus>> ask(
+      Cluster layout, NodeSpec node, Exchange exchange) {
+    if (node.name().equals(self)) {
+      return CompletableFuture.completedFuture(Optional.of(own()));
+    }
+    var options =
+        new RequestOptions().setAbsoluteURI(layout.url(node) + "/v1/node").setTimeout(PEER_MILLIS);
+    for (String header : List.of("Authorization", "traceparent", "tracestate")) {
+      exchange
+          .request()
+          .headers()
+          .getAll(header)
+          .forEach(value -> options.addHeader(header, value));
+    }
+    return peers
+        .request(options)
+        .compose(
+            request ->
+                request
+                    .send()
+                    .expecting(HttpResponseExpectation.SC_OK)
+                    .compose(HttpClientResponse::body))
+        .map(body -> Optional.of(Json.read(body.toString(), NodeStatus.class)))
+        .otherwise(Optional.empty())
+        .toCompletionStage()
+        .toCompletableFuture()
+        .completeOnTimeout(Optional.empty(), PEER_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private static ClusterStatus.Group summarise(GroupSpec group, List<ReplicaStatus> reports) {
+    Optional<ReplicaStatus> leader =
+        reports.stream()
+            .filter(it -> it.state() == ReplicaStatus.State.LEADER)
+            .max(Comparator.comparingLong(ReplicaStatus::term));
+    List<String> members =
+        leader
+            .map(ReplicaStatus::members)
+            .filter(names -> !names.isEmpty())
+            .orElse(group.nodeNames());
+    var troubles = new ArrayList<String>();
+    for (String member : members) {
+      ReplicaStatus report =
+          reports.stream().filter(it -> it.node().equals(member)).findFirst().orElse(null);
+      if (report == null) {
+        troubles.add(member + ": unreachable");
+      } else if (!report.healthy() || report.problem() != null) {
+        String state = report.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        troubles.add(
+            member
+                + ": "
+                + state
+                + (report.problem() == null ? "" : " (" + report.problem() + ")"));
+      }
+    }
+    return new ClusterStatus.Group(
+        group.number(),
+        group.name(),
+        leader.map(ReplicaStatus::node).orElse(null),
+        members,
+        troubles);
+  }
+}
