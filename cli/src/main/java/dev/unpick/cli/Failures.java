@@ -1,5 +1,9 @@
 package dev.unpick.cli;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.unpick.client.RefusedException;
+import dev.unpick.model.api.Problem;
+import dev.unpick.node.local.LocalFailure;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
@@ -8,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -27,7 +32,11 @@ final class Failures {
     report(line, List.of(arguments), messageOf(mistake));
     if (!List.of(arguments).contains(TerminalCommand.JSON_OPTION)
         && !UnmatchedArgumentException.printSuggestions(mistake, line.getErr())) {
-      line.usage(line.getErr());
+      line.getErr()
+          .println(
+              line.getSubcommands().isEmpty()
+                  ? line.getHelp().fullSynopsis().strip()
+                  : line.getUsageMessage());
     }
     return ExitCode.USAGE;
   }
@@ -38,7 +47,12 @@ final class Failures {
         switch (cause) {
           case NoSuchFileException missing -> "There is no file " + missing.getFile();
           case AccessDeniedException denied -> "Permission was denied for " + denied.getFile();
-          case CommandFailure _, IllegalArgumentException _, IOException _ -> messageOf(cause);
+          case RefusedException refused ->
+              refused.getMessage() + " (" + name(refused.problem()) + ")";
+          case JsonProcessingException json ->
+              "That is not valid JSON: " + json.getOriginalMessage();
+          case CommandFailure _, LocalFailure _, IllegalArgumentException _, IOException _ ->
+              messageOf(cause);
 
           default -> {
             cause.printStackTrace(line.getErr());
@@ -47,6 +61,10 @@ final class Failures {
         };
     report(line, parsed.originalArgs(), message);
     return ExitCode.SOFTWARE;
+  }
+
+  private static String name(Problem problem) {
+    return problem.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   private static Throwable unwrap(Throwable failure) {

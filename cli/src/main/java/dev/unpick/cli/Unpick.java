@@ -1,9 +1,35 @@
 package dev.unpick.cli;
 
+import dev.unpick.cli.access.QualifiedName;
+import dev.unpick.cli.access.Times;
+import dev.unpick.cli.cluster.DownCommand;
+import dev.unpick.cli.cluster.NodeCommand;
+import dev.unpick.cli.cluster.SecretsCommand;
+import dev.unpick.cli.cluster.StatusCommand;
+import dev.unpick.cli.cluster.TokenCommand;
+import dev.unpick.cli.cluster.UpCommand;
+import dev.unpick.cli.data.ActivityCommand;
+import dev.unpick.cli.data.CallCommand;
+import dev.unpick.cli.data.EditCommand;
+import dev.unpick.cli.data.GetCommand;
+import dev.unpick.cli.data.HistoryCommand;
+import dev.unpick.cli.data.SchemaCommand;
+import dev.unpick.cli.data.WhyCommand;
+import dev.unpick.cli.repair.DecisionCommand;
+import dev.unpick.cli.repair.ReinstateCommand;
+import dev.unpick.cli.repair.RepairCommand;
+import dev.unpick.cli.repair.RevokeCommand;
+import dev.unpick.cli.transfer.ExportCommand;
+import dev.unpick.cli.transfer.ImportCommand;
 import dev.unpick.lab.LabCommand;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The {@code unpick} command. */
 @Command(
@@ -14,7 +40,28 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {LabCommand.class})
+    subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      StatusCommand.class,
+      NodeCommand.class,
+      RevokeCommand.class,
+      RepairCommand.class,
+      DecisionCommand.class,
+      ReinstateCommand.class,
+      WhyCommand.class,
+      HistoryCommand.class,
+      ActivityCommand.class,
+      SchemaCommand.class,
+      CallCommand.class,
+      GetCommand.class,
+      EditCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
+      TokenCommand.class,
+      SecretsCommand.class,
+      LabCommand.class
+    })
 public final class Unpick {
   private Unpick() {}
 
@@ -24,9 +71,23 @@ public final class Unpick {
 
   static CommandLine commandLine() {
     return new CommandLine(new Unpick())
+        .registerConverter(QualifiedName.class, parsing(QualifiedName::parse))
+        .registerConverter(Instant.class, parsing(Times::moment))
+        .registerConverter(Duration.class, parsing(Times::span))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Failures::usage)
         .setExecutionExceptionHandler(Failures::execution);
+  }
+
+  /** Picocli shows only its own exception's message without the name of a class around it. */
+  private static <T> ITypeConverter<T> parsing(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
   }
 }

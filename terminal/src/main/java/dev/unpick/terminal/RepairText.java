@@ -36,23 +36,28 @@ public final class RepairText {
 
   /** One line: how far it is, and which partition holds it up. */
   public static String progress(RepairView repair) {
+    List<String> holdups = holdups(repair);
+    if (!holdups.isEmpty()) {
+      return headline(repair)
+          + "; "
+          + holdups.getFirst()
+          + (holdups.size() > 1 ? " (and others)" : "");
+    }
+    boolean moving = repair.state() == RepairView.State.APPLYING && repair.frontierMicros() > 0;
+    return headline(repair) + (moving ? ", up to " + Words.time(repair.frontierMicros()) : "");
+  }
+
+  public static String headline(RepairView repair) {
     String actions = Words.count(sum(repair, Tally::actionCount), "action");
     String published = Words.number(sum(repair, Tally::published));
-    String frontier =
-        repair.frontierMicros() > 0 ? ", up to " + Words.time(repair.frontierMicros()) : "";
-    String headline =
-        switch (repair.state()) {
-          case WAITING -> "waiting for another repair to finish";
-          case DRAFTING, PLANNED -> repair.state() + ": " + actions;
-          case APPLYING, NEEDS_APPROVAL -> repair.state() + ": " + published + " of " + actions;
-          case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
-          case DISCARDED -> "discarded";
-        };
-    List<String> holdups = holdups(repair);
-    if (holdups.isEmpty()) {
-      return headline + (repair.state() == RepairView.State.APPLYING ? frontier : "");
-    }
-    return headline + "; " + holdups.getFirst() + (holdups.size() > 1 ? " (and others)" : "");
+    return switch (repair.state()) {
+      case WAITING -> "waiting for another repair to finish";
+      case DRAFTING, PLANNED -> repair.state() + ": " + actions;
+      case APPLYING -> "applying: " + published + " of " + actions;
+      case NEEDS_APPROVAL -> "waiting for approval after " + published + " of " + actions;
+      case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
+      case DISCARDED -> "discarded";
+    };
   }
 
   /** Which partitions it waits for and why, one line for each reason. */

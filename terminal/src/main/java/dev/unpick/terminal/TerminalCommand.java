@@ -9,6 +9,9 @@ import picocli.CommandLine.Spec;
 public abstract class TerminalCommand implements Callable<Integer> {
   public static final String JSON_OPTION = "--json";
 
+  /** The exit code of a command that worked, and found something that needs a person. */
+  public static final int NEEDS_ATTENTION = 3;
+
   @Spec
   @SuppressWarnings("NullAway.Init") // Picocli sets it.
   private CommandSpec spec;

@@ -99,7 +99,7 @@ public final class Certificates {
       throws IOException, GeneralSecurityException, OperatorCreationException {
     if (!Files.exists(authorityKey(cluster))) {
       throw new IllegalArgumentException(
-          "%s needs a certificate, but %s is not on this machine. Run `unpick certificates` where it is"
+          "%s needs a certificate, but %s is not on this machine. Run `unpick secrets create` where it is"
               .formatted(node.name(), authorityKey(cluster)));
     }
     var authority = read(cluster.authority(), X509CertificateHolder.class);
@@ -163,7 +163,8 @@ public final class Certificates {
     try (var pem = new PEMParser(Files.newBufferedReader(file))) {
       Object content = pem.readObject();
       if (!type.isInstance(content)) {
-        throw new IllegalArgumentException(file + " is not what `unpick certificates` wrote there");
+        throw new IllegalArgumentException(
+            file + " is not what `unpick secrets create` wrote there");
       }
       return type.cast(content);
     }

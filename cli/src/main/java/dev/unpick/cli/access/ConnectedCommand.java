@@ -1,0 +1,91 @@
+package dev.unpick.cli.access;
+
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.auth.Tokens;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TerminalCommand;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that talks to a running cluster. */
+public abstract class ConnectedCommand extends TerminalCommand {
+  /** Long enough for a large import or a long watch. It never leaves this process's requests. */
+  private static final Duration OWN_TOKEN_LIFETIME = Duration.ofHours(24);
+
+  @Mixin private ClusterOption clusterOption = new ClusterOption();
+
+  @Option(
+      names = "--as",
+      paramLabel = "PRINCIPAL",
+      order = 901,
+      description =
+          "Who acts, with a token made from the cluster's keys. Default: your login name.")
+  private @Nullable String principal;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      order = 902,
+      description = "Act with the token in this file. Default: $UNPICK_TOKEN, if it is set.")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      order = 903,
+      description = "Reach these nodes without a cluster file. It needs a token.")
+  private List<URI> urls = new ArrayList<>();
+
+  @Option(
+      names = "--authority",
+      paramLabel = "PEM",
+      order = 904,
+      description = "With --url, the certificate to trust.")
+  private @Nullable Path authority;
+
+  protected abstract Object run(Terminal terminal, Connection connection) throws Exception;
+
+  @Override
+  protected final Object run(Terminal terminal) throws Exception {
+    try (Connection connection = connect()) {
+      return run(terminal, connection);
+    }
+  }
+
+  private Connection connect() throws IOException {
+    String given = tokenFile != null ? Files.readString(tokenFile) : System.getenv("UNPICK_TOKEN");
+    if (given != null && principal != null) {
+      throw new CommandFailure("A token says who acts, so --as cannot go with one");
+    }
+    if (!urls.isEmpty()) {
+      if (given == null) {
+        throw new CommandFailure("--url needs a token, in --token-file or UNPICK_TOKEN");
+      }
+      return Connection.open(urls, authority, given.strip());
+    }
+    Cluster cluster = clusterOption.read();
+    return Connection.open(
+        cluster.urls(),
+        cluster.tls() ? cluster.authority() : null,
+        given != null ? given.strip() : ownToken(cluster));
+  }
+
+  private String ownToken(Cluster cluster) {
+    String name = principal != null ? principal : System.getProperty("user.name");
+    return new Tokens(cluster.name(), KeyRing.open(cluster.secrets()))
+        .mint(Identity.of(name, Role.OPERATOR, OWN_TOKEN_LIFETIME));
+  }
+}

@@ -1,0 +1,81 @@
+package dev.unpick.cli.access;
+
+import static dev.unpick.client.UnpickClient.await;
+
+import dev.unpick.client.Operator;
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Schema;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Words;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A client and the token that a command acts with. */
+public record Connection(UnpickClient client, String token) implements AutoCloseable {
+  static Connection open(List<URI> urls, @Nullable Path authority, String token) {
+    var builder = UnpickClient.builder(urls, token);
+    try {
+      return new Connection(
+          (authority == null ? builder : builder.trust(authority)).connect(), token);
+    } catch (RefusedException refused) {
+      if (refused.problem() != Problem.UNAVAILABLE) {
+        throw refused;
+      }
+      throw new CommandFailure(
+          "No node answers at %s. Is the cluster up? (%s)"
+              .formatted(
+                  Words.some(urls.stream().map(URI::toString).toList()), refused.getMessage()),
+          refused);
+    }
+  }
+
+  public Operator operator() {
+    return client.operator(token);
+  }
+
+  public Inspector inspector() {
+    return client.inspect();
+  }
+
+  public RepairView repair(long id) {
+    return await(operator().show(id));
+  }
+
+  public Schema.Table table(QualifiedName name) {
+    Schema.Service service =
+        named(
+            await(client.schema()).services(),
+            Schema.Service::name,
+            name.service(),
+            "The cluster has no service");
+    return named(
+        service.tables(), Schema.Table::name, name.name(), name.service() + " has no table");
+  }
+
+  private static <T> T named(List<T> all, Function<T, String> nameOf, String name, String lack) {
+    return all.stream()
+        .filter(one -> nameOf.apply(one).equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandFailure(
+                    "%s %s. It has: %s"
+                        .formatted(
+                            lack,
+                            name,
+                            all.stream().map(nameOf).collect(Collectors.joining(", ")))));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.unpick.cli.cluster;
+
+import static dev.unpick.client.UnpickClient.await;
+
+import dev.unpick.cli.access.ConnectedCommand;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.terminal.ChangeText;
+import dev.unpick.terminal.RepairText;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TextTable;
+import dev.unpick.terminal.Words;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+
+/** {@code unpick status}. */
+@Command(
+    name = "status",
+    description =
+        "Show the nodes, the leaders, and what holds any repair up. Exits 3 if a node is down or a"
+            + " group has no leader.")
+public final class StatusCommand extends ConnectedCommand {
+  private static final int REPAIRS_EXAMINED = 100;
+  private static final int HEALTHY_NODES_LISTED = 20;
+
+  /** The open repairs are null if the coordinator has no leader to tell them. */
+  record Health(
+      String cluster,
+      boolean healthy,
+      List<ClusterStatus.Node> nodes,
+      List<ClusterStatus.Group> groups,
+      @Nullable List<RepairView> openRepairs)
+      implements Judged {
+    @Override
+    public int exitCode() {
+      return healthy ? 0 : NEEDS_ATTENTION;
+    }
+  }
+
+  @Override
+  protected Health run(Terminal terminal, Connection connection) {
+    ClusterStatus status = await(connection.operator().status());
+    long up = status.nodes().stream().filter(ClusterStatus.Node::up).count();
+    terminal.say(
+        "%s: %d of %s up, and %d of %s led\n\n%s"
+            .formatted(
+                status.cluster(),
+                up,
+                Words.count(status.nodes().size(), "node"),
+                status.groups().stream().filter(group -> group.leader() != null).count(),
+                Words.count(status.groups().size(), "group"),
+                nodes(status)));
+    for (ClusterStatus.Group group : status.groups()) {
+      if (group.leader() == null) {
+        terminal.say(
+            "%s has no leader. Its replicas are on %s."
+                .formatted(group.name(), String.join(", ", group.replicas())));
+      }
+    }
+    List<RepairView> open =
+        status.groups().get(Catalog.COORDINATOR).leader() == null
+            ? null
+            : openRepairs(terminal, connection);
+    return new Health(
+        status.cluster(),
+        up == status.nodes().size() && status.allLed(),
+        status.nodes(),
+        status.groups(),
+        open);
+  }
+
+  private static String nodes(ClusterStatus status) {
+    var table = new TextTable("Node", "address", "state", "writes/s", "p99 ms", "leads");
+    int listed = 0;
+    for (ClusterStatus.Node node : status.nodes()) {
+      ClusterStatus.Traffic traffic = node.traffic();
+      if (traffic == null) {
+        table.add(node.name(), node.url(), "DOWN");
+      } else if (listed++ < HEALTHY_NODES_LISTED) {
+        List<String> leads =
+            status.groups().stream()
+                .filter(group -> node.name().equals(group.leader()))
+                .map(ClusterStatus.Group::name)
+                .toList();
+        table.add(
+            node.name(),
+            node.url(),
+            "up",
+            traffic.writesPerSecond(),
+            Math.round(traffic.p99Millis()),
+            Words.some(leads));
+      }
+    }
+    return listed <= HEALTHY_NODES_LISTED
+        ? table.toString()
+        : table + "\n  and " + (listed - HEALTHY_NODES_LISTED) + " more that are up (see --json)";
+  }
+
+  private static List<RepairView> openRepairs(Terminal terminal, Connection connection) {
+    List<RepairView> open =
+        await(connection.operator().list(Long.MAX_VALUE, REPAIRS_EXAMINED)).stream()
+            .filter(repair -> !repair.settled() && repair.state() != RepairView.State.DISCARDED)
+            .toList();
+    terminal.say(open.isEmpty() ? "\nNo repair is open." : "");
+    for (RepairView repair : open) {
+      terminal.say(
+          ChangeText.block(
+              "Repair %d (%s) is %s"
+                  .formatted(repair.id(), RepairText.subject(repair), RepairText.headline(repair)),
+              RepairText.holdups(repair)));
+    }
+    return open;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.unpick.cli.data;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.unpick.client.wire.Schema;
+import dev.unpick.model.Limits;
+import dev.unpick.sdk.Field;
+import dev.unpick.terminal.Words;
+import java.math.BigDecimal;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Turns what people type into values of a table's fields, or says why it cannot. */
+public final class FieldTypes {
+  private static final Set<String> YES = Set.of("true", "yes", "y", "1");
+  private static final Set<String> NO = Set.of("false", "no", "n", "0");
+
+  private final Schema.Table table;
+  private final Map<String, Field.Type> types = new LinkedHashMap<>();
+
+  /** The text is not a plain number, though it may be one in another {@link NumberStyle}. */
+  public static final class NotANumber extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    private NotANumber(String message) {
+      super(message);
+    }
+  }
+
+  public FieldTypes(Schema.Table table) {
+    this.table = table;
+    table
+        .fields()
+        .forEach(
+            field ->
+                types.put(field.name(), Field.Type.valueOf(field.type().toUpperCase(Locale.ROOT))));
+  }
+
+  public List<String> names() {
+    return List.copyOf(types.keySet());
+  }
+
+  public Field.Type of(String field) {
+    Field.Type type = types.get(field);
+    if (type == null) {
+      throw new IllegalArgumentException(
+          "%s has no field %s. It has: %s"
+              .formatted(table.name(), field, String.join(", ", names())));
+    }
+    return type;
+  }
+
+  public JsonNode fromText(String field, String text, NumberStyle style) {
+    return switch (of(field)) {
+      case TEXT -> TextNode.valueOf(limited(field, text));
+      case BYTES -> bytes(field, limited(field, text).strip());
+      case FLAG -> flag(field, text);
+      case INTEGER, COUNTER, DECIMAL ->
+          number(
+              field,
+              style
+                  .parse(text.strip())
+                  .orElseThrow(() -> new NotANumber(mismatch(field, text, "a plain number"))));
+    };
+  }
+
+  /** A string is read as typed text, since some tools write every value as one. */
+  public JsonNode fromJson(String field, JsonNode value, NumberStyle style) {
+    Field.Type type = of(field);
+    if (value.isTextual()) {
+      return fromText(field, value.textValue(), style);
+    }
+    boolean numeric =
+        type == Field.Type.INTEGER || type == Field.Type.COUNTER || type == Field.Type.DECIMAL;
+    if (numeric && value.isNumber()) {
+      return number(field, value.decimalValue());
+    }
+    if ((value.isNull() && type != Field.Type.COUNTER)
+        || (value.isBoolean() && type == Field.Type.FLAG)) {
+      return value;
+    }
+    throw new IllegalArgumentException(
+        "%s has the type %s, and cannot hold %s"
+            .formatted(field, type.name().toLowerCase(Locale.ROOT), Words.value(value)));
+  }
+
+  private JsonNode number(String field, BigDecimal number) {
+    if (of(field) == Field.Type.DECIMAL) {
+      return DecimalNode.valueOf(number);
+    }
+    try {
+      return LongNode.valueOf(number.longValueExact());
+    } catch (ArithmeticException e) {
+      throw new IllegalArgumentException(
+          mismatch(field, number.toString(), "a whole number of 64 bits"), e);
+    }
+  }
+
+  private static JsonNode flag(String field, String text) {
+    String word = text.strip().toLowerCase(Locale.ROOT);
+    if (!YES.contains(word) && !NO.contains(word)) {
+      throw new IllegalArgumentException(mismatch(field, text, "true or false"));
+    }
+    return BooleanNode.valueOf(YES.contains(word));
+  }
+
+  private static JsonNode bytes(String field, String text) {
+    try {
+      return TextNode.valueOf(Base64.getEncoder().encodeToString(Base64.getDecoder().decode(text)));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(mismatch(field, text, "Base64"), e);
+    }
+  }
+
+  private static String limited(String field, String text) {
+    if (text.length() > Limits.VALUE_CHARS) {
+      throw new IllegalArgumentException(
+          field + " has more than " + Words.count(Limits.VALUE_CHARS, "character"));
+    }
+    return text;
+  }
+
+  private static String mismatch(String field, String text, String expected) {
+    return "%s is \"%s\", which is not %s".formatted(field, Words.shorten(text), expected);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.unpick.cli.data;
+
+import dev.unpick.model.Limits;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** How numbers are written. A number that could be read in two ways is refused, never guessed. */
+public enum NumberStyle {
+  /** A decimal point and no grouping, as in a program. */
+  POINT('.', "", ""),
+  /** Likewise, in a file whose separators suggest a country where 1.234 is over a thousand. */
+  DOUBTFUL_POINT('.', "", "[+-]?[1-9]\\d{0,2}\\.\\d{3}"),
+  /** Such as 1,234.50. */
+  GROUPED_POINT('.', ",' \u00a0\u202f", ""),
+  /** Such as 1.234,50. */
+  GROUPED_COMMA(',', ".' \u00a0\u202f", "");
+
+  private final char decimalMark;
+  private final Pattern number;
+  private final Pattern ambiguous;
+
+  NumberStyle(char decimalMark, String groupMarks, String ambiguous) {
+    this.decimalMark = decimalMark;
+    String grouped = groupMarks.isEmpty() ? "" : "|[1-9]\\d{0,2}(?:[" + groupMarks + "]\\d{3})+";
+    this.number =
+        Pattern.compile("[+-]?(?=.*\\d)(?:\\d*%s)(?:[%s]\\d+)?".formatted(grouped, decimalMark));
+    this.ambiguous = Pattern.compile(ambiguous);
+  }
+
+  /**
+   * Keeps the scale, so 1.10 stays 1.10. Exponents are refused: a spreadsheet that writes
+   * 1.23457E+11 has already lost digits.
+   */
+  Optional<BigDecimal> parse(String text) {
+    if (text.length() > Limits.DECIMAL_DIGITS
+        || !number.matcher(text).matches()
+        || ambiguous.matcher(text).matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new BigDecimal(
+            text.replaceAll("[^-0-9" + decimalMark + "]", "").replace(decimalMark, '.')));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.unpick.cli.repair;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.RepairSummary;
+import dev.unpick.terminal.ChangeText;
+import dev.unpick.terminal.RepairText;
+import dev.unpick.terminal.RepairWatch;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TerminalCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Takes an operator through a repair: its progress, its summary, and what to type next. */
+record Following(Terminal terminal, Connection connection, long id) {
+  /** A plan follows live traffic, so an approval leaves it this much room, and a tenth more. */
+  private static final long OUTSIDE_HEADROOM = 20;
+
+  record Outcome(@JsonValue RepairSummary summary) implements TerminalCommand.Judged {
+    @Override
+    public int exitCode() {
+      return summary.repair().state() == RepairView.State.NEEDS_APPROVAL
+          ? TerminalCommand.NEEDS_ATTENTION
+          : 0;
+    }
+  }
+
+  static long limitFor(long outsideCount) {
+    return outsideCount + outsideCount / 10 + OUTSIDE_HEADROOM;
+  }
+
+  RepairView await(Predicate<RepairView> goal) throws InterruptedException {
+    return RepairWatch.until(terminal, () -> connection.repair(id), goal);
+  }
+
+  /** Waits until it is planned or done, or needs approval, and reports. */
+  Outcome finish() throws InterruptedException {
+    await(RepairWatch::isAtRest);
+    return report();
+  }
+
+  Outcome report() {
+    RepairSummary summary = connection.inspector().summary(id);
+    terminal.say(RepairText.summary(summary));
+    List<String> steps = nextSteps(summary);
+    if (!steps.isEmpty()) {
+      terminal.say("\n" + ChangeText.block("Next", steps));
+    }
+    return new Outcome(summary);
+  }
+
+  private List<String> nextSteps(RepairSummary summary) {
+    RepairView repair = summary.repair();
+    boolean asks =
+        summary.actions().awaitingDecision() > 0
+            || summary.services().stream()
+                .flatMap(impact -> impact.outside().values().stream())
+                .anyMatch(kind -> kind.awaitingDecision() > 0);
+    String apply =
+        "unpick repair apply %d --limit %d".formatted(id, limitFor(summary.outsideCount()));
+    var steps = new ArrayList<String>();
+    switch (repair.state()) {
+      case WAITING, DRAFTING, APPLYING -> steps.add("unpick repair watch " + id);
+      case PLANNED -> {
+        steps.add("unpick repair effects " + id);
+        if (asks) {
+          steps.add("unpick decision list --plan " + id);
+        }
+        steps.add(apply);
+        steps.add("unpick repair discard " + id + " --reason TEXT");
+      }
+      case NEEDS_APPROVAL -> steps.add(apply);
+      case DONE -> {
+        if (asks) {
+          steps.add("unpick decision list");
+        }
+        if (!repair.settled()) {
+          steps.add("unpick repair watch " + id + " --settled");
+        }
+      }
+      case DISCARDED -> {}
+    }
+    return steps;
+  }
+}

@@ -1,0 +1,34 @@
+package dev.unpick.cli.repair;
+
+import static dev.unpick.client.UnpickClient.await;
+
+import dev.unpick.cli.access.ConnectedCommand;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.terminal.Terminal;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code unpick reinstate}. */
+@Command(
+    name = "reinstate",
+    description =
+        "Plan the return of a wrongly revoked agent's work. It is unblocked once that is applied.")
+@SuppressWarnings("NullAway.Init") // Picocli sets what is required.
+public final class ReinstateCommand extends ConnectedCommand {
+  @Parameters(paramLabel = "AGENT", description = "The principal or grant.")
+  private String principal;
+
+  @Mixin private ReasonOption reason = new ReasonOption();
+
+  @Option(names = "--apply", description = "Do not stop at a plan.")
+  private boolean apply;
+
+  @Override
+  protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+    long id = await(connection.operator().reinstate(principal, reason.text, apply)).id();
+    terminal.say("The reinstatement is saved as repair " + id + ".\n");
+    return new Following(terminal, connection, id).finish();
+  }
+}

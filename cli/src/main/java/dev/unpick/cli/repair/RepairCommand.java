@@ -1,0 +1,196 @@
+package dev.unpick.cli.repair;
+
+import static dev.unpick.client.UnpickClient.await;
+
+import dev.unpick.cli.access.ConnectedCommand;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.cli.access.PageOptions;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.terminal.ChangeText;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.RepairText;
+import dev.unpick.terminal.RepairWatch;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TextTable;
+import dev.unpick.terminal.Words;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code unpick repair}. */
+@Command(
+    name = "repair",
+    description = "Read, apply, follow and discard plans and repairs.",
+    subcommands = {
+      RepairCommand.Listing.class,
+      RepairCommand.Show.class,
+      RepairCommand.Effects.class,
+      RepairCommand.Apply.class,
+      RepairCommand.Watch.class,
+      RepairCommand.Discard.class
+    })
+public final class RepairCommand {
+  abstract static class OneRepair extends ConnectedCommand {
+    @Parameters(paramLabel = "ID", description = "The repair's number.")
+    long id;
+  }
+
+  @Command(name = "list", description = "List repairs, newest first.")
+  static final class Listing extends ConnectedCommand {
+    @Option(names = "--limit", paramLabel = "N", description = "Show at most N. Default: 20.")
+    private int limit = 20;
+
+    @Option(names = "--before", paramLabel = "ID", description = "Only older ones.")
+    private long before = Long.MAX_VALUE;
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) {
+      List<RepairView> repairs = await(connection.operator().list(before, limit));
+      var table = new TextTable("Repair", "state", "ordered", "by", "actions", "what", "reason");
+      for (RepairView repair : repairs) {
+        RepairView.Order first = repair.orders().getFirst();
+        table.add(
+            Long.toString(repair.id()),
+            repair.state(),
+            Words.time(repair.createdMicros()),
+            first.principal(),
+            RepairText.sum(repair, Tally::actionCount),
+            RepairText.subject(repair),
+            Words.shorten(first.reason()));
+      }
+      terminal.say(table.isEmpty() ? "There are no repairs." : table.toString());
+      return new Orders.Listing(repairs);
+    }
+  }
+
+  @Command(name = "show", description = "Show a plan or a repair by service, with examples.")
+  static final class Show extends OneRepair {
+    @Override
+    protected Object run(Terminal terminal, Connection connection) {
+      return new Following(terminal, connection, id).report();
+    }
+  }
+
+  @Command(
+      name = "effects",
+      description = "List what a repair affects, with values before and after.")
+  static final class Effects extends OneRepair {
+    private static final int LINES_PER_ACTION = 12;
+
+    @Option(
+        names = "--outside",
+        description = "List outside effects, such as mail, in place of actions.")
+    private boolean outside;
+
+    @Option(names = "--service", paramLabel = "NAME", description = "Only in this service.")
+    private @Nullable String service;
+
+    @Option(
+        names = {"--handler", "--kind"},
+        paramLabel = "NAME",
+        description = "Only of this handler, or this kind of outside effect.")
+    private @Nullable String handler;
+
+    @Option(
+        names = "--status",
+        paramLabel = "STATUS",
+        description = "One of: ${COMPLETION-CANDIDATES}.")
+    private @Nullable Status status;
+
+    @Mixin private PageOptions page = new PageOptions();
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) {
+      var filter = new EffectFilter(service, handler, status, null, true);
+      Inspector inspector = connection.inspector();
+      return outside
+          ? page.show(
+              terminal, paging -> inspector.outside(id, filter, paging), ChangeText::outside)
+          : page.show(
+              terminal,
+              paging -> inspector.effects(id, filter, paging),
+              action -> ChangeText.affected(action, LINES_PER_ACTION));
+    }
+  }
+
+  @Command(
+      name = "apply",
+      description = "Approve a plan and follow it. Exits 3 if it outgrows its limit.")
+  static final class Apply extends OneRepair {
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record.")
+    private String reason = "The plan is approved";
+
+    @Option(
+        names = "--limit",
+        paramLabel = "N",
+        description =
+            "Pause and ask again past N outside effects. Default: a little more than the plan has"
+                + " now.")
+    private @Nullable Long limit;
+
+    @Option(names = "--no-limit", description = "Allow any number of outside effects.")
+    private boolean unlimited;
+
+    @Option(names = "--no-wait", description = "Return once the approval is saved.")
+    private boolean detached;
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+      if (unlimited && limit != null) {
+        throw new CommandFailure("Give --limit or --no-limit, not both");
+      }
+      var following = new Following(terminal, connection, id);
+      if (!unlimited && limit == null) {
+        limit =
+            Following.limitFor(
+                RepairText.sum(following.await(RepairWatch::isDrafted), Tally::outsideCount));
+      }
+      await(connection.operator().apply(id, reason, limit));
+      return detached ? following.report() : following.finish();
+    }
+  }
+
+  @Command(
+      name = "watch",
+      description = "Follow a repair until it is planned or done, naming what holds it up.")
+  static final class Watch extends OneRepair {
+    @Option(names = "--settled", description = "Also wait until every compensation is answered.")
+    private boolean settled;
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+      var following = new Following(terminal, connection, id);
+      following.await(
+          repair ->
+              (settled && repair.state() == RepairView.State.DONE)
+                  ? repair.settled()
+                  : RepairWatch.isAtRest(repair));
+      return following.report();
+    }
+  }
+
+  @Command(
+      name = "discard",
+      description = "Drop a plan. Its agents stay blocked until they are reinstated.")
+  static final class Discard extends OneRepair {
+    @Mixin private ReasonOption reason = new ReasonOption();
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) {
+      RepairView repair = await(connection.operator().discard(id, reason.text));
+      terminal.say(
+          "Repair "
+              + id
+              + " is discarded. Whoever it revoked stays blocked: see `unpick reinstate`.");
+      return repair;
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.unpick.cli.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.Json;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.commons.csv.CSVFormat;
+
+/**
+ * A file that gets its name only once it is whole, so that part of an export never passes for all.
+ */
+final class ExportFile implements AutoCloseable {
+  private static final int RECORDS_BETWEEN_REPORTS = 4096;
+
+  private final Path file;
+  private final Path partial;
+  private final FileFormat format;
+  private final Terminal terminal;
+  private final Writer out;
+  private List<String> columns = List.of();
+  private long records;
+
+  ExportFile(Path file, FileFormat format, Terminal terminal) throws IOException {
+    this.file = file;
+    this.format = format;
+    this.terminal = terminal;
+    partial = Path.of(file + ".partial");
+    out = Files.newBufferedWriter(partial);
+  }
+
+  void header(List<String> names) {
+    columns = names;
+    if (format == FileFormat.CSV) {
+      // Without the byte order mark, Excel reads UTF-8 as its own code page.
+      append("\uFEFF" + csvLine(names));
+    }
+  }
+
+  /** Writes the record as a JSON line, or the members of its flat form as a CSV line. */
+  void write(Object record, Supplier<ObjectNode> flat) {
+    if (format == FileFormat.JSONL) {
+      append(Json.write(record) + "\n");
+    } else {
+      ObjectNode members = flat.get();
+      append(csvLine(columns.stream().map(members::path).map(ExportFile::cell).toList()));
+    }
+    if (++records % RECORDS_BETWEEN_REPORTS == 0) {
+      terminal.progress("wrote " + Words.count(records, "record"));
+    }
+  }
+
+  /** Returns how many records it has. */
+  long finish() throws IOException {
+    out.close();
+    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    return records;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      out.close();
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  private static String cell(JsonNode value) {
+    if (value.isTextual()) {
+      return Formulas.guard(value.textValue());
+    }
+    if (value.isNumber()) {
+      return value.decimalValue().toPlainString();
+    }
+    String json = value.isMissingNode() ? "null" : Json.write(value);
+    return json.equals("null") ? "" : json;
+  }
+
+  private static String csvLine(List<String> cells) {
+    var line = new StringBuilder();
+    try {
+      CSVFormat.RFC4180.printRecord(line, cells.toArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return line.toString();
+  }
+
+  private void append(String text) {
+    try {
+      out.write(text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.unpick.cli.transfer;
+
+import dev.unpick.cli.data.FieldTypes;
+import dev.unpick.terminal.CommandFailure;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/** The kinds of file that rows travel in. */
+enum FileFormat {
+  CSV,
+  JSONL;
+
+  static FileFormat of(Path file) {
+    String name = file.toString().toLowerCase(Locale.ROOT);
+    return switch (name.substring(name.lastIndexOf('.') + 1)) {
+      case "csv", "tsv" -> CSV;
+      case "jsonl", "ndjson" -> JSONL;
+      default ->
+          throw new CommandFailure(
+              file
+                  + " does not end in .csv, .tsv, .jsonl or .ndjson. If it is one of those, give"
+                  + " --format csv or --format jsonl");
+    };
+  }
+
+  /** The column that holds a row's key unless another is named. No field can be called $key. */
+  static String keyColumn(FieldTypes types) {
+    return types.names().stream().anyMatch("key"::equalsIgnoreCase) ? "$key" : "key";
+  }
+}

@@ -1,0 +1,208 @@
+package dev.unpick.cli.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.cli.data.FieldTypes;
+import dev.unpick.cli.data.NumberStyle;
+import dev.unpick.model.Json;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Words;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a CSV or JSON Lines file as rows of one table. */
+final class RowFile {
+  private final Path file;
+  private final ImportOptions options;
+  private final FieldTypes types;
+  private final Columns columns;
+
+  /** What one line, or one CSV record that starts on it, turned out to be. */
+  sealed interface Line {}
+
+  record Row(long line, String key, ObjectNode fields) implements Line {}
+
+  record Fault(long line, String problem) implements Line {}
+
+  RowFile(Path file, ImportOptions options, FieldTypes types) {
+    this.file = file;
+    this.options = options;
+    this.types = types;
+    columns = new Columns(types, options);
+  }
+
+  /** Visits every line that is not blank. Throws if the file as a whole cannot be understood. */
+  void read(Consumer<Line> visitor) throws IOException {
+    FileFormat format = options.format != null ? options.format : FileFormat.of(file);
+    try (var bytes = BOMInputStream.builder().setInputStream(Files.newInputStream(file)).get();
+        var text =
+            new BufferedReader(new InputStreamReader(bytes, options.encoding.newDecoder()))) {
+      long skipped = 0;
+      while (skipped < options.headerLine - 1 && text.readLine() != null) {
+        skipped++;
+      }
+      switch (format) {
+        case CSV -> readCsv(text, skipped, visitor);
+        case JSONL -> readJsonLines(text, skipped, visitor);
+      }
+    } catch (CharacterCodingException e) {
+      throw new CommandFailure(
+          "%s is not %s text. Save it as UTF-8, or give its encoding, such as --encoding windows-1252 or --encoding UTF-16"
+              .formatted(file, options.encoding),
+          e);
+    }
+  }
+
+  private void readCsv(Reader text, long skipped, Consumer<Line> visitor) throws IOException {
+    String delimiter = options.delimiterOf(file);
+    NumberStyle numbers =
+        options.numbers(delimiter.equals(",") ? NumberStyle.POINT : NumberStyle.DOUBTFUL_POINT);
+    CSVParser parser =
+        CSVFormat.RFC4180
+            .builder()
+            .setDelimiter(delimiter)
+            .setIgnoreSurroundingSpaces(true)
+            .get()
+            .parse(text);
+    Header header = null;
+    long next = skipped + 1;
+    try {
+      for (CSVRecord record : parser) {
+        long line = next;
+        next = skipped + parser.getCurrentLineNumber() + 1;
+        List<String> cells = record.stream().map(Formulas::unguard).toList();
+        if (cells.stream().allMatch(String::isBlank)) {
+          continue;
+        }
+        if (header == null) {
+          header = header(line, cells);
+        } else {
+          Header known = header;
+          visitor.accept(attempt(line, () -> csvRow(line, known, cells, numbers)));
+        }
+      }
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CSVException) {
+        throw new CommandFailure(
+            "%s line %d: a quote is unclosed or misplaced, or the separator is not \"%s\" (see --delimiter)"
+                .formatted(file, next, delimiter),
+            e);
+      }
+      throw e.getCause();
+    }
+  }
+
+  private record Header(
+      List<String> names, List<@Nullable String> fields, List<Integer> keyPlaces) {}
+
+  private Header header(long line, List<String> names) {
+    try {
+      columns.check(names);
+    } catch (IllegalArgumentException e) {
+      throw new CommandFailure(
+          "%s line %d: %s.\nIf that is not the header as you see it, give --header-line N, --delimiter ';' or --encoding"
+              .formatted(file, line, e.getMessage()),
+          e);
+    }
+    var fields = new ArrayList<@Nullable String>();
+    names.forEach(name -> fields.add(columns.fieldOf(name)));
+    return new Header(names, fields, columns.keyPlaces(names));
+  }
+
+  private Row csvRow(long line, Header header, List<String> cells, NumberStyle numbers) {
+    List<String> names = header.names();
+    if (cells.equals(names)) {
+      throw new IllegalArgumentException("it repeats the header");
+    }
+    ObjectNode fields = Json.MAPPER.createObjectNode();
+    for (int place = 0; place < Math.max(names.size(), cells.size()); place++) {
+      boolean named = place < names.size() && !names.get(place).isBlank();
+      boolean filled = place < cells.size() && !cells.get(place).isEmpty();
+      if (named ? place >= cells.size() : filled) {
+        throw new IllegalArgumentException(
+            named
+                ? "it ends before the column " + names.get(place)
+                : "column %d has the value \"%s\", but no name"
+                    .formatted(place + 1, Words.shorten(cells.get(place))));
+      }
+      String field = filled ? header.fields().get(place) : null;
+      if (field != null) {
+        fields.set(field, types.fromText(field, cells.get(place), numbers));
+      }
+    }
+    List<String> parts = header.keyPlaces().stream().map(cells::get).toList();
+    parts.forEach(Columns::checkSpreadsheetKey);
+    return new Row(line, Columns.key(parts), fields);
+  }
+
+  private void readJsonLines(BufferedReader text, long skipped, Consumer<Line> visitor)
+      throws IOException {
+    NumberStyle numbers = options.numbers(NumberStyle.POINT);
+    long count = skipped;
+    for (String json = text.readLine(); json != null; json = text.readLine()) {
+      long line = ++count;
+      String object = json;
+      if (!object.isBlank()) {
+        visitor.accept(attempt(line, () -> jsonRow(line, object, numbers)));
+      }
+    }
+  }
+
+  private Row jsonRow(long line, String json, NumberStyle numbers) {
+    if (!json.stripLeading().startsWith("{") || !json.stripTrailing().endsWith("}")) {
+      throw new IllegalArgumentException(
+          "each line must hold one whole JSON object, and nothing else");
+    }
+    ObjectNode object = Json.read(json, ObjectNode.class);
+    List<String> names = object.propertyStream().map(Map.Entry::getKey).toList();
+    columns.check(names);
+    ObjectNode fields = Json.MAPPER.createObjectNode();
+    for (String name : names) {
+      String field = columns.fieldOf(name);
+      if (field != null) {
+        fields.set(field, types.fromJson(field, object.get(name), numbers));
+      }
+    }
+    var parts = new ArrayList<String>();
+    for (int place : columns.keyPlaces(names)) {
+      JsonNode part = object.get(names.get(place));
+      if (!part.isTextual() && !part.isIntegralNumber()) {
+        throw new IllegalArgumentException(
+            "the key must be text or a whole number, not " + Words.value(part));
+      }
+      parts.add(part.asText());
+    }
+    return new Row(line, Columns.key(parts), fields);
+  }
+
+  private Line attempt(long line, Supplier<Row> reading) {
+    try {
+      return reading.get();
+    } catch (FieldTypes.NotANumber e) {
+      String hint =
+          options.decimalMark == null
+              ? ". For 1,234.50 give --decimal-mark '.', and for 1.234,50 give ','"
+              : "";
+      return new Fault(line, e.getMessage() + hint);
+    } catch (IllegalArgumentException e) {
+      return new Fault(line, String.valueOf(e.getMessage()));
+    }
+  }
+}

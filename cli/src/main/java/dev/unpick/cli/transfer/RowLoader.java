@@ -1,0 +1,113 @@
+package dev.unpick.cli.transfer;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.cli.access.QualifiedName;
+import dev.unpick.client.Request;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Words;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Inserts the rows that do not exist, and changes none that does. So a second run finishes what an
+ * interrupted one began, and never overwrites what has been written since.
+ */
+final class RowLoader {
+  private static final int ROWS_IN_FLIGHT = 2048;
+
+  private final Connection connection;
+  private final QualifiedName table;
+  private final Semaphore room = new Semaphore(ROWS_IN_FLIGHT);
+  private final AtomicLong inserted = new AtomicLong();
+  private final AtomicLong unchanged = new AtomicLong();
+  private final Faults differing;
+  private volatile @Nullable CommandFailure failure;
+
+  RowLoader(Connection connection, QualifiedName table, Faults differing) {
+    this.connection = connection;
+    this.table = table;
+    this.differing = differing;
+  }
+
+  void add(RowFile.Row row) {
+    if (failure != null) {
+      finish();
+    }
+    room.acquireUninterruptibly();
+    var _ =
+        connection
+            .client()
+            .get(connection.token(), Request.get(table.service(), table.name(), row.key()))
+            .thenCompose(found -> load(row, found.fields()))
+            .whenComplete(
+                (_, thrown) -> {
+                  if (thrown != null) {
+                    fail(row, thrown instanceof CompletionException ? thrown.getCause() : thrown);
+                  }
+                  room.release();
+                });
+  }
+
+  /** Waits for every row, and throws if the cluster refused one. */
+  void finish() {
+    room.acquireUninterruptibly(ROWS_IN_FLIGHT);
+    room.release(ROWS_IN_FLIGHT);
+    CommandFailure first = failure;
+    if (first != null) {
+      throw new CommandFailure(
+          "%s\n%s went in. Running the same command again is safe, and goes on from there."
+              .formatted(first.getMessage(), Words.count(inserted(), "row")),
+          first);
+    }
+  }
+
+  long inserted() {
+    return inserted.get();
+  }
+
+  long unchanged() {
+    return unchanged.get();
+  }
+
+  private CompletableFuture<Void> load(RowFile.Row row, @Nullable ObjectNode stored) {
+    if (stored == null) {
+      return connection
+          .client()
+          .write(
+              connection.token(),
+              Request.insert(table.service(), table.name(), row.key(), row.fields()))
+          .thenRun(inserted::incrementAndGet);
+    }
+    // Compared as text, which tells 1.10 from 1.1 and not one class of number from another.
+    row.fields()
+        .propertyStream()
+        .filter(
+            field -> !field.getValue().toString().equals(stored.path(field.getKey()).toString()))
+        .findFirst()
+        .ifPresentOrElse(
+            field ->
+                differing.add(
+                    new RowFile.Fault(
+                        row.line(),
+                        "%s exists, with %s %s and not %s"
+                            .formatted(
+                                row.key(),
+                                field.getKey(),
+                                Words.value(stored.get(field.getKey())),
+                                Words.value(field.getValue())))),
+            unchanged::incrementAndGet);
+    return CompletableFuture.allOf();
+  }
+
+  private synchronized void fail(RowFile.Row row, @Nullable Throwable cause) {
+    if (failure == null) {
+      failure =
+          new CommandFailure(
+              "Line " + row.line() + ": " + (cause == null ? "" : cause.getMessage()), cause);
+    }
+  }
+}
