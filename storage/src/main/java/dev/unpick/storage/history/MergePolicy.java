@@ -15,14 +15,14 @@ record MergePolicy(int minInputs, int growth, long maxBytes, long maxSpanMicros,
   static final int MAX_INPUTS = 24;
 
   /** Every run costs each look-up a probe, so runs are merged eagerly. */
-  static final MergePolicy RUNS = new MergePolicy(6, 3, 8L << 30, Long.MAX_VALUE, 2);
+  static final MergePolicy RUNS = new MergePolicy(6, 3, 8L << 30, Long.MAX_VALUE, 6);
 
   /** Segments cost only a link in each checkpoint, so they are merged seldom. */
   static final MergePolicy SEGMENTS =
-      new MergePolicy(16, 4, 512 << 20, TimeUnit.MICROSECONDS.convert(Duration.ofDays(1)), 1);
+      new MergePolicy(16, 4, 512 << 20, TimeUnit.MICROSECONDS.convert(Duration.ofDays(1)), 3);
 
   /** The most files that qualify, the newest among equals; or none. */
-  <F extends HistoryFile> List<F> choose(List<F> files, Predicate<F> isBusy) {
+  <F extends HistoryFile> List<F> choose(List<F> files, Predicate<F> isBusy, long limitBytes) {
     List<F> best = List.of();
     for (int last = files.size() - 1; last > 0; last--) {
       Part newest = files.get(last).part;
@@ -36,7 +36,7 @@ record MergePolicy(int minInputs, int growth, long maxBytes, long maxSpanMicros,
         largest = Math.max(largest, part.bytes());
         if (isBusy.test(files.get(first))
             || part.family() != newest.family()
-            || total > maxBytes
+            || total > Math.min(maxBytes, limitBytes)
             || newest.lastClock() - part.firstClock() > maxSpanMicros) {
           break;
         }

@@ -30,7 +30,10 @@ final class Shelf<F extends HistoryFile> {
   private final Runnable afterMerge;
   private final Set<F> busy = new HashSet<>();
   private final Queue<F> retired = new ConcurrentLinkedQueue<>();
-  private int merges;
+
+  /** The input bytes of each running merge. */
+  private final List<Long> merges = new ArrayList<>();
+
   private volatile List<F> files;
 
   Shelf(
@@ -69,7 +72,8 @@ final class Shelf<F extends HistoryFile> {
   synchronized void add(F file) {
     replace(files.size(), 0, List.of(file));
     startMerges();
-    while (merges > 0 && policy.choose(files, busy::contains).size() >= MAX_BACKLOG) {
+    while (!merges.isEmpty()
+        && policy.choose(files, busy::contains, Long.MAX_VALUE).size() >= MAX_BACKLOG) {
       awaitChange();
     }
   }
@@ -91,7 +95,7 @@ final class Shelf<F extends HistoryFile> {
   /** Waits until the policy finds nothing to merge. */
   synchronized void settle() {
     startMerges();
-    while (merges > 0) {
+    while (!merges.isEmpty()) {
       awaitChange();
     }
   }
@@ -106,14 +110,16 @@ final class Shelf<F extends HistoryFile> {
     retired.forEach(HistoryFile::release);
   }
 
+  /** Each must be much smaller than those that run, so long merges never take every thread. */
   private void startMerges() {
-    while (merges < policy.threads()) {
-      List<F> inputs = policy.choose(files, busy::contains);
+    while (merges.size() < policy.threads()) {
+      long limit = merges.stream().min(Long::compare).orElse(Long.MAX_VALUE) / 2;
+      List<F> inputs = policy.choose(files, busy::contains, limit);
       if (inputs.isEmpty()) {
         return;
       }
       busy.addAll(inputs);
-      merges++;
+      merges.add(bytesOf(inputs));
       CompletableFuture<Boolean> merge = lane.supply(() -> merge(inputs));
       var _ = merge.whenComplete((done, _) -> endMerge(inputs, Boolean.TRUE.equals(done)));
     }
@@ -136,11 +142,15 @@ final class Shelf<F extends HistoryFile> {
 
   private synchronized void endMerge(List<F> inputs, boolean succeeded) {
     inputs.forEach(busy::remove);
-    merges--;
+    merges.remove(Long.valueOf(bytesOf(inputs)));
     if (succeeded) {
       startMerges();
     }
     notifyAll();
+  }
+
+  private long bytesOf(List<F> inputs) {
+    return inputs.stream().mapToLong(file -> file.part.bytes()).sum();
   }
 
   private void replace(int from, int count, List<F> replacement) {
