@@ -194,7 +194,7 @@ public final class LocalNode {
 
   /** Without this, another program's answer on the port could pass for this node's health. */
   private void requireFreePorts() {
-    for (int port : List.of(spec.port(), spec.raftPort(), spec.peerPort())) {
+    for (int port : List.of(spec.port(), spec.peerPort())) {
       // A process that was just killed closes its sockets a moment after it is seen to be gone.
       if (!Waiting.until(() -> canBind(port), PORT_PATIENCE)) {
         throw new LocalFailure(
