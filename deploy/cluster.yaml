@@ -11,7 +11,7 @@ services:
   - {name: orders, partitions: 6}
   - {name: billing, partitions: 3}
 
-# A node listens on its port for clients, and on the next two for other nodes.
+# A node listens on its port for clients, and on the next one for other nodes.
 nodes:
   - {name: north, host: north.example.com, port: 7100, memory: 4g, data: /var/lib/unpick/north}
   - {name: east, host: east.example.com, port: 7100, memory: 4g, data: /var/lib/unpick/east}
