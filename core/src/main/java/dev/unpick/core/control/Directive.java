@@ -1,0 +1,74 @@
+package dev.unpick.core.control;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Ruling;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the coordinator wants of one partition. Each replaces the last, so any may be lost.
+ *
+ * @param blocked left out if the partition has reported this version of it
+ * @param followUpsTaken how many of the partition's verdicts are in a repair
+ * @param drafts the open epochs
+ */
+public record Directive(
+    Version version,
+    Standing standing,
+    @Nullable List<String> blocked,
+    long followUpsTaken,
+    List<Drive> drafts) {
+  /**
+   * What holds for the whole cluster.
+   *
+   * @param lastEpoch any epoch up to this that is not open is closed for good
+   * @param lastDone the last epoch that was published in full
+   * @param released corrections of the epochs up to this may leave
+   * @param horizon no repair reaches below this clock value
+   * @param openRepairs those that are neither done nor discarded
+   */
+  public record Standing(
+      long blockVersion,
+      long lastEpoch,
+      long lastDone,
+      long released,
+      long horizon,
+      List<Long> openRepairs) {
+    public static final Standing NONE = new Standing(0, 0, 0, 0, 0, List.of());
+  }
+
+  /**
+   * One attempt at drafting a repair. A plan gets a new epoch whenever history changes under it.
+   *
+   * @param brief left out if the partition has reported all of its rulings
+   * @param frontier everything below is final; the start, unless the repair is being applied
+   * @param clock the furthest clock among the partitions at work, so that none waits for its own
+   * @param fence the number of the latest fence, which lasts {@code fenceMicros} from when it is
+   *     heard
+   * @param reported by peer, the last of this partition's packets that the peer has reported
+   */
+  public record Drive(
+      long epoch,
+      @Nullable Brief brief,
+      boolean applying,
+      Position frontier,
+      long clock,
+      int fence,
+      long fenceMicros,
+      Map<Integer, Long> reported) {}
+
+  /**
+   * A repair's rulings, as far as one partition needs them.
+   *
+   * @param rulings how many the repair has in all
+   * @param inForce every revocation that holds after this repair
+   * @param changed the revocations that it adds or ends
+   */
+  public record Brief(
+      long repair,
+      int rulings,
+      List<Ruling.Revoke> inForce,
+      List<Ruling.Revoke> changed,
+      List<Ruling.Verdict> verdicts) {}
+}

@@ -1,0 +1,66 @@
+package dev.unpick.core.control;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One consistent view of a partition's committed state.
+ *
+ * @param blockVersion of the list of blocked principals that it enforces
+ * @param lastDone the last epoch that it knows to be done
+ * @param released the last epoch whose corrections it lets leave
+ * @param firstClock of its first action ever
+ * @param pinClock history from here on is needed by a decision or a compensation
+ * @param followUps verdicts on results, numbered from {@code firstFollowUp}
+ */
+public record Report(
+    Version version,
+    long clock,
+    long blockVersion,
+    long lastDone,
+    long released,
+    long firstClock,
+    long pinClock,
+    long awaitedResults,
+    long unanswered,
+    long firstFollowUp,
+    List<Ruling.Verdict> followUps,
+    List<Progress> drafts) {
+
+  /**
+   * Where one epoch stands.
+   *
+   * @param rulings how many of the repair's rulings it has queued; 0 before its brief
+   * @param lowMark nothing below this changes here unless a message arrives; the end if it is idle
+   * @param unpublished its first draft that is not history yet, or the end
+   * @param sent by peer
+   * @param received by peer, the last packet taken from it
+   */
+  public record Progress(
+      long epoch,
+      int rulings,
+      boolean applying,
+      Position lowMark,
+      Position unpublished,
+      Map<Integer, Sent> sent,
+      Map<Integer, Long> received,
+      Tally tally) {
+    public boolean isIdle() {
+      return lowMark.equals(Position.END);
+    }
+  }
+
+  /** The packets to one peer after the {@code forgotten} ones, which the peer has reported. */
+  public record Sent(long forgotten, List<Span> spans) {}
+
+  /** The packets up to a number, and the least position of their messages. */
+  public record Span(long through, Position least) {}
+
+  public @Nullable Progress progress(long epoch) {
+    return drafts.stream().filter(draft -> draft.epoch == epoch).findFirst().orElse(null);
+  }
+}

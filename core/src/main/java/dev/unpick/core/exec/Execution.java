@@ -1,0 +1,278 @@
+package dev.unpick.core.exec;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.RowView;
+import dev.unpick.sdk.Table;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The context of one run. It changes nothing: all that the handler does ends up in a {@link Run}.
+ */
+final class Execution implements Context {
+  private final Catalog catalog;
+  private final Deployment service;
+  private final KeyReader keys;
+  private final Action action;
+  private final Source source;
+
+  private final Map<RowRef, OwnRow> rows = new LinkedHashMap<>();
+  private final Map<Address, LookedUpRow> lookups = new LinkedHashMap<>();
+  private final List<Reads.Guard> guards = new ArrayList<>();
+  private final List<Reads.Scan> scans = new ArrayList<>();
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Map<String, Run.Effect> effects = new LinkedHashMap<>();
+  private final Map<List<String>, Run.Serial> serials = new LinkedHashMap<>();
+  private int steps;
+  private long outputChars;
+
+  /** What the source threw. It is not the handler's to catch, nor its failure. */
+  private @Nullable RuntimeException interruption;
+
+  private record Address(int partition, RowRef row) {}
+
+  Execution(Catalog catalog, Deployment service, KeyReader keys, Action action, Source source) {
+    this.catalog = catalog;
+    this.service = service;
+    this.keys = keys;
+    this.action = action;
+    this.source = source;
+  }
+
+  <T> T ask(Function<Source, T> question) {
+    if (interruption == null) {
+      try {
+        return question.apply(source);
+      } catch (RuntimeException e) {
+        interruption = e;
+      }
+    }
+    throw interruption;
+  }
+
+  void step() {
+    require(++steps <= Limits.CONTEXT_OPERATIONS, "operations", Limits.CONTEXT_OPERATIONS);
+  }
+
+  String output(String text) {
+    outputChars += text.length();
+    require(outputChars <= Limits.OUTPUT_CHARS, "characters of output", Limits.OUTPUT_CHARS);
+    return text;
+  }
+
+  private static void require(boolean within, String what, int limit) {
+    if (!within) {
+      throw new IllegalStateException("An action is limited to " + limit + " " + what);
+    }
+  }
+
+  boolean guard(RowRef row, int cell, long floor) {
+    boolean held = ask(from -> from.atLeast(row, cell, floor));
+    guards.add(new Reads.Guard(row, cell, floor, held));
+    return held;
+  }
+
+  @Override
+  public String key() {
+    return action.key();
+  }
+
+  @Override
+  public String caller() {
+    return switch (action.origin()) {
+      case Origin.Request request -> request.principal();
+      case Origin.Called call -> catalog.ofPartition(call.source()).name();
+      case Origin.Result _ -> service.name();
+    };
+  }
+
+  @Override
+  public OwnRow row(Table table, String key) {
+    step();
+    if (!key.equals(action.key())) {
+      requireUnderOwnKey(key);
+    }
+    var row = new RowRef(ownTable(table), KeyReader.checkRowKey(key));
+    return rows.computeIfAbsent(row, _ -> new OwnRow(this, table, row));
+  }
+
+  private int ownTable(Table table) {
+    if (!table.service().equals(service.name())) {
+      throw new IllegalArgumentException(
+          table + " belongs to another service: look it up, or call that service");
+    }
+    return service.tableNumberOrThrow(table.name());
+  }
+
+  private void requireUnderOwnKey(String key) {
+    if (!key.startsWith(action.key()) || !key.startsWith("/", action.key().length())) {
+      throw new IllegalArgumentException(
+          "\"%.60s\" is not under this action's key: it must start with \"%s/\""
+              .formatted(key, action.key()));
+    }
+  }
+
+  @Override
+  public List<Row> scan(Table table, String from, String to, int limit) {
+    step();
+    int number = ownTable(table);
+    requireUnderOwnKey(from);
+    requireUnderOwnKey(to);
+    if (!table.isScannable() || limit < 1 || limit > Limits.SCAN_ROWS) {
+      throw new IllegalArgumentException(
+          "A scan needs a scannable table and a limit from 1 to " + Limits.SCAN_ROWS);
+    }
+    if (from.compareTo(to) >= 0) {
+      return List.of();
+    }
+    List<OwnRow> replaced =
+        rows.values().stream()
+            .filter(row -> row.isReplaced() && row.row.table() == number)
+            .filter(row -> row.key().compareTo(from) >= 0 && row.key().compareTo(to) < 0)
+            .toList();
+    List<String> stored = ask(data -> data.keys(number, from, to, limit + replaced.size()));
+    var visible = new TreeSet<>(stored);
+    for (OwnRow row : replaced) {
+      if (row.exists()) {
+        visible.add(row.key());
+      } else {
+        visible.remove(row.key());
+      }
+    }
+    List<String> found = visible.stream().limit(limit).toList();
+    String covered = found.size() == limit ? found.getLast() + "\0" : to;
+    scans.add(
+        new Reads.Scan(
+            number,
+            from,
+            covered,
+            stored.stream().filter(key -> key.compareTo(covered) < 0).toList()));
+    return found.stream().<Row>map(key -> row(table, key)).toList();
+  }
+
+  @Override
+  public RowView lookUp(Table table, String key) {
+    step();
+    Deployment owner = catalog.serviceOrThrow(table.service());
+    var row = new RowRef(owner.tableNumberOrThrow(table.name()), KeyReader.checkRowKey(key));
+    var address = new Address(owner.partitionOf(key), row);
+    LookedUpRow handle = lookups.get(address);
+    if (handle == null) {
+      require(lookups.size() < Limits.LOOKUPS, "look-ups", Limits.LOOKUPS);
+      source.willLookUp(address.partition, row);
+      handle = new LookedUpRow(this, table, row, address.partition);
+      lookups.put(address, handle);
+    }
+    return handle;
+  }
+
+  @Override
+  public <I extends Record> void call(String name, Endpoint<I> endpoint, I input) {
+    require(calls.size() < Limits.CALLS, "calls", Limits.CALLS);
+    String target = catalog.serviceOrThrow(endpoint.service()).name();
+    var call =
+        new Call(
+            label(name),
+            target,
+            endpoint.name(),
+            keys.read(endpoint, input),
+            output(Json.write(input)),
+            calls.size(),
+            Call.LIVE);
+    if (calls.putIfAbsent(call.identity(), call) != null) {
+      throw new IllegalArgumentException(
+          "This action already has a call named " + name + " to " + endpoint);
+    }
+  }
+
+  @Override
+  public <P extends Record> void effect(
+      String name, EffectKind<P> kind, String reference, P payload) {
+    if (service.effect(kind.name()) == null) {
+      throw new IllegalArgumentException(
+          service.name() + " does not declare the effect " + kind.name());
+    }
+    var effect =
+        new Run.Effect(label(name), kind.name(), label(reference), output(Json.write(payload)));
+    if (effects.putIfAbsent(name, effect) != null) {
+      throw new IllegalArgumentException("This action already has an effect named " + name);
+    }
+  }
+
+  private String label(String name) {
+    step();
+    require(
+        name.length() <= Limits.KEY_CHARS, "characters in a name or reference", Limits.KEY_CHARS);
+    return output(name);
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.EPOCH.plusNanos(action.wallMicros() * 1000);
+  }
+
+  @Override
+  public long random(String name) {
+    return action.random(name);
+  }
+
+  @Override
+  public UUID id(String name) {
+    return action.id(name);
+  }
+
+  @Override
+  public long serial(String sequence, String name) {
+    return serials
+        .computeIfAbsent(
+            List.of(label(sequence), label(name)),
+            _ -> new Run.Serial(sequence, name, ask(from -> from.serial(sequence, name))))
+        .number();
+  }
+
+  Run finish(Run.Status status, String input, String answer) {
+    if (interruption != null) {
+      throw interruption;
+    }
+    var local = new ArrayList<Reads.Local>();
+    var remotes = new ArrayList<Reads.Remote>();
+    rows.values().forEach(row -> row.addReadsTo(local));
+    lookups.values().forEach(row -> row.addTo(remotes));
+    var reads = new Reads(local, guards, scans, remotes);
+    if (status != Run.Status.DONE) {
+      return Run.refused(status, input, answer, reads);
+    }
+    var writes = new ArrayList<Write>();
+    rows.values().forEach(row -> row.addWriteTo(writes));
+    return new Run(
+        status,
+        input,
+        answer,
+        reads,
+        writes,
+        List.copyOf(calls.values()),
+        List.copyOf(effects.values()),
+        List.copyOf(serials.values()));
+  }
+}

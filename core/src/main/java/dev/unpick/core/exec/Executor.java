@@ -1,0 +1,97 @@
+package dev.unpick.core.exec;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Run;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
+import org.jspecify.annotations.Nullable;
+
+/** Turns recorded inputs into programs, and runs them. */
+public final class Executor {
+  private static final int REASON_CHARS = 2000;
+
+  private final Catalog catalog;
+  private final Deployment service;
+  private final Settings settings;
+  private final KeyReader keys = new KeyReader();
+
+  public Executor(Catalog catalog, Deployment service, Settings settings) {
+    this.catalog = catalog;
+    this.service = service;
+    this.settings = settings;
+  }
+
+  /** Null if that version is not loaded. */
+  public @Nullable Program load(String handlerName, int version, String input) {
+    try {
+      if (handlerName.equals(Action.EDIT)) {
+        return Edits.compile(service, Json.read(input, EditInput.class));
+      }
+      Handler<?> handler = service.handler(handlerName, version);
+      return handler == null ? null : bind(handler, input);
+    } catch (IllegalArgumentException e) {
+      return new Program.Broken("The input does not fit " + handlerName + ": " + e.getMessage());
+    }
+  }
+
+  /** Throws an {@link IllegalArgumentException} if the input does not fit. */
+  public <I extends Record> Program.Handled<I> bind(Handler<I> handler, String input) {
+    settings.beforeHandler().run();
+    return new Program.Handled<>(handler, Json.read(input, handler.endpoint().input()));
+  }
+
+  /** Throws an {@link IllegalArgumentException} if it is not a valid partition key. */
+  public String keyOf(Program.Handled<?> program) {
+    return keys.read(program.handler().endpoint(), program.input());
+  }
+
+  /** The version that a new action of a handler runs, or 0 if there is none. */
+  public int latestVersion(String handlerName) {
+    Handler<?> handler = service.latest(handlerName);
+    return handler == null ? 0 : handler.version();
+  }
+
+  /**
+   * Runs a program as an action. Whatever the service's code throws becomes a failed run.
+   *
+   * @throws Suspended if the source did
+   */
+  public Run run(Action action, String input, Program program, Source source) {
+    var execution = new Execution(catalog, service, keys, action, source);
+    Run.Status status;
+    String answer;
+    try {
+      answer = answer(program, execution);
+      status = Run.Status.DONE;
+    } catch (Rejection e) {
+      answer = brief(String.valueOf(e.getMessage()));
+      status = Run.Status.REJECTED;
+    } catch (Throwable e) {
+      answer = brief(e.toString());
+      status = Run.Status.FAILED;
+    }
+    return execution.finish(status, input, answer);
+  }
+
+  private String answer(Program program, Execution execution) {
+    switch (program) {
+      case Program.Handled<?> handled -> {
+        settings.beforeHandler().run();
+        Object answer = handled.run(execution);
+        return answer == null ? "" : execution.output(Json.write(answer));
+      }
+      case Program.Edit edit -> Edits.apply(edit, execution.row(edit.table(), edit.key()));
+      case Program.Broken broken -> throw new IllegalArgumentException(broken.reason());
+    }
+    return "";
+  }
+
+  private static String brief(String reason) {
+    return reason.length() <= REASON_CHARS ? reason : reason.substring(0, REASON_CHARS);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.unpick.core.exec;
+
+import dev.unpick.model.Limits;
+import dev.unpick.sdk.Endpoint;
+import java.lang.reflect.Method;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Finds the partition key in a handler's input, and checks keys. */
+public final class KeyReader {
+  private final Map<Endpoint<?>, Method> accessors = new HashMap<>();
+
+  String read(Endpoint<?> endpoint, Record input) {
+    Object value;
+    try {
+      value = accessors.computeIfAbsent(endpoint, KeyReader::accessor).invoke(input);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException(
+          "Cannot read " + endpoint.keyField() + " of " + endpoint, e);
+    }
+    String key = checkRowKey(value == null ? "" : value.toString());
+    if (key.indexOf('/') >= 0) {
+      throw new IllegalArgumentException(
+          endpoint.keyField() + " is a partition key, so it cannot contain /");
+    }
+    return key;
+  }
+
+  public static String checkRowKey(String key) {
+    if (key.isEmpty() || key.charAt(0) == '/' || key.length() > Limits.KEY_CHARS) {
+      throw new IllegalArgumentException(
+          "A key has 1 to %d characters and does not start with /, unlike \"%.60s\""
+              .formatted(Limits.KEY_CHARS, key));
+    }
+    return key;
+  }
+
+  private static Method accessor(Endpoint<?> endpoint) {
+    try {
+      Method accessor = endpoint.input().getDeclaredMethod(endpoint.keyField());
+      accessor.setAccessible(true);
+      return accessor;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException("An endpoint checks its key field when it is made", e);
+    }
+  }
+}

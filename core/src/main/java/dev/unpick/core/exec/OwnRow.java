@@ -1,0 +1,136 @@
+package dev.unpick.core.exec;
+
+import static dev.unpick.model.Value.Missing.ABSENT;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Limits;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Write;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Table;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A row of the action's own key, with the action's writes on top of what the source has. */
+final class OwnRow extends ReadRow implements Row {
+  /** The values of set cells, and the deltas of added ones. */
+  private final Value[] written;
+
+  private long setMask;
+
+  OwnRow(Execution execution, Table table, RowRef row) {
+    super(execution, table, row);
+    written = new Value[table.fields().size() + 1];
+    Arrays.fill(written, ABSENT);
+  }
+
+  @Override
+  Value fetch(int cell) {
+    return execution.ask(source -> source.cell(row, cell));
+  }
+
+  @Override
+  Value value(int cell) {
+    return Cells.has(setMask, cell) ? written[cell] : super.value(cell).plus(written[cell].count());
+  }
+
+  boolean isReplaced() {
+    return setMask == Cells.ALL;
+  }
+
+  @Override
+  public Row insert() {
+    delete();
+    written[0] = Value.Flag.TRUE;
+    return this;
+  }
+
+  @Override
+  public void delete() {
+    execution.step();
+    Arrays.fill(written, ABSENT);
+    setMask = Cells.ALL;
+  }
+
+  @Override
+  public <T> Row set(Field<T> field, @Nullable T value) {
+    return write(cellOf(field), Value.of(field, value));
+  }
+
+  @Override
+  public Row clear(Field<?> field) {
+    return write(cellOf(field), ABSENT);
+  }
+
+  Row write(int cell, Value value) {
+    requireExistence();
+    switch (value) {
+      case Value.Text text -> execution.output(limited(text.value()));
+      case Value.Binary binary -> execution.output(limited(binary.base64()));
+      case Value.Decimal(BigDecimal number)
+          when number.precision() > Limits.DECIMAL_DIGITS
+              || Math.abs((long) number.scale()) > Limits.DECIMAL_DIGITS ->
+          throw new IllegalArgumentException(
+              "A decimal has at most " + Limits.DECIMAL_DIGITS + " digits");
+      default -> {}
+    }
+    written[cell] = value;
+    setMask |= Cells.bit(cell);
+    return this;
+  }
+
+  private static String limited(String value) {
+    if (value.length() > Limits.VALUE_CHARS) {
+      throw new IllegalArgumentException(
+          "A value has at most " + Limits.VALUE_CHARS + " characters");
+    }
+    return value;
+  }
+
+  @Override
+  public Row add(Field<Long> counter, long delta) {
+    int cell = counterOf(counter);
+    written[cell] = Value.ofCount(Math.addExact(written[cell].count(), delta));
+    return this;
+  }
+
+  @Override
+  public boolean atLeast(Field<Long> counter, long floor) {
+    int cell = counterOf(counter);
+    long own = written[cell].count();
+    return Cells.has(setMask, cell)
+        ? own >= floor
+        : execution.guard(row, cell, Math.subtractExact(floor, own));
+  }
+
+  private int counterOf(Field<Long> counter) {
+    int cell = cellOf(counter);
+    if (counter.type() != Field.Type.COUNTER) {
+      throw new IllegalArgumentException(counter + " is not a counter");
+    }
+    requireExistence();
+    return cell;
+  }
+
+  void addReadsTo(List<Reads.Local> reads) {
+    if (readMask != 0) {
+      reads.add(new Reads.Local(row, readMask, readValues()));
+    }
+  }
+
+  /** Before-images are added when the write is saved or published. */
+  void addWriteTo(List<Write> writes) {
+    long addMask = 0;
+    for (int cell = 1; cell < written.length; cell++) {
+      addMask |= !Cells.has(setMask, cell) && written[cell].count() != 0 ? Cells.bit(cell) : 0;
+    }
+    if ((setMask | addMask) != 0) {
+      writes.add(new Write(row, setMask, addMask, Cells.of(written.clone()), Cells.EMPTY, false));
+    }
+  }
+}

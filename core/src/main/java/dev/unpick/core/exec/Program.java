@@ -1,0 +1,28 @@
+package dev.unpick.core.exec;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Table;
+import org.jspecify.annotations.Nullable;
+
+/** A handler or an edit, bound to its decoded input. */
+public sealed interface Program {
+  record Handled<I extends Record>(Handler<I> handler, I input) implements Program {
+    @Nullable Object run(Context context) {
+      return handler.body().run(context, input);
+    }
+  }
+
+  /** The cells of {@code mask} take their {@code values}. */
+  record Edit(EditInput.Kind kind, Table table, String key, long mask, Cells values)
+      implements Program {}
+
+  /** The input does not fit the handler, so running it fails. */
+  record Broken(String reason) implements Program {}
+
+  default boolean isFact() {
+    return this instanceof Handled<?> handled && handled.handler.isFact();
+  }
+}

@@ -1,0 +1,25 @@
+package dev.unpick.core.exec;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import java.util.List;
+
+/** The data as one action sees it: live, or at its position in a draft. Any method may suspend. */
+public interface Source {
+  Value cell(RowRef row, int cell);
+
+  boolean atLeast(RowRef row, int cell, long floor);
+
+  /** The first keys of existing rows with {@code from <= key < to}. */
+  List<String> keys(int table, String from, String to, int limit);
+
+  /** Says that a row may be read, so that several can be fetched in one round trip. */
+  default void willLookUp(int partition, RowRef row) {}
+
+  Position readPoint(int partition, RowRef row);
+
+  Value remote(int partition, RowRef row, Position point, int cell);
+
+  long serial(String sequence, String name);
+}

@@ -1,0 +1,155 @@
+package dev.unpick.core.history;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.Timelines;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's actions by position, as first recorded and as revised. Searches cover what first
+ * runs touched and what replays came to touch, and may also return positions that do not match.
+ */
+public final class History {
+  private final int partition;
+  private final Staging staging;
+  private final RecordLog log;
+  private final Shelf<Position, Revised> revised;
+  private final Timelines<Long, Boolean> replayPostings;
+  private final Register<Long> firstClock;
+
+  public History(int partition, Staging staging) {
+    this.partition = partition;
+    this.staging = staging;
+    log = new RecordLog(staging);
+    revised = staging.shelf(Spaces.REVISED, Keys::of, HistoryCodec.REVISED);
+    replayPostings =
+        new Timelines<>(staging, Spaces.POSTINGS, 'p', Encoder::fixed, Timelines.NO_VALUE);
+    firstClock = staging.register(Spaces.META, 'f', Codec.NUMBER, Long.MAX_VALUE);
+  }
+
+  public void append(Action action) {
+    log.append(action);
+    if (firstClock.get() == Long.MAX_VALUE) {
+      firstClock.set(action.position().clock());
+    }
+  }
+
+  public void revise(Revised action) {
+    revised.put(action.action().position(), action);
+  }
+
+  /** Indexes what a replay of an action touches and its first run did not. */
+  public void index(Action action, Run replay) {
+    Postings recorded = Postings.of(action.run());
+    long[] pairs = Postings.of(replay).toPairs();
+    for (int i = 0; i < pairs.length; i += 2) {
+      long missing = pairs[i + 1] & ~recorded.maskOf(pairs[i]);
+      if (missing != 0) {
+        var known = replayPostings.get(pairs[i], action.position());
+        replayPostings.put(
+            pairs[i], action.position(), missing | (known == null ? 0 : known.mask()), true);
+      }
+    }
+  }
+
+  public @Nullable Revised get(Position position) {
+    Revised known = revised.get(position);
+    if (known != null || !position.isLive() || position.partition() != partition) {
+      return known;
+    }
+    Action action = log.get(position.clock());
+    return action == null ? null : Revised.never(action);
+  }
+
+  /** The published write of the action at a position to a row. */
+  public @Nullable Write write(Position position, RowRef row) {
+    Revised action = get(position);
+    return action == null ? null : action.current().write(row);
+  }
+
+  /** The first live action under a term after a clock value that passes a test. */
+  public @Nullable Action findLive(long term, long afterClock, Predicate<Action> test) {
+    for (long clock = afterClock; (clock = log.next(term, Terms.PRESENT, clock)) != Store.NONE; ) {
+      Action action = log.get(clock);
+      if (action != null && test.test(action)) {
+        return action;
+      }
+    }
+    return null;
+  }
+
+  /** The first position after another that is posted under a term with any bit of a mask. */
+  public @Nullable Position next(long term, long mask, Position after) {
+    long clock = log.next(term, mask, after.clock() - (partition > after.partition() ? 1 : 0));
+    return earlier(clock, replayPostings.next(term, after, mask));
+  }
+
+  /** Like {@link #next}, but including the position itself. */
+  public @Nullable Position ceiling(long term, long mask, Position from) {
+    boolean included = !Position.live(from.clock(), partition).isBefore(from);
+    long clock = log.next(term, mask, from.clock() - (included ? 1 : 0));
+    return earlier(clock, replayPostings.ceiling(term, from, mask));
+  }
+
+  public @Nullable Position previous(long term, long mask, Position before) {
+    boolean included =
+        before.clock() < Long.MAX_VALUE
+            && Position.live(before.clock(), partition).isBefore(before);
+    long clock = log.previous(term, mask, before.clock() + (included ? 1 : 0));
+    var replayed = replayPostings.previous(term, before, mask);
+    if (clock == Store.NONE) {
+      return replayed == null ? null : replayed.position();
+    }
+    Position live = Position.live(clock, partition);
+    return replayed == null ? live : Position.max(live, replayed.position());
+  }
+
+  private @Nullable Position earlier(long clock, Timelines.@Nullable Item<Boolean> replayed) {
+    if (clock == Store.NONE) {
+      return replayed == null ? null : replayed.position();
+    }
+    Position live = Position.live(clock, partition);
+    return replayed == null ? live : Position.min(live, replayed.position());
+  }
+
+  /** The first position after another whose published write sets any of a row's cells. */
+  public @Nullable Position nextSet(RowRef row, long cells, Position after) {
+    long term = Terms.row(row);
+    Position at = after;
+    while ((at = next(term, Terms.sets(cells), at)) != null) {
+      Write write = write(at, row);
+      if (write != null && (write.setMask() & cells) != 0) {
+        return at;
+      }
+    }
+    return null;
+  }
+
+  /** The clock value of the first action ever, or the greatest long if there has been none. */
+  public long firstClock() {
+    return firstClock.get();
+  }
+
+  public void expireBefore(long clock) {
+    staging.expireRecordsBefore(clock);
+    staging.clearBelow(Spaces.REVISED, Keys.of(Position.before(clock)));
+  }
+
+  public void forgetCommitted() {
+    log.forgetCommitted();
+  }
+}

@@ -1,0 +1,107 @@
+package dev.unpick.core.history;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The distinct terms of one action, each with its mask. */
+final class Postings {
+  /** Up to this many, looking for a term by a pass is quicker than a map. */
+  private static final int FEW = 16;
+
+  private long[] pairs = new long[FEW];
+  private int size;
+  private @Nullable Map<Long, Integer> offsets;
+
+  static Postings of(Run run) {
+    var postings = new Postings();
+    Reads reads = run.reads();
+    for (Reads.Local read : reads.rows()) {
+      postings.add(Terms.row(read.row()), Terms.reads(read.mask()));
+    }
+    for (Reads.Guard guard : reads.guards()) {
+      postings.add(Terms.row(guard.row()), Terms.reads(Cells.bit(guard.cell())));
+    }
+    for (Reads.Scan scan : reads.scans()) {
+      postings.add(Terms.row(Terms.range(scan.table(), scan.from())), Terms.reads(Cells.EXISTENCE));
+    }
+    for (Reads.Remote remote : reads.remotes()) {
+      postings.add(
+          Terms.remote(remote.partition(), remote.row(), remote.cited()),
+          Terms.reads(remote.mask()));
+    }
+    for (Write write : run.writes()) {
+      postings.add(
+          Terms.row(write.row()), Terms.sets(write.setMask()) | Terms.adds(write.addMask()));
+    }
+    return postings;
+  }
+
+  static Postings of(Action action) {
+    Postings postings = of(action.run());
+    switch (action.origin()) {
+      case Origin.Request request -> {
+        postings.add(Terms.principal(request.principal()), Terms.PRESENT);
+        request.via().forEach(name -> postings.add(Terms.principal(name), Terms.PRESENT));
+        if (!request.idempotencyKey().isEmpty()) {
+          postings.add(
+              Terms.idempotency(request.principal(), request.idempotencyKey()), Terms.PRESENT);
+        }
+      }
+      case Origin.Called call -> {
+        postings.add(Terms.lane(call.source(), action.key()), Terms.PRESENT);
+        postings.add(Terms.call(call.parent(), call.index()), Terms.PRESENT);
+      }
+      case Origin.Result _ -> {}
+    }
+    return postings;
+  }
+
+  private void add(long term, long mask) {
+    int offset = offsetOf(term);
+    if (offset >= 0) {
+      pairs[offset + 1] |= mask;
+    } else if (mask != 0) {
+      if (size == pairs.length) {
+        pairs = Arrays.copyOf(pairs, 2 * size);
+      }
+      pairs[size++] = term;
+      pairs[size++] = mask;
+    }
+  }
+
+  private int offsetOf(long term) {
+    if (size <= 2 * FEW) {
+      for (int offset = 0; offset < size; offset += 2) {
+        if (pairs[offset] == term) {
+          return offset;
+        }
+      }
+      return -1;
+    }
+    if (offsets == null) {
+      offsets = new HashMap<>();
+    }
+    for (int offset = 2 * offsets.size(); offset < size; offset += 2) {
+      offsets.put(pairs[offset], offset);
+    }
+    return offsets.getOrDefault(term, -1);
+  }
+
+  long maskOf(long term) {
+    int offset = offsetOf(term);
+    return offset < 0 ? 0 : pairs[offset + 1];
+  }
+
+  /** Each term, followed by its mask. */
+  long[] toPairs() {
+    return Arrays.copyOf(pairs, size);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.unpick.core.history;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * The layout that a partition's data was written with. Tables and fields are stored by number, so a
+ * leader first checks that its service only adds to it. During a rolling deployment the stored
+ * layout may be ahead of the leader's own.
+ */
+public final class Schema {
+  private final List<Layout> tables;
+
+  record Layout(String name, boolean scannable, List<Column> fields) {}
+
+  record Column(String name, Field.Type type) {}
+
+  record Stored(String place, List<Layout> tables) {}
+
+  public Schema(Staging staging, Catalog catalog, int partition) {
+    Deployment service = catalog.ofPartition(partition);
+    String place = catalog.groupName(partition) + " of " + service.partitions();
+    var register =
+        staging.register(Spaces.META, 's', Codec.json(Stored.class), new Stored(place, List.of()));
+    if (!register.get().place.equals(place)) {
+      throw new IllegalStateException(
+          "Group %d holds partition %s, but the cluster file makes it %s. Add services only at the end, and keep their partition counts"
+              .formatted(partition, register.get().place, place));
+    }
+    List<Layout> loaded = service.service().tables().stream().map(Schema::layout).toList();
+    tables = longer(register.get().tables, loaded, (stored, own) -> merge(service, stored, own));
+    if (staging.store().lastBatch() == 0 || !tables.equals(register.get().tables)) {
+      register.set(new Stored(place, tables));
+    }
+  }
+
+  private static Layout layout(Table table) {
+    return new Layout(
+        table.name(),
+        table.isScannable(),
+        table.fields().stream().map(field -> new Column(field.name(), field.type())).toList());
+  }
+
+  private static Layout merge(Deployment service, Layout stored, Layout own) {
+    String where = service.name() + "." + stored.name;
+    same(
+        where,
+        stored.name + (stored.scannable ? " (scannable)" : ""),
+        own.name + (own.scannable ? " (scannable)" : ""));
+    return new Layout(
+        stored.name,
+        stored.scannable,
+        longer(stored.fields, own.fields, (a, b) -> same(where, a, b)));
+  }
+
+  private static <T> T same(String where, T stored, T own) {
+    if (!stored.equals(own)) {
+      throw new IllegalStateException(
+          "%s was stored with %s where the loaded jar has %s. Add tables and fields only at the end"
+              .formatted(where, stored, own));
+    }
+    return stored;
+  }
+
+  private static <T> List<T> longer(List<T> stored, List<T> own, BiFunction<T, T, T> merge) {
+    var merged = new ArrayList<>(stored.size() > own.size() ? stored : own);
+    for (int i = 0; i < Math.min(stored.size(), own.size()); i++) {
+      merged.set(i, merge.apply(stored.get(i), own.get(i)));
+    }
+    return merged;
+  }
+
+  public boolean isScannable(int table) {
+    return tables.get(table).scannable;
+  }
+
+  /** The mask of a table's cells, existence included. */
+  public long cells(int table) {
+    return Cells.below(tables.get(table).fields.size() + 1);
+  }
+
+  public boolean isCounter(int table, int cell) {
+    return cell > 0 && tables.get(table).fields.get(cell - 1).type == Field.Type.COUNTER;
+  }
+
+  public boolean has(int table) {
+    return table < tables.size();
+  }
+}

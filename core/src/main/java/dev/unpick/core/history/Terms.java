@@ -1,0 +1,69 @@
+package dev.unpick.core.history;
+
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+
+/**
+ * What the history's index is keyed by. Terms are hashes and masks are folded, so a hit is only a
+ * hint, to be checked against its record.
+ */
+public final class Terms {
+  private static final int PRINCIPALS = 0xFFFE;
+  private static final int FOLD = 21;
+
+  /** The mask of terms that are not about cells. */
+  public static final long PRESENT = 1;
+
+  private Terms() {}
+
+  public static long row(RowRef row) {
+    return Hashes.of(row.table(), row.key());
+  }
+
+  /** A pretend row that scans under a partition key read, and inserts and deletes there change. */
+  public static RowRef range(int table, String key) {
+    return new RowRef(table, "/" + RowRef.partitionKey(key));
+  }
+
+  /** The requests by or through a principal. */
+  public static long principal(String name) {
+    return Hashes.of(PRINCIPALS, name);
+  }
+
+  /** The readers, here, of a row that was read at an earlier point. */
+  public static long remote(int partition, RowRef row, boolean cited) {
+    return Hashes.of(row(row), partition * 2L + (cited ? 1 : 0));
+  }
+
+  public static long idempotency(String principal, String key) {
+    return Hashes.of(principal(principal), key);
+  }
+
+  /** The live calls from one partition to one key. */
+  public static long lane(int source, String key) {
+    return Hashes.of(-source, key);
+  }
+
+  /** One live call. */
+  public static long call(Position parent, int index) {
+    return Hashes.of(parent.hash(), index);
+  }
+
+  public static long reads(long cells) {
+    return (cells | (cells >>> FOLD) | (cells >>> (2 * FOLD)) | (cells >>> (3 * FOLD)))
+        & ((1L << FOLD) - 1);
+  }
+
+  public static long sets(long cells) {
+    return reads(cells) << FOLD;
+  }
+
+  public static long adds(long cells) {
+    return reads(cells) << (2 * FOLD);
+  }
+
+  public static long writes(long cells) {
+    return sets(cells) | adds(cells);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.unpick.core.link;
+
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.List;
+
+/** The frames from one group to another in one drain. */
+public record Envelope(int from, List<Frame> frames) {
+  private static final int FORMAT = 1;
+
+  public static final Codec<Envelope> CODEC =
+      new Codec<>(
+          (out, envelope) ->
+              out.number(FORMAT).number(envelope.from).list(envelope.frames, Envelope::write),
+          in -> new Envelope(in.expectFormat("message", FORMAT).count(), in.list(Envelope::read)));
+
+  private static void write(Encoder out, Frame frame) {
+    switch (frame) {
+      case Frame.Packet f -> out.number(0).number(f.epoch()).number(f.number()).bytes(f.messages());
+      case Frame.Ack f -> out.number(1).number(f.epoch()).number(f.number());
+      case Frame.Fetch f ->
+          out.number(2)
+              .number(f.id())
+              .row(f.row())
+              .mask(f.mask())
+              .number(f.readClock())
+              .number(f.clock());
+      case Frame.Fetched f ->
+          out.number(3)
+              .number(f.id())
+              .number(f.clock())
+              .cells(f.values())
+              .list(
+                  f.suspicions(), (o, s) -> o.number(s.epoch()).mask(s.wrong()).mask(s.awaited()));
+      case Frame.Control f -> out.number(4).text(f.json());
+    }
+  }
+
+  private static Frame read(Decoder in) {
+    int tag = in.count();
+    return switch (tag) {
+      case 0 -> new Frame.Packet(in.number(), in.number(), in.bytes());
+      case 1 -> new Frame.Ack(in.number(), in.number());
+      case 2 -> new Frame.Fetch(in.number(), in.row(), in.mask(), in.number(), in.number());
+      case 3 ->
+          new Frame.Fetched(
+              in.number(),
+              in.number(),
+              in.cells(),
+              in.list(i -> new Frame.Suspicion(i.number(), i.mask(), i.mask())));
+      case 4 -> new Frame.Control(in.text());
+      default -> throw Decoder.unknown("frame", tag);
+    };
+  }
+}

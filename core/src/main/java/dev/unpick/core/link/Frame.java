@@ -1,0 +1,37 @@
+package dev.unpick.core.link;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
+import java.util.List;
+
+/** One item in a message between groups. */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface Frame {
+  /** Numbered messages of a link: calls if the epoch is 0, and otherwise that epoch's repair. */
+  record Packet(long epoch, long number, byte[] messages) implements Frame {}
+
+  /** Every packet up to this number has been committed by its receiver. */
+  record Ack(long epoch, long number) implements Frame {}
+
+  /**
+   * Asks for a row's cells, and registers the sender as a reader of its table.
+   *
+   * @param readClock the read point of a receipt to check, or 0 for the row as it is now
+   * @param clock the sender's
+   */
+  record Fetch(long id, RowRef row, long mask, long readClock, long clock) implements Frame {}
+
+  /** The cells, when the source's clock had this value. */
+  record Fetched(long id, long clock, Cells values, List<Suspicion> suspicions) implements Frame {}
+
+  /**
+   * What one epoch of repair knows against a row.
+   *
+   * @param wrong the cells whose draft differs
+   * @param awaited the cells that queued actions still have to reread
+   */
+  record Suspicion(long epoch, long wrong, long awaited) {}
+
+  /** A report to the coordinator, or its directive. */
+  record Control(String json) implements Frame {}
+}

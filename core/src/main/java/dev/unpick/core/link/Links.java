@@ -1,0 +1,180 @@
+package dev.unpick.core.link;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exactly-once, ordered delivery to and from every other partition. Messages to a peer are packed
+ * into numbered packets, which are stored with the state that caused them and resent until the peer
+ * has committed them. A peer takes only the next packet, so it needs no buffer.
+ */
+public final class Links<M> {
+  private static final int PACKET_BYTES = 32 * 1024;
+  private static final int WINDOW_PACKETS = 64;
+  private static final long RESEND_MICROS = 150_000;
+
+  private final long epoch;
+  private final Post post;
+  private final Codec<M> codec;
+  private final Register<Map<Integer, Peer>> peers;
+  private final Shelf<PacketKey, byte[]> packets;
+
+  private record PacketKey(int peer, long number) {}
+
+  private static final class Peer {
+    long sealed;
+    long acknowledged;
+    long received;
+
+    // These start afresh with each leader.
+    @Nullable Encoder open;
+    long sent;
+    long waitingSince;
+    int window = WINDOW_PACKETS;
+    boolean owedAck;
+  }
+
+  public Links(Staging staging, int space, long epoch, Post post, Codec<M> codec) {
+    this.epoch = epoch;
+    this.post = post;
+    this.codec = codec;
+    peers = staging.register(space, 'L', new Codec<>(Links::write, Links::read), new TreeMap<>());
+    packets =
+        staging.shelf(
+            space,
+            'P',
+            key -> new Encoder().number(key.peer).fixed(key.number).toBytes(),
+            Codec.BYTES);
+  }
+
+  /** Returns the number of the packet that carries the message. */
+  public long send(int to, M message) {
+    Peer peer = peer(to);
+    if (peer.open == null) {
+      peer.open = new Encoder();
+      peers.set(peers.get());
+    }
+    codec.writer().accept(peer.open, message);
+    long number = peer.sealed + 1;
+    if (peer.open.size() >= PACKET_BYTES) {
+      seal(to, peer);
+    }
+    return number;
+  }
+
+  /** Hands over the packet's messages if it is the next one, and acknowledges in any case. */
+  public void receive(int from, Frame.Packet packet, Consumer<M> receiver) {
+    Peer peer = peer(from);
+    peer.owedAck = true;
+    if (packet.number() == peer.received + 1) {
+      for (var in = new Decoder(packet.messages()); in.hasMore(); ) {
+        receiver.accept(codec.reader().apply(in));
+      }
+      peer.received++;
+      peers.set(peers.get());
+    }
+  }
+
+  public void acknowledged(int by, long number, long now) {
+    Peer peer = peer(by);
+    if (number > peer.acknowledged) {
+      while (peer.acknowledged < number) {
+        packets.putLazily(new PacketKey(by, ++peer.acknowledged), null);
+      }
+      peer.window = WINDOW_PACKETS;
+      peer.waitingSince = now;
+      peers.setLazily(peers.get());
+    }
+  }
+
+  /** Stores what is new, and posts what is due. Call it before each seal. */
+  public void flush(long now) {
+    peers.get().forEach((number, peer) -> flush(number, peer, now));
+  }
+
+  private void flush(int to, Peer peer, long now) {
+    seal(to, peer);
+    if (peer.owedAck) {
+      post.send(to, new Frame.Ack(epoch, peer.received));
+      peer.owedAck = false;
+    }
+    if (peer.sent <= peer.acknowledged) {
+      peer.sent = peer.acknowledged;
+      peer.waitingSince = now;
+    } else if (Math.abs(now - peer.waitingSince) > RESEND_MICROS) {
+      // A silent peer gets one packet at a time until it answers.
+      peer.sent = peer.acknowledged;
+      peer.window = 1;
+      peer.waitingSince = now;
+    }
+    while (peer.sent < Math.min(peer.sealed, peer.acknowledged + peer.window)) {
+      byte[] messages = Objects.requireNonNull(packets.get(new PacketKey(to, ++peer.sent)));
+      post.send(to, new Frame.Packet(epoch, peer.sent, messages));
+    }
+  }
+
+  private void seal(int to, Peer peer) {
+    if (peer.open != null) {
+      packets.create(new PacketKey(to, ++peer.sealed), peer.open.toBytes());
+      peer.open = null;
+    }
+  }
+
+  /** The number of the last packet with anything in it for a peer. */
+  public long lastPacketTo(int to) {
+    Peer peer = peer(to);
+    return peer.sealed + (peer.open == null ? 0 : 1);
+  }
+
+  public long backlogTo(int to) {
+    Peer peer = peer(to);
+    return peer.sealed - peer.acknowledged;
+  }
+
+  public long receivedFrom(int from) {
+    return peer(from).received;
+  }
+
+  /** By peer, the last packet taken from it. */
+  public Map<Integer, Long> received() {
+    var received = new TreeMap<Integer, Long>();
+    peers.get().forEach((number, peer) -> received.put(number, peer.received));
+    received.values().removeIf(count -> count == 0);
+    return received;
+  }
+
+  private Peer peer(int number) {
+    return peers.get().computeIfAbsent(number, _ -> new Peer());
+  }
+
+  private static void write(Encoder out, Map<Integer, Peer> peers) {
+    out.list(
+        peers.entrySet(),
+        (o, e) ->
+            o.number(e.getKey())
+                .number(e.getValue().sealed)
+                .number(e.getValue().acknowledged)
+                .number(e.getValue().received));
+  }
+
+  private static Map<Integer, Peer> read(Decoder in) {
+    var peers = new TreeMap<Integer, Peer>();
+    for (int count = in.length(); count > 0; count--) {
+      var peer = new Peer();
+      peers.put(in.count(), peer);
+      peer.sealed = in.number();
+      peer.acknowledged = in.number();
+      peer.received = in.number();
+    }
+    return peers;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.unpick.core.link;
+
+import dev.unpick.core.Output;
+import dev.unpick.core.Ready;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.store.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Collects everything that will leave a machine once the open batch is committed. */
+public final class Post {
+  private final int group;
+  private final Map<Integer, List<Frame>> frames = new TreeMap<>();
+  private List<Output> outputs = new ArrayList<>();
+  private boolean hasReads;
+
+  public Post(int group) {
+    this.group = group;
+  }
+
+  public void send(int to, Frame frame) {
+    frames.computeIfAbsent(to, _ -> new ArrayList<>()).add(frame);
+    hasReads |= frame instanceof Frame.Fetched;
+  }
+
+  /** Any reply may show state, if only by a refusal, so each counts as a read. */
+  public void respond(long ticket, Reply reply) {
+    outputs.add(new Output.Respond(ticket, reply));
+    hasReads = true;
+  }
+
+  public void dispatch(Attempt attempt) {
+    outputs.add(new Output.Dispatch(attempt));
+  }
+
+  public Ready drain(@Nullable Batch batch) {
+    frames.forEach(
+        (to, list) ->
+            outputs.add(new Output.Send(to, Envelope.CODEC.encode(new Envelope(group, list)))));
+    frames.clear();
+    var ready = new Ready(batch, outputs, hasReads && batch == null);
+    outputs = new ArrayList<>();
+    hasReads = false;
+    return ready;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.unpick.core.partition;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.exec.Executor;
+import dev.unpick.core.history.History;
+import dev.unpick.core.history.Listings;
+import dev.unpick.core.history.PastValues;
+import dev.unpick.core.history.Rows;
+import dev.unpick.core.history.Schema;
+import dev.unpick.core.history.Serials;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Post;
+import dev.unpick.core.state.Clock;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+
+/** One partition's published state and its ways out, assembled once for each leader. */
+public record Parts(
+    int id,
+    long term,
+    Catalog catalog,
+    Deployment service,
+    Settings settings,
+    Staging staging,
+    Clock clock,
+    Schema schema,
+    History history,
+    Rows rows,
+    PastValues past,
+    Serials serials,
+    Listings listings,
+    Executor executor,
+    Post post,
+    Links<Delivery> calls,
+    WaitingCalls waiting,
+    Readers readers) {
+
+  public static Parts open(int id, long term, Catalog catalog, Settings settings, Store store) {
+    Deployment service = catalog.ofPartition(id);
+    var staging = new Staging(store, term, settings.cacheEntries());
+    var schema = new Schema(staging, catalog, id);
+    var history = new History(id, staging);
+    var rows = new Rows(staging, schema);
+    var post = new Post(id);
+    return new Parts(
+        id,
+        term,
+        catalog,
+        service,
+        settings,
+        staging,
+        new Clock(staging),
+        schema,
+        history,
+        rows,
+        new PastValues(history, rows),
+        new Serials(staging, service, id),
+        new Listings(staging),
+        new Executor(catalog, service, settings),
+        post,
+        new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
+        new WaitingCalls(staging),
+        new Readers(staging));
+  }
+
+  /** The partition that runs a call. */
+  public int targetOf(Call call) {
+    return catalog.serviceOrThrow(call.service()).partitionOf(call.key());
+  }
+}

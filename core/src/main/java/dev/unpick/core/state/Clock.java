@@ -1,0 +1,47 @@
+package dev.unpick.core.state;
+
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+
+/**
+ * A partition's hybrid logical clock, in microseconds. A committed ceiling stays ahead of every
+ * value that leaves the partition, and a new leader starts from it. So positions rise across
+ * leaders, and a read can have a fresh read point without a log entry of its own.
+ */
+public final class Clock {
+  private static final long LEASE_MICROS = 250_000;
+  private static final long HEADROOM_MICROS = 5_000;
+
+  private final Staging staging;
+  private final Register<Long> ceiling;
+  private long value;
+
+  public Clock(Staging staging) {
+    this.staging = staging;
+    ceiling = staging.register(Spaces.META, 'c', Codec.NUMBER, 0L);
+    value = ceiling.get();
+  }
+
+  /** Every action so far is at or below this, and every later one above it. */
+  public long read() {
+    return value;
+  }
+
+  public long advance(long atLeast) {
+    value = Math.max(value, atLeast);
+    return value;
+  }
+
+  /** The value for a new action. */
+  public long tick(long now) {
+    value = Math.max(value + 1, now);
+    return value;
+  }
+
+  /** Raises the ceiling if it must be, or if that is due and free. Call it before each seal. */
+  public void secure(long now) {
+    if (value > ceiling.get() || (staging.hasChanges() && ceiling.get() < now + LEASE_MICROS / 2)) {
+      ceiling.set(Math.max(value + HEADROOM_MICROS, now + LEASE_MICROS));
+    }
+  }
+}
