@@ -1,5 +1,7 @@
 package dev.unpick.core;
 
+import dev.unpick.core.coordinator.Coordinator;
+import dev.unpick.core.partition.Parts;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.store.Store;
@@ -20,10 +22,11 @@ public interface Machine {
    * @param term higher than that of every earlier machine of this group
    * @throws IllegalStateException if the catalog contradicts what the store was written with
    */
-  @SuppressWarnings("DoNotCallSuggester")
   static Machine open(
       int group, Catalog catalog, Settings settings, Store store, long term, long now) {
-    throw new UnsupportedOperationException("not yet");
+    return group == Catalog.COORDINATOR
+        ? new Coordinator(catalog, settings, store, term)
+        : new Partition(Parts.open(group, term, catalog, settings, store));
   }
 
   /** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */

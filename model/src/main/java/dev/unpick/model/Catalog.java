@@ -57,6 +57,12 @@ public final class Catalog {
     return byPartition.get(partition - 1);
   }
 
+  public boolean hasTable(int partition, int table) {
+    return partition >= 1
+        && partition <= partitionCount()
+        && (table == RowRef.ANSWERS || table < ofPartition(partition).service().tables().size());
+  }
+
   /** A group's name for people: {@code coordinator}, or {@code billing/2}. */
   public String groupName(int group) {
     if (group == COORDINATOR || group > partitionCount()) {

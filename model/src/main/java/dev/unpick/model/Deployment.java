@@ -1,10 +1,12 @@
 package dev.unpick.model;
 
 import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -80,5 +82,14 @@ public final class Deployment {
 
   public @Nullable EffectKind<?> effect(String kind) {
     return effects.get(kind);
+  }
+
+  /** A cell's name for people: {@code orders.lines.price}, or just the table for existence. */
+  public String cellName(int table, int cell) {
+    if (table >= service.tables().size()) {
+      return table == RowRef.ANSWERS ? "an answer from " + name() : name();
+    }
+    List<Field<?>> fields = table(table).fields();
+    return (cell >= 1 && cell <= fields.size() ? fields.get(cell - 1) : table(table)).toString();
   }
 }

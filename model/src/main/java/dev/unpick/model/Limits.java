@@ -25,5 +25,10 @@ public final class Limits {
   public static final Duration IDEMPOTENCY_LIFETIME = Duration.ofHours(24);
   public static final Duration RECEIPT_LIFETIME = Duration.ofHours(24);
 
+  /**
+   * How old a look-up's read point may be when its action commits. It bounds a notice's readers.
+   */
+  public static final long LOOKUP_AGE_MICROS = 3_000_000;
+
   private Limits() {}
 }

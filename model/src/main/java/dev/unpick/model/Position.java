@@ -57,6 +57,11 @@ public record Position(long clock, int partition, String suffix) implements Comp
     return new Position(clock, partition, path + step);
   }
 
+  /** The least position above this one: a bound, never an action's. */
+  public Position successor() {
+    return new Position(clock, partition, suffix + "\0");
+  }
+
   public boolean isLive() {
     return suffix.isEmpty();
   }

@@ -72,4 +72,13 @@ public record Parts(
   public int targetOf(Call call) {
     return catalog.serviceOrThrow(call.service()).partitionOf(call.key());
   }
+
+  /** Throws an {@link IllegalArgumentException} if the key belongs to another partition. */
+  public String requireOwn(String key) {
+    if (service.partitionOf(key) != id) {
+      throw new IllegalArgumentException(
+          "The key " + key + " belongs to " + catalog.groupName(service.partitionOf(key)));
+    }
+    return key;
+  }
 }

@@ -25,7 +25,7 @@ public sealed interface Ruling {
    * A decision about one action, replacing any earlier one. It does not bring back an action that
    * is revoked or withdrawn.
    *
-   * @param input for {@link Choice#REPLACE}; otherwise empty
+   * @param input the replacement, or empty; keeping an action keeps its earlier replacement too
    * @param seen for {@link Choice#KEEP}, the {@link Doubt#seen} that was shown; otherwise 0
    */
   record Verdict(ActionId action, Choice choice, String input, long seen) implements Ruling {}

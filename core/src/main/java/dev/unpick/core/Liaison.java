@@ -1,0 +1,159 @@
+package dev.unpick.core;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.control.Version;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** A partition's dealings with the coordinator: it obeys directives, and sends reports. */
+final class Liaison {
+  private static final long NEWS_MICROS = 3_000;
+  private static final long BOUNDING_MICROS = 10_000;
+  private static final long BUSY_MICROS = 100_000;
+  private static final long QUIET_MICROS = 500_000;
+  private static final int FOLLOW_UPS_PER_REPORT = 2000;
+
+  /** Reads this far below the horizon can still be cited by actions above it. */
+  private static final long GRACE_MICROS = Limits.RECEIPT_LIFETIME.plusHours(1).toNanos() / 1000;
+
+  private final Parts parts;
+  private final Repairs repairs;
+  private final Outbox outbox;
+  private final Register<Version> obeyed;
+  private final Register<Set<String>> blocked;
+  private final Shelf<Long, Ruling.Verdict> followUps;
+  private final Register<Long> followUpsMade;
+  private final Register<Long> followUpsTaken;
+  private long reports;
+  private long reportedAt;
+  private boolean news = true;
+  private boolean busy;
+
+  Liaison(Parts parts, Repairs repairs, Outbox outbox) {
+    this.parts = parts;
+    this.repairs = repairs;
+    this.outbox = outbox;
+    Staging staging = parts.staging();
+    obeyed =
+        staging.register(
+            Spaces.META,
+            'v',
+            new Codec<>(
+                (out, v) -> out.signed(v.term()).number(v.count()),
+                in -> new Version(in.signed(), in.number())),
+            Version.NONE);
+    blocked =
+        staging.register(
+            Spaces.META,
+            'b',
+            new Codec<>(
+                (out, names) -> out.list(names, Encoder::text),
+                in -> new LinkedHashSet<>(in.list(Decoder::text))),
+            Set.of());
+    followUps =
+        staging.shelf(
+            Spaces.META, 'u', number -> Keys.of(number.longValue()), HistoryCodec.VERDICT);
+    followUpsMade = staging.register(Spaces.META, 'm', Codec.NUMBER, 0L);
+    followUpsTaken = staging.register(Spaces.META, 't', Codec.NUMBER, 0L);
+    outbox.releaseCorrections(repairs.standing().released());
+  }
+
+  boolean isBlocked(String principal) {
+    return blocked.get().contains(principal);
+  }
+
+  void requestVerdict(Ruling.Verdict verdict) {
+    followUps.put(followUpsMade.get(), verdict);
+    followUpsMade.set(followUpsMade.get() + 1);
+  }
+
+  void obey(Directive directive, long now) {
+    Directive.Standing before = repairs.standing();
+    Directive.Standing standing = directive.standing();
+    if (!directive.version().isAfter(obeyed.get())) {
+      return;
+    }
+    obeyed.setLazily(directive.version());
+    if (standing.blockVersion() != before.blockVersion()) {
+      blocked.set(new LinkedHashSet<>(Objects.requireNonNull(directive.blocked())));
+    }
+    repairs.follow(directive, now);
+    while (followUpsTaken.get() < directive.followUpsTaken()) {
+      followUps.put(followUpsTaken.get(), null);
+      followUpsTaken.set(followUpsTaken.get() + 1);
+    }
+    if (standing.released() != before.released()) {
+      outbox.releaseCorrections(standing.released());
+    }
+    if (standing.horizon() != before.horizon()) {
+      parts.history().expireBefore(Math.max(1, standing.horizon() - GRACE_MICROS));
+      outbox.expire(standing.horizon());
+    }
+    news |= !standing.equals(before);
+  }
+
+  /** Reports if it is time. Call it last before a seal, so that the report matches the batch. */
+  void flush(long now) {
+    news |= repairs.flush(now);
+    long pause =
+        news
+            ? NEWS_MICROS
+            : repairs.isBounding()
+                ? BOUNDING_MICROS
+                : busy || repairs.isOpen() ? BUSY_MICROS : QUIET_MICROS;
+    if (Math.abs(now - reportedAt) < pause) {
+      return;
+    }
+    List<Report.Progress> drafts = repairs.progress(now);
+    var verdicts = new ArrayList<Ruling.Verdict>();
+    boolean applying = drafts.stream().anyMatch(Report.Progress::applying);
+    for (long next = followUpsTaken.get();
+        !applying && next < followUpsMade.get() && verdicts.size() < FOLLOW_UPS_PER_REPORT;
+        next++) {
+      verdicts.add(Objects.requireNonNull(followUps.get(next)));
+    }
+    Directive.Standing standing = repairs.standing();
+    Position undecided =
+        Objects.requireNonNullElse(parts.listings().nextUndecided(Position.START), Position.END);
+    var report =
+        new Report(
+            new Version(parts.term(), ++reports),
+            parts.clock().read(),
+            standing.blockVersion(),
+            standing.lastDone(),
+            standing.released(),
+            parts.history().firstClock(),
+            Position.min(undecided, outbox.pin()).clock(),
+            outbox.awaitedResults(),
+            outbox.unanswered(),
+            followUpsTaken.get(),
+            verdicts,
+            drafts);
+    parts.post().send(Catalog.COORDINATOR, new Frame.Control(Json.write(report)));
+    reportedAt = now;
+    news = false;
+    busy = report.unanswered() > 0 || !verdicts.isEmpty();
+  }
+}

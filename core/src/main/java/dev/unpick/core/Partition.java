@@ -1,0 +1,150 @@
+package dev.unpick.core;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.live.Inbox;
+import dev.unpick.core.live.Lookups;
+import dev.unpick.core.live.Reading;
+import dev.unpick.core.live.Requests;
+import dev.unpick.core.live.Runner;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.query.Queries;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.model.Json;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Ruling;
+import java.util.function.Supplier;
+
+/**
+ * One partition's leader. It wires the live path, repair and the outbox together, and routes input.
+ */
+final class Partition implements Machine, Outbox.Host {
+  private final Parts parts;
+  private final Outbox outbox;
+  private final Repairs repairs;
+  private final Liaison liaison;
+  private final Lookups lookups;
+  private final Reading reading;
+  private final Requests requests;
+  private final Inbox inbox;
+  private final Queries queries;
+
+  Partition(Parts parts) {
+    this.parts = parts;
+    outbox = new Outbox(parts.staging(), parts.catalog(), parts.id(), parts.settings(), this);
+    repairs = new Repairs(parts, outbox);
+    lookups = new Lookups(parts, repairs);
+    reading = new Reading(parts, repairs);
+    var runner = new Runner(parts, repairs, lookups, outbox);
+    inbox = new Inbox(parts, repairs, lookups, runner, outbox);
+    liaison = new Liaison(parts, repairs, outbox);
+    requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
+    queries = new Queries(parts, repairs, outbox);
+  }
+
+  @Override
+  public void submit(long ticket, Command command, long now) {
+    switch (command) {
+      case Command.Write write -> requests.submit(ticket, write, now);
+      case Command.Get get -> respond(ticket, () -> reading.get(get, now));
+      case Query query -> respond(ticket, () -> queries.answer(query, now));
+      case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
+      case Control _ ->
+          parts
+              .post()
+              .respond(
+                  ticket,
+                  Reply.refuse(Problem.BAD_REQUEST, "That is a command for the coordinator"));
+    }
+  }
+
+  private void respond(long ticket, Supplier<Reply> read) {
+    Reply reply;
+    try {
+      reply = read.get();
+    } catch (IllegalArgumentException e) {
+      reply = Reply.refuse(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
+    }
+    parts.post().respond(ticket, reply);
+  }
+
+  @Override
+  public void receive(byte[] message, long now) {
+    Envelope envelope = Envelope.CODEC.decode(message);
+    int from = envelope.from();
+    if (from > parts.catalog().partitionCount()) {
+      return; // A service that this node has not loaded yet. It resends.
+    }
+    for (Frame frame : envelope.frames()) {
+      switch (frame) {
+        case Frame.Packet packet when packet.epoch() == 0 -> inbox.receive(from, packet, now);
+        case Frame.Packet packet -> repairs.receive(from, packet);
+        case Frame.Ack ack when ack.epoch() == 0 ->
+            parts.calls().acknowledged(from, ack.number(), now);
+        case Frame.Ack ack -> repairs.receive(from, ack, now);
+        case Frame.Fetch fetch -> reading.serve(from, fetch, now);
+        case Frame.Fetched fetched -> lookups.receive(fetched, now);
+        case Frame.Control control -> liaison.obey(Json.read(control.json(), Directive.class), now);
+      }
+    }
+  }
+
+  @Override
+  public void tick(long now) {
+    requests.tick(now);
+    inbox.tick();
+  }
+
+  @Override
+  public boolean work(long now) {
+    boolean calls = inbox.work(now);
+    return repairs.work(now) || calls;
+  }
+
+  @Override
+  public Ready drain(long now) {
+    outbox.pump(now);
+    lookups.flush(now);
+    parts.calls().flush(now);
+    liaison.flush(now);
+    parts.clock().secure(now);
+    return parts.post().drain(parts.staging().seal());
+  }
+
+  @Override
+  public void committed(long batch) {
+    parts.staging().committed(batch);
+    parts.history().forgetCommitted();
+  }
+
+  @Override
+  public long holder(Position action, long earlier) {
+    return repairs.holder(action, earlier);
+  }
+
+  @Override
+  public void dispatch(Attempt attempt) {
+    parts.post().dispatch(attempt);
+  }
+
+  @Override
+  public void runResult(Origin.Result origin, String key, String handler, String input) {
+    inbox.add(new Delivery(origin, key, handler, input));
+  }
+
+  @Override
+  public void requestVerdict(Ruling.Verdict verdict) {
+    liaison.requestVerdict(verdict);
+  }
+}

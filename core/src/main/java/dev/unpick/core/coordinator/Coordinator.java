@@ -1,0 +1,222 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Ready;
+import dev.unpick.core.Settings;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Post;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Store;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The coordinator's leader. It is on no live write's path. */
+public final class Coordinator implements Machine {
+  private static final long STEP_MICROS = 2_000;
+  private static final long QUIET_STEP_MICROS = 50_000;
+  private static final int MAX_LISTED = 1000;
+
+  private final Catalog catalog;
+  private final Staging staging;
+  private final Post post = new Post(Catalog.COORDINATOR);
+  private final Docket docket;
+  private final Reports reports;
+  private final Orders orders;
+  private final Upkeep upkeep;
+  private final Director director;
+
+  /** By epoch. */
+  private final Map<Long, Course> courses = new TreeMap<>();
+
+  private long steppedAt;
+  private boolean news;
+
+  public Coordinator(Catalog catalog, Settings settings, Store store, long term) {
+    this.catalog = catalog;
+    staging = new Staging(store, term, settings.cacheEntries());
+    docket = new Docket(staging);
+    reports = new Reports(staging, catalog);
+    orders =
+        new Orders(
+            staging,
+            docket,
+            catalog,
+            repair ->
+                courses.containsKey(repair.epoch) ? courses.get(repair.epoch).outsideCount() : 0);
+    upkeep = new Upkeep(docket, reports, settings.retention());
+    director = new Director(post, reports, term);
+    schedule();
+  }
+
+  @Override
+  public void submit(long ticket, Command command, long now) {
+    Reply reply;
+    try {
+      reply =
+          command instanceof Control control
+              ? execute(control, now)
+              : Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
+    } catch (Orders.Refusal e) {
+      reply = Reply.refuse(e.problem, String.valueOf(e.getMessage()));
+    }
+    post.respond(ticket, reply);
+  }
+
+  private Reply execute(Control control, long now) {
+    List<Repair> repairs =
+        switch (control) {
+          case Control.Revoke c -> List.of(orders.once(c, c.author(), () -> orders.revoke(c, now)));
+          case Control.Reinstate c ->
+              List.of(orders.once(c, c.author(), () -> orders.reinstate(c, now)));
+          case Control.Apply c -> List.of(orders.once(c, c.author(), () -> orders.apply(c, now)));
+          case Control.Discard c ->
+              List.of(orders.once(c, c.author(), () -> orders.discard(c, now)));
+          case Control.Decide c -> List.of(orders.once(c, c.author(), () -> orders.decide(c, now)));
+          case Control.Show c -> List.of(orders.findOrThrow(c.repair()));
+          case Control.ListRepairs c ->
+              Stream.iterate(
+                      Math.min(c.beforeRepair() - 1, docket.books().lastRepair),
+                      id -> id > 0,
+                      id -> id - 1)
+                  .limit(Math.clamp(c.limit(), 0, MAX_LISTED))
+                  .map(orders::findOrThrow)
+                  .toList();
+        };
+    if (staging.hasChanges()) {
+      step(now);
+    }
+    return new Reply.Repairs(
+        repairs.stream()
+            .map(repair -> view(repair, !(control instanceof Control.ListRepairs), now))
+            .toList());
+  }
+
+  private RepairView view(Repair repair, boolean withVerdicts, long now) {
+    Course course = courses.get(repair.epoch);
+    RepairView.State state;
+    if (docket.isOpen(repair)) {
+      state = course == null ? RepairView.State.WAITING : course.state();
+    } else {
+      state = repair.discarded ? RepairView.State.DISCARDED : RepairView.State.DONE;
+    }
+    var holdups = new ArrayList<RepairView.Holdup>();
+    if (course != null) {
+      course
+          .holders(now)
+          .forEach(
+              (partition, why) ->
+                  holdups.add(new RepairView.Holdup(catalog.groupName(partition), why)));
+    }
+    return new RepairView(
+        repair.id,
+        state,
+        repair.rulings.stream()
+            .filter(ruling -> withVerdicts || !(ruling instanceof Ruling.Verdict))
+            .toList(),
+        List.copyOf(repair.orders),
+        repair.order,
+        repair.outsideLimit,
+        repair.createdMicros,
+        repair.blockedMicros,
+        repair.doneMicros,
+        repair.expiredBeforeMicros,
+        course == null ? repair.doneMicros : course.frontierMicros(now),
+        notBlocked(repair).stream().map(catalog::groupName).toList(),
+        holdups,
+        repair.fences,
+        state == RepairView.State.DONE && repair.epoch <= docket.books().settled,
+        course == null ? List.copyOf(repair.shares) : course.shares());
+  }
+
+  private List<Integer> notBlocked(Repair repair) {
+    if (repair.blockedMicros != 0 || repair.blockVersion == 0) {
+      return List.of();
+    }
+    return reports.partitions().stream()
+        .filter(
+            partition -> {
+              Report report = reports.of(partition);
+              return report == null || report.blockVersion() < repair.blockVersion;
+            })
+        .toList();
+  }
+
+  @Override
+  public void receive(byte[] message, long now) {
+    Envelope envelope = Envelope.CODEC.decode(message);
+    for (Frame frame : envelope.frames()) {
+      if (frame instanceof Frame.Control control) {
+        reports.take(envelope.from(), Json.read(control.json(), Report.class), now);
+        news = true;
+      }
+    }
+  }
+
+  @Override
+  public void tick(long now) {}
+
+  @Override
+  public boolean work(long now) {
+    return false;
+  }
+
+  @Override
+  public Ready drain(long now) {
+    if (Math.abs(now - steppedAt)
+        >= (news || !courses.isEmpty() ? STEP_MICROS : QUIET_STEP_MICROS)) {
+      step(now);
+    }
+    return post.drain(staging.seal());
+  }
+
+  private void step(long now) {
+    steppedAt = now;
+    news = false;
+    schedule();
+    for (Repair repair : docket.open()) {
+      if (repair.blockedMicros == 0 && notBlocked(repair).isEmpty()) {
+        repair.blockedMicros = now;
+        docket.save(repair);
+      }
+      Course course = courses.get(repair.epoch);
+      if (course != null && course.advance(now)) {
+        docket.finish(repair, course.shares(), now);
+      }
+    }
+    upkeep.run(now);
+    schedule();
+    reports.save(now);
+    director.direct(docket.books(), courses.values(), now);
+  }
+
+  private void schedule() {
+    docket.schedule();
+    var epochs = new HashSet<Long>();
+    for (Repair repair : docket.open()) {
+      if (repair.epoch != 0) {
+        epochs.add(repair.epoch);
+        courses.computeIfAbsent(repair.epoch, _ -> new Course(repair, reports));
+      }
+    }
+    courses.keySet().retainAll(epochs);
+  }
+
+  @Override
+  public void committed(long batch) {
+    staging.committed(batch);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Report;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What this leader knows of one open epoch. None of it is stored: reports bring it back. */
+final class Course {
+  private final Repair repair;
+  private final Reports reports;
+  private final Fence fence = new Fence();
+  private final Map<Integer, Directive.Brief> briefs = new HashMap<>();
+  private Frontier computed = new Frontier(Position.START, Map.of());
+  private Position issued = Position.START;
+  private boolean overLimit;
+
+  /**
+   * A plan has caught up once it is drafted past the moment when every partition had its rulings.
+   */
+  private long catchUpClock;
+
+  private int plannedRulings;
+  private int caughtUpRulings;
+
+  Course(Repair repair, Reports reports) {
+    this.repair = repair;
+    this.reports = reports;
+  }
+
+  private boolean isApplying() {
+    return repair.order != 0;
+  }
+
+  /** Returns whether the repair is done. */
+  boolean advance(long now) {
+    computed = Frontier.of(reports, repair, isApplying());
+    Position position = computed.position();
+    if (!isApplying()) {
+      if (!position.equals(Position.START) && plannedRulings != repair.rulings.size()) {
+        plannedRulings = repair.rulings.size();
+        catchUpClock = reports.furthestClock();
+      }
+      caughtUpRulings = position.clock() > catchUpClock ? plannedRulings : caughtUpRulings;
+      return false;
+    }
+    // Every draft below the frontier is in these same reports, so nothing past the limit is
+    // published.
+    overLimit = repair.outsideLimit != null && outsideCount() > repair.outsideLimit;
+    if (position.equals(Position.END)) {
+      return true;
+    }
+    issued = overLimit ? issued : Position.max(issued, position);
+    boolean futile =
+        overLimit
+            || position.equals(Position.START)
+            || computed.holders().keySet().stream()
+                .anyMatch(partition -> reports.isSilent(partition, now));
+    repair.fences += fence.consider(issued.clock(), futile, now) ? 1 : 0;
+    return false;
+  }
+
+  long outsideCount() {
+    return shares().stream().mapToLong(share -> share.tally().outsideCount()).sum();
+  }
+
+  List<RepairView.Share> shares() {
+    var shares = new ArrayList<RepairView.Share>();
+    for (int partition : reports.partitions()) {
+      Report.Progress progress = reports.of(partition, repair.epoch);
+      if (progress != null) {
+        shares.add(new RepairView.Share(partition, repair.epoch, progress.tally()));
+      }
+    }
+    return shares;
+  }
+
+  RepairView.State state() {
+    if (isApplying()) {
+      return overLimit ? RepairView.State.NEEDS_APPROVAL : RepairView.State.APPLYING;
+    }
+    return caughtUpRulings == repair.rulings.size()
+        ? RepairView.State.PLANNED
+        : RepairView.State.DRAFTING;
+  }
+
+  long frontierMicros(long now) {
+    return Math.min(now, (isApplying() ? issued : computed.position()).clock());
+  }
+
+  Map<Integer, String> holders(long now) {
+    var holders = new TreeMap<Integer, String>();
+    if (state() != RepairView.State.PLANNED) {
+      computed
+          .holders()
+          .forEach(
+              (partition, why) ->
+                  holders.put(
+                      partition, reports.isSilent(partition, now) ? "is silent, and " + why : why));
+    }
+    return holders;
+  }
+
+  Directive.Drive drive(int partition, Books books, long now) {
+    Report.Progress progress = reports.of(partition, repair.epoch);
+    var reported = new TreeMap<Integer, Long>();
+    for (int peer : progress == null ? Set.<Integer>of() : progress.sent().keySet()) {
+      Report.Progress receiver = reports.of(peer, repair.epoch);
+      reported.put(peer, receiver == null ? 0 : receiver.received().getOrDefault(partition, 0L));
+    }
+    boolean briefed = progress != null && progress.rulings() == repair.rulings.size();
+    return new Directive.Drive(
+        repair.epoch,
+        briefed ? null : brief(partition, books),
+        isApplying(),
+        issued,
+        isApplying() ? reports.furthestClock() : 0,
+        fence.number(),
+        fence.remainingMicros(now),
+        reported);
+  }
+
+  private Directive.Brief brief(int partition, Books books) {
+    briefs.values().removeIf(brief -> brief.rulings() != repair.rulings.size());
+    return briefs.computeIfAbsent(
+        partition,
+        _ ->
+            new Directive.Brief(
+                repair.id,
+                repair.rulings.size(),
+                books.inForceAfter(repair),
+                books.changedBy(repair),
+                repair.rulingsOf(Ruling.Verdict.class).stream()
+                    .filter(verdict -> verdict.action().partition() == partition)
+                    .toList()));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.control.Version;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Post;
+import dev.unpick.model.Json;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each partition its directive when it changes, and again now and then in case it was lost.
+ */
+final class Director {
+  private static final long BUSY_MICROS = 100_000;
+  private static final long QUIET_MICROS = 1_000_000;
+
+  private final Post post;
+  private final Reports reports;
+  private final long term;
+  private final Map<Integer, Last> sent = new HashMap<>();
+  private long count;
+
+  private record Last(Directive directive, long at) {}
+
+  Director(Post post, Reports reports, long term) {
+    this.post = post;
+    this.reports = reports;
+    this.term = term;
+  }
+
+  void direct(Books books, Collection<Course> courses, long now) {
+    Directive.Standing standing = books.standing();
+    for (int partition : reports.partitions()) {
+      Report report = reports.of(partition);
+      boolean blocks = report != null && report.blockVersion() == books.blockVersion;
+      boolean current =
+          report != null
+              && blocks
+              && report.lastDone() == books.lastDone
+              && report.released() == books.released
+              && report.drafts().isEmpty();
+      var directive =
+          new Directive(
+              new Version(term, count + 1),
+              standing,
+              blocks ? null : List.copyOf(books.blocked.keySet()),
+              books.followUpsTaken.getOrDefault(partition, 0L),
+              courses.stream().map(course -> course.drive(partition, books, now)).toList());
+      Last last = sent.get(partition);
+      if (last == null
+          || Math.abs(now - last.at) >= (current && courses.isEmpty() ? QUIET_MICROS : BUSY_MICROS)
+          || isNews(directive, last.directive, report)) {
+        count++;
+        sent.put(partition, new Last(directive, now));
+        post.send(partition, new Frame.Control(Json.write(directive)));
+      }
+    }
+  }
+
+  private static boolean isNews(Directive directive, Directive last, @Nullable Report report) {
+    if (!directive.standing().equals(last.standing())
+        || directive.drafts().size() != last.drafts().size()) {
+      return true;
+    }
+    for (int i = 0; i < last.drafts().size(); i++) {
+      Directive.Drive drive = directive.drafts().get(i);
+      Directive.Drive before = last.drafts().get(i);
+      Report.Progress progress = report == null ? null : report.progress(drive.epoch());
+      boolean idle = progress != null && progress.isIdle();
+      if (drive.applying() != before.applying()
+          || drive.fence() != before.fence()
+          || (drive.brief() != null
+              && (before.brief() == null || before.brief().rulings() != drive.brief().rulings()))
+          || (!idle && !drive.frontier().equals(before.frontier()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,149 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The repairs, and whose turn it is: one publishes at a time, and plans are drafted in between. */
+final class Docket {
+  private static final int MAX_PLANS = 8;
+
+  private final Register<Books> books;
+  private final Shelf<Long, Repair> stored;
+  private final Map<Long, Repair> open = new TreeMap<>();
+
+  Docket(Staging staging) {
+    books = staging.register(Spaces.META, 'B', Codec.json(Books.class), new Books());
+    stored = staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Codec.json(Repair.class));
+    books.get().open.forEach(id -> open.put(id, Objects.requireNonNull(stored.get(id))));
+  }
+
+  /** To read. */
+  Books books() {
+    return books.get();
+  }
+
+  /** To change. */
+  Books amend() {
+    books.set(books.get());
+    return books.get();
+  }
+
+  @Nullable Repair find(long id) {
+    Repair repair = open.get(id);
+    return repair != null ? repair : stored.get(id);
+  }
+
+  List<Repair> open() {
+    return List.copyOf(open.values());
+  }
+
+  boolean isOpen(Repair repair) {
+    return open.containsKey(repair.id);
+  }
+
+  boolean isApproved(Repair repair) {
+    return books().approved.contains(repair.id);
+  }
+
+  @Nullable Repair applying() {
+    return books().approved.isEmpty() ? null : open.get(books().approved.getFirst());
+  }
+
+  void save(Repair repair) {
+    stored.put(repair.id, repair);
+  }
+
+  Repair create(List<? extends Ruling> rulings, String command, Control.Author author, long now) {
+    var repair = new Repair();
+    Books books = amend();
+    repair.id = ++books.lastRepair;
+    repair.rulings.addAll(rulings);
+    repair.createdMicros = now;
+    repair.record(command, author, now);
+    for (Ruling.Revoke revocation : repair.rulingsOf(Ruling.Revoke.class)) {
+      books.blocked.put(revocation.principal(), repair.id);
+      repair.blockVersion = ++books.blockVersion;
+    }
+    if (books.changedBy(repair).stream()
+        .anyMatch(revocation -> revocation.sinceMicros() < books.horizon)) {
+      repair.expiredBeforeMicros = books.horizon;
+    }
+    books.open.add(repair.id);
+    open.put(repair.id, repair);
+    save(repair);
+    return repair;
+  }
+
+  void approve(Repair repair) {
+    if (isOpen(repair) && !isApproved(repair)) {
+      amend().approved.add(repair.id);
+    }
+  }
+
+  void discard(Repair repair) {
+    repair.discarded = true;
+    close(repair);
+  }
+
+  void finish(Repair repair, List<RepairView.Share> shares, long now) {
+    Books books = amend();
+    books.inForce = new ArrayList<>(books.inForceAfter(repair));
+    books.lastDone = repair.epoch;
+    for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
+      if (books.blocked.getOrDefault(reinstated.principal(), 0L) < repair.id) {
+        books.blocked.remove(reinstated.principal());
+        books.blockVersion++;
+      }
+    }
+    repair.shares = shares;
+    repair.doneMicros = now;
+    close(repair);
+  }
+
+  private void close(Repair repair) {
+    amend().open.remove(repair.id);
+    amend().approved.remove(repair.id);
+    open.remove(repair.id);
+    save(repair);
+  }
+
+  /**
+   * Starts the next approved repair, which outdates every other draft, or else drafts the plans.
+   */
+  void schedule() {
+    Repair applying = applying();
+    if (applying == null) {
+      open.values().stream().limit(MAX_PLANS).forEach(this::draft);
+    } else if (applying.order == 0) {
+      for (Repair other : open.values()) {
+        if (other.id != applying.id && other.epoch != 0) {
+          other.epoch = 0;
+          save(other);
+        }
+      }
+      draft(applying);
+      applying.order = ++amend().lastOrder;
+      save(applying);
+    }
+  }
+
+  private void draft(Repair repair) {
+    if (repair.epoch == 0) {
+      repair.epoch = ++amend().lastEpoch;
+      save(repair);
+    }
+  }
+}

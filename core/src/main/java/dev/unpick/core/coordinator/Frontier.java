@@ -1,0 +1,62 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Report;
+import dev.unpick.model.Position;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The least of all low marks, and of all messages that their receivers have not reported. Nothing
+ * below it can change again. The reports may be of any age, since each is consistent in itself.
+ *
+ * @param position the end if every partition is idle and every message is accounted for
+ * @param holders by partition, why the frontier is no further
+ */
+record Frontier(Position position, Map<Integer, String> holders) {
+  static Frontier of(Reports reports, Repair repair, boolean applying) {
+    var least = new Least();
+    for (int partition : reports.partitions()) {
+      Report.Progress progress = reports.of(partition, repair.epoch);
+      if (progress == null
+          || progress.rulings() < repair.rulings.size()
+          || progress.applying() != applying) {
+        least.offer(Position.START, partition, "has not confirmed the repair");
+        continue;
+      }
+      least.offer(progress.lowMark(), partition, "is drafting");
+      progress
+          .sent()
+          .forEach(
+              (to, sent) -> {
+                Report.Progress receiver = reports.of(to, repair.epoch);
+                long received =
+                    receiver == null ? 0 : receiver.received().getOrDefault(partition, 0L);
+                if (received < sent.forgotten()) {
+                  least.offer(Position.START, to, "has not reported to this coordinator");
+                }
+                for (Report.Span span : sent.spans()) {
+                  least.offer(
+                      span.through() > received ? span.least() : Position.END,
+                      to,
+                      "has repair messages to take");
+                }
+              });
+    }
+    return new Frontier(least.position, least.holders);
+  }
+
+  private static final class Least {
+    Position position = Position.END;
+    final Map<Integer, String> holders = new TreeMap<>();
+
+    void offer(Position mark, int partition, String why) {
+      if (mark.isBefore(position)) {
+        position = mark;
+        holders.clear();
+      }
+      if (mark.equals(position) && !mark.equals(Position.END)) {
+        holders.putIfAbsent(partition, why);
+      }
+    }
+  }
+}

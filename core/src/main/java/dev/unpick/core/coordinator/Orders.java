@@ -1,0 +1,243 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and records operators' commands. Each takes effect once, however often it is sent. */
+final class Orders {
+  private static final int MAX_RULINGS = 200_000;
+  private static final int REASON_CHARS = 2000;
+
+  private final Docket docket;
+  private final Catalog catalog;
+  private final ToLongFunction<Repair> outsideCount;
+
+  /** Repairs by the idempotency key or the content of the command that made them. */
+  private final Shelf<String, Long> known;
+
+  /** A command that cannot be carried out. Nothing has changed. */
+  static final class Refusal extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    final Problem problem;
+
+    Refusal(Problem problem, String detail) {
+      super(detail, null, false, false);
+      this.problem = problem;
+    }
+  }
+
+  Orders(Staging staging, Docket docket, Catalog catalog, ToLongFunction<Repair> outsideCount) {
+    this.docket = docket;
+    this.catalog = catalog;
+    this.outsideCount = outsideCount;
+    known =
+        staging.shelf(Spaces.CONTROL, 'k', key -> new Encoder().text(key).toBytes(), Codec.NUMBER);
+  }
+
+  /** Runs a command, unless its author's key has been used for it before. */
+  Repair once(Control command, Control.Author author, Supplier<Repair> effect) {
+    require(
+        !author.reason().isBlank() && author.reason().length() <= REASON_CHARS,
+        Problem.BAD_REQUEST,
+        "Give a reason of 1 to " + REASON_CHARS + " characters");
+    if (author.idempotencyKey().isEmpty()) {
+      return effect.get();
+    }
+    String key = "key " + Json.write(List.of(author.principal(), author.idempotencyKey()));
+    String keyAndContent = key + Hashes.of(0, Json.write(command));
+    Long first = known.get(keyAndContent);
+    if (first != null) {
+      return findOrThrow(first);
+    }
+    require(
+        known.get(key) == null,
+        Problem.KEY_REUSED,
+        "This idempotency key was used for a different command");
+    Repair repair = effect.get();
+    known.put(key, repair.id);
+    known.put(keyAndContent, repair.id);
+    return repair;
+  }
+
+  Repair findOrThrow(long id) {
+    Repair repair = docket.find(id);
+    if (repair == null) {
+      throw new Refusal(Problem.NOT_FOUND, "There is no repair " + id);
+    }
+    return repair;
+  }
+
+  Repair revoke(Control.Revoke command, long now) {
+    require(
+        !command.revocations().isEmpty() && command.revocations().size() <= MAX_RULINGS,
+        Problem.BAD_REQUEST,
+        "Name from 1 to " + MAX_RULINGS + " principals");
+    for (Ruling.Revoke revocation : command.revocations()) {
+      require(
+          !revocation.principal().isBlank() && !revocation.principal().startsWith("$"),
+          Problem.BAD_REQUEST,
+          "\"" + revocation.principal() + "\" cannot be revoked");
+      require(
+          revocation.sinceMicros() < revocation.untilMicros(),
+          Problem.BAD_REQUEST,
+          "The time range ends before it starts");
+    }
+    String content = "revoke " + Hashes.of(0, Json.write(command.revocations()));
+    Repair repair = twin(content);
+    long id = repair == null ? 0 : repair.id;
+    if (repair == null
+        || command.revocations().stream()
+            .anyMatch(revocation -> isReinstatedAfter(revocation.principal(), id))) {
+      repair = docket.create(command.revocations(), "revoke", command.author(), now);
+      known.put(content, repair.id);
+    }
+    return command.apply() ? approve(repair, null, command.author(), now) : repair;
+  }
+
+  private @Nullable Repair twin(String content) {
+    Long id = known.get(content);
+    Repair repair = id == null ? null : findOrThrow(id);
+    return repair == null || repair.discarded ? null : repair;
+  }
+
+  private boolean isReinstatedAfter(String principal, long repair) {
+    Repair reinstatement = twin("reinstate " + principal);
+    return reinstatement != null && reinstatement.id > repair;
+  }
+
+  Repair reinstate(Control.Reinstate command, long now) {
+    String principal = command.principal();
+    Repair repair = twin("reinstate " + principal);
+    if (repair == null || repair.id < docket.books().blocked.getOrDefault(principal, 0L)) {
+      require(
+          docket.books().blocked.containsKey(principal),
+          Problem.NOT_FOUND,
+          principal + " is not revoked");
+      for (Repair other : docket.open()) {
+        boolean revokes =
+            other.rulingsOf(Ruling.Revoke.class).stream()
+                .anyMatch(revocation -> revocation.principal().equals(principal));
+        require(
+            !revokes || docket.isApproved(other),
+            Problem.CONFLICT,
+            "Repair " + other.id + " plans to revoke " + principal + ". Apply or discard it first");
+      }
+      repair =
+          docket.create(
+              List.of(new Ruling.Reinstate(principal)), "reinstate", command.author(), now);
+      known.put("reinstate " + principal, repair.id);
+    }
+    return command.apply() ? approve(repair, null, command.author(), now) : repair;
+  }
+
+  Repair apply(Control.Apply command, long now) {
+    Repair repair = findOrThrow(command.repair());
+    require(!repair.discarded, Problem.CONFLICT, "Repair " + repair.id + " was discarded");
+    Long limit = command.outsideLimit();
+    if (limit != null && docket.isOpen(repair)) {
+      long count = outsideCount.applyAsLong(repair);
+      require(
+          count <= limit,
+          Problem.CONFLICT,
+          "The plan has grown to " + count + " outside effects, past the limit of " + limit);
+    }
+    return approve(repair, limit, command.author(), now);
+  }
+
+  private Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
+    for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
+      long revoked = docket.books().blocked.getOrDefault(reinstated.principal(), 0L);
+      require(
+          revoked < repair.id || !docket.isOpen(repair) || docket.isApproved(repair),
+          Problem.CONFLICT,
+          "Repair "
+              + revoked
+              + " has revoked "
+              + reinstated.principal()
+              + " since. Discard this plan, and reinstate again if you mean to");
+    }
+    if (docket.isOpen(repair)
+        && (!docket.isApproved(repair) || !Objects.equals(limit, repair.outsideLimit))) {
+      repair.outsideLimit = limit;
+      repair.record("apply", author, now);
+      docket.approve(repair);
+      docket.save(repair);
+    }
+    return repair;
+  }
+
+  Repair discard(Control.Discard command, long now) {
+    Repair repair = findOrThrow(command.repair());
+    if (!repair.discarded) {
+      require(
+          !docket.isApproved(repair) && docket.isOpen(repair),
+          Problem.CONFLICT,
+          "Repair " + repair.id + " has been approved, and cannot be discarded");
+      repair.record("discard", command.author(), now);
+      docket.discard(repair);
+    }
+    return repair;
+  }
+
+  Repair decide(Control.Decide command, long now) {
+    require(
+        !command.verdicts().isEmpty() && command.verdicts().size() <= MAX_RULINGS,
+        Problem.BAD_REQUEST,
+        "Decide from 1 to " + MAX_RULINGS + " items at once");
+    command.verdicts().forEach(this::check);
+    if (command.plan() == null) {
+      Repair repair = docket.create(command.verdicts(), "decide", command.author(), now);
+      docket.approve(repair);
+      return repair;
+    }
+    Repair plan = findOrThrow(command.plan());
+    require(
+        docket.isOpen(plan) && !docket.isApproved(plan),
+        Problem.CONFLICT,
+        "Repair " + plan.id + " is no longer a plan");
+    plan.rulings.addAll(command.verdicts());
+    plan.record("decide", command.author(), now);
+    docket.save(plan);
+    return plan;
+  }
+
+  private void check(Ruling.Verdict verdict) {
+    int partition = verdict.action().partition();
+    require(
+        partition >= 1 && partition <= catalog.partitionCount(),
+        Problem.NOT_FOUND,
+        "There is no action " + verdict.action());
+    require(
+        verdict.action().position().clock() >= docket.books().horizon,
+        Problem.CONFLICT,
+        "The action " + verdict.action() + " has expired");
+    require(
+        (verdict.choice() == Ruling.Choice.REPLACE) != verdict.input().isEmpty()
+            && verdict.input().length() <= Limits.INPUT_CHARS,
+        Problem.BAD_REQUEST,
+        "A replacement, and only a replacement, takes an input of up to "
+            + Limits.INPUT_CHARS
+            + " characters");
+  }
+
+  private static void require(boolean condition, Problem problem, String detail) {
+    if (!condition) {
+      throw new Refusal(problem, detail);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.unpick.core.coordinator;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The stored record of one repair. Times are microseconds, and 0 until they happen. */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+final class Repair {
+  long id;
+  List<Ruling> rulings = new ArrayList<>();
+  List<RepairView.Order> orders = new ArrayList<>();
+
+  /** The draft in progress or published, or 0 while it waits for one. */
+  long epoch;
+
+  long order;
+  @Nullable Long outsideLimit;
+  long blockVersion;
+  long createdMicros;
+  long blockedMicros;
+  long doneMicros;
+  long expiredBeforeMicros;
+  boolean discarded;
+  int fences;
+  List<RepairView.Share> shares = new ArrayList<>();
+
+  <T extends Ruling> List<T> rulingsOf(Class<T> kind) {
+    return rulings.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  boolean ends(Ruling.Revoke revocation) {
+    return rulings.contains(new Ruling.Reinstate(revocation.principal()));
+  }
+
+  void record(String command, Control.Author author, long now) {
+    orders.add(new RepairView.Order(command, author.principal(), author.reason(), now));
+  }
+}

@@ -1,0 +1,89 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Report;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.history.Ruling;
+import java.time.Duration;
+import java.util.ArrayList;
+
+/** What the coordinator does between repairs: follow-ups, releasing corrections, and retention. */
+final class Upkeep {
+  private static final Control.Author AUTOMATIC =
+      new Control.Author("$unpick", "Results of compensations", "");
+  private static final long FOLLOW_UP_MICROS = 250_000;
+
+  /** A follow-up outdates every plan, so it waits longer while somebody may be reading one. */
+  private static final long FOLLOW_UP_BESIDE_PLANS_MICROS = 60_000_000;
+
+  /** The horizon moves in this many steps over one period of retention. */
+  private static final int RETENTION_STEPS = 720;
+
+  private final Docket docket;
+  private final Reports reports;
+  private final long retentionMicros;
+  private long lastFollowUp;
+
+  Upkeep(Docket docket, Reports reports, Duration retention) {
+    this.docket = docket;
+    this.reports = reports;
+    retentionMicros = retention.toNanos() / 1000;
+  }
+
+  void run(long now) {
+    Books books = docket.books();
+    if (docket.applying() != null) {
+      lastFollowUp = now;
+      return;
+    }
+    if (Math.abs(now - lastFollowUp)
+            >= (books.open.isEmpty() ? FOLLOW_UP_MICROS : FOLLOW_UP_BESIDE_PLANS_MICROS)
+        && followUp(now)) {
+      return;
+    }
+    if (!reports.all(report -> report.lastDone() == books.lastDone)) {
+      return;
+    }
+    boolean resultsAreIn =
+        reports.all(report -> report.awaitedResults() == 0 && report.followUps().isEmpty());
+    if (resultsAreIn && books.released != books.lastDone) {
+      docket.amend().released = books.lastDone;
+    }
+    if (resultsAreIn
+        && books.settled != books.lastDone
+        && reports.all(report -> report.released() == books.lastDone && report.unanswered() == 0)) {
+      docket.amend().settled = books.lastDone;
+    }
+    // The partitions' clocks have a say, so that this node's alone cannot expire everything.
+    long horizon =
+        Math.min(
+            Math.min(now, reports.furthestClock()) - retentionMicros,
+            reports.least(Report::pinClock));
+    if (books.open.isEmpty()
+        && horizon > reports.least(Report::firstClock)
+        && horizon - books.horizon > retentionMicros / RETENTION_STEPS) {
+      docket.amend().horizon = horizon;
+    }
+  }
+
+  private boolean followUp(long now) {
+    var verdicts = new ArrayList<Ruling.Verdict>();
+    for (int partition : reports.partitions()) {
+      Report report = reports.of(partition);
+      long taken = docket.books().followUpsTaken.getOrDefault(partition, 0L);
+      if (report != null && report.firstFollowUp() + report.followUps().size() > taken) {
+        verdicts.addAll(
+            report
+                .followUps()
+                .subList((int) (taken - report.firstFollowUp()), report.followUps().size()));
+        docket
+            .amend()
+            .followUpsTaken
+            .put(partition, report.firstFollowUp() + report.followUps().size());
+      }
+    }
+    if (!verdicts.isEmpty()) {
+      docket.approve(docket.create(verdicts, "follow-up", AUTOMATIC, now));
+    }
+    return !verdicts.isEmpty();
+  }
+}

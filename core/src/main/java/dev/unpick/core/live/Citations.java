@@ -1,0 +1,85 @@
+package dev.unpick.core.live;
+
+import dev.unpick.core.exec.Suspended;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Service;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a request's receipts into the reads that its action depends on. */
+final class Citations {
+  private final Parts parts;
+  private final Lookups lookups;
+
+  Citations(Parts parts, Lookups lookups) {
+    this.parts = parts;
+    this.lookups = lookups;
+  }
+
+  /**
+   * The citations, or null if a receipt is no longer right.
+   *
+   * @throws Suspended if a source has to be asked first
+   */
+  @Nullable List<Reads.Remote> check(List<Receipt> receipts, Run run, Lookups.Reader reader) {
+    var citations = new LinkedHashSet<Reads.Remote>();
+    for (Receipt receipt : receipts) {
+      long mask = dependedOn(receipt, run);
+      Reads.Remote citation = receipt.citation().with(mask, receipt.values().only(mask));
+      if (citations.add(citation) && !lookups.isCovered(receipt)) {
+        Frame.Fetched source = reader.get(addressOf(citation));
+        if (source == null) {
+          reader.fetch(addressOf(citation));
+        } else if (!source.values().only(mask).equals(citation.values())) {
+          return null;
+        }
+      }
+    }
+    if (reader.isWaiting()) {
+      throw new Suspended();
+    }
+    return List.copyOf(citations);
+  }
+
+  static Lookups.Address addressOf(Reads.Remote read) {
+    return read.cited()
+        ? new Lookups.Address(read.partition(), read.row(), read.mask(), read.point().clock())
+        : Lookups.Address.current(read.partition(), read.row());
+  }
+
+  /** The receipt's cells, less those that are declared independent of all that the run did. */
+  private long dependedOn(Receipt receipt, Run run) {
+    Service service = parts.service().service();
+    long mask = receipt.mask();
+    boolean onlyWrites =
+        !run.writes().isEmpty() && run.calls().isEmpty() && run.effects().isEmpty();
+    if (!onlyWrites || service.independent().isEmpty() || receipt.row().table() == RowRef.ANSWERS) {
+      return mask;
+    }
+    for (Field<?> read :
+        parts.catalog().ofPartition(receipt.partition()).table(receipt.row().table()).fields()) {
+      if (Cells.has(mask, read.number())
+          && run.writes().stream().allMatch(write -> isIndependent(service, read, write))) {
+        mask &= ~Cells.bit(read.number());
+      }
+    }
+    return mask;
+  }
+
+  private boolean isIndependent(Service service, Field<?> read, Write write) {
+    return parts.service().table(write.row().table()).fields().stream()
+        .allMatch(
+            written ->
+                !Cells.has(write.setMask() | write.addMask(), written.number())
+                    || service.areIndependent(read, written));
+  }
+}

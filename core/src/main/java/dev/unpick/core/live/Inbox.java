@@ -1,0 +1,160 @@
+package dev.unpick.core.live;
+
+import dev.unpick.core.exec.Program;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.WaitingCalls;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Runs arriving calls and results, in order within each lane. One that must wait holds up only its
+ * lane.
+ */
+public final class Inbox {
+  /** How many calls of one lane run before the other lanes and requests get a turn. */
+  private static final int TURN = 32;
+
+  private final Parts parts;
+  private final Repairs repairs;
+  private final Lookups lookups;
+  private final Runner runner;
+  private final Outbox outbox;
+  private final Map<Delivery.Lane, Worker> workers = new HashMap<>();
+  private final ArrayDeque<Worker> ready = new ArrayDeque<>();
+  private final List<Worker> refused = new ArrayList<>();
+
+  /** A lane with waiting calls. It is ready, refused or fetching, and never two of those. */
+  private final class Worker {
+    final Delivery.Lane lane;
+    final Lookups.Reader reader = lookups.new Reader(now -> turn(this, now));
+
+    /** What has been fetched is fresh for the calls up to this one, which had arrived by then. */
+    long freshThrough = -1;
+
+    Worker(Delivery.Lane lane) {
+      this.lane = lane;
+    }
+  }
+
+  public Inbox(Parts parts, Repairs repairs, Lookups lookups, Runner runner, Outbox outbox) {
+    this.parts = parts;
+    this.repairs = repairs;
+    this.lookups = lookups;
+    this.runner = runner;
+    this.outbox = outbox;
+    parts.waiting().lanes().forEach(lane -> ready.add(workers.computeIfAbsent(lane, Worker::new)));
+  }
+
+  public void receive(int from, Frame.Packet packet, long now) {
+    if (!parts.waiting().isFull()) {
+      parts.calls().receive(from, packet, delivery -> arrive(delivery, now));
+      repairs.callsArrived();
+    }
+  }
+
+  /** Queues a result. It runs in a later slice, never inside the outbox's own work. */
+  public void add(Delivery delivery) {
+    parts.waiting().add(delivery);
+    if (!workers.containsKey(delivery.lane())) {
+      ready.add(workers.computeIfAbsent(delivery.lane(), Worker::new));
+    }
+  }
+
+  private void arrive(Delivery delivery, long now) {
+    if (workers.containsKey(delivery.lane())) {
+      parts.waiting().add(delivery);
+      return;
+    }
+    var worker = new Worker(delivery.lane());
+    if (!run(worker, delivery, false, now)) {
+      parts.waiting().add(delivery);
+      worker.freshThrough = parts.waiting().lastNumber();
+      workers.put(worker.lane, worker);
+    }
+  }
+
+  /** Returns whether more lanes are ready. */
+  public boolean work(long now) {
+    for (int turns = Math.min(ready.size(), parts.settings().sliceSteps()); turns > 0; turns--) {
+      turn(ready.removeFirst(), now);
+    }
+    return !ready.isEmpty();
+  }
+
+  public void tick() {
+    ready.addAll(refused);
+    refused.clear();
+  }
+
+  private void turn(Worker worker, long now) {
+    for (int ran = 0; ran < TURN; ran++) {
+      WaitingCalls.Waiting first = parts.waiting().first(worker.lane);
+      if (first == null) {
+        workers.remove(worker.lane);
+        return;
+      }
+      if (first.number() > worker.freshThrough) {
+        worker.reader.forget();
+        worker.freshThrough = parts.waiting().lastNumber();
+      }
+      if (!run(worker, first.delivery(), true, now)) {
+        return;
+      }
+    }
+    ready.add(worker);
+  }
+
+  private boolean run(Worker worker, Delivery delivery, boolean waited, long now) {
+    if (delivery.origin() instanceof Origin.Called call) {
+      parts.clock().advance(call.parent().clock());
+    }
+    Repairs.Correction correction = repairs.correction(delivery);
+    boolean corrected = correction != null && correction.isFinal();
+    String input = correction != null && corrected ? correction.input() : delivery.input();
+    int version = parts.executor().latestVersion(delivery.handler());
+    Program program =
+        input == null
+            ? null
+            : Objects.requireNonNullElseGet(
+                parts.executor().load(delivery.handler(), version, input),
+                () ->
+                    new Program.Broken(
+                        parts.service().name() + " has no handler " + delivery.handler()));
+    var task =
+        new Runner.Task(
+            delivery.origin(),
+            delivery.key(),
+            delivery.handler(),
+            version,
+            Objects.requireNonNullElse(input, ""),
+            program,
+            List.of(),
+            correction != null && !corrected);
+    Runner.Outcome outcome = runner.run(task, worker.reader, now);
+    if (outcome instanceof Runner.Committed(Action action)) {
+      if (waited) {
+        parts.waiting().removeFirst(worker.lane);
+      }
+      repairs.callRan(delivery, corrected);
+      if (delivery.origin() instanceof Origin.Result result) {
+        outbox.resultRan(result, action.position(), now);
+      }
+      return true;
+    }
+    if (outcome instanceof Runner.Refused) {
+      worker.freshThrough = -1;
+      refused.add(worker);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.unpick.core.live;
+
+import dev.unpick.core.exec.Edits;
+import dev.unpick.core.exec.KeyReader;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.model.Cells;
+import dev.unpick.model.JsonValues;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Revised;
+import dev.unpick.sdk.Table;
+
+/** Serves reads of this partition's rows, to clients and to other partitions. */
+public final class Reading {
+  private final Parts parts;
+  private final Repairs repairs;
+
+  public Reading(Parts parts, Repairs repairs) {
+    this.parts = parts;
+    this.repairs = repairs;
+  }
+
+  /** Throws an {@link IllegalArgumentException} that names what is wrong with the command. */
+  public Reply get(Command.Get get, long now) {
+    var row =
+        new RowRef(
+            parts.service().tableNumberOrThrow(get.table()),
+            parts.requireOwn(KeyReader.checkRowKey(get.key())));
+    Table table = parts.service().table(row.table());
+    long mask = get.fields().isEmpty() ? Cells.below(table.fields().size() + 1) : Cells.EXISTENCE;
+    for (String field : get.fields()) {
+      mask |= Cells.bit(Edits.fieldOrThrow(table, field).number());
+    }
+    Cells cells = parts.rows().get(row);
+    mask = cells.exists() ? mask : Cells.EXISTENCE;
+    long clock = parts.clock().advance(now);
+    boolean suspect =
+        repairs.suspicions(row, mask, Position.after(clock)).stream()
+            .anyMatch(suspicion -> suspicion.wrong() != 0);
+    var receipt =
+        new Receipt(
+            parts.id(), row, clock, mask, cells.only(mask), repairs.standing().lastDone(), suspect);
+    return new Reply.Read(cells.exists() ? JsonValues.fields(table, cells, mask) : null, receipt);
+  }
+
+  public void serve(int reader, Frame.Fetch fetch, long now) {
+    RowRef row = fetch.row();
+    if (row.table() != RowRef.ANSWERS && !parts.schema().has(row.table())) {
+      return; // The reader runs a newer release. It asks again until this partition does too.
+    }
+    parts.readers().add(row.table(), reader);
+    long clock = parts.clock().advance(Math.max(now, fetch.clock()));
+    Position point = Position.after(fetch.readClock() == 0 ? clock : fetch.readClock());
+    Cells values;
+    if (fetch.readClock() == 0) {
+      values = parts.rows().get(row);
+    } else if (row.table() == RowRef.ANSWERS) {
+      Revised action = parts.history().get(Position.parse(row.key()));
+      values = action == null ? Cells.EMPTY : action.current().answerCells();
+    } else {
+      values = Cells.gather(fetch.mask(), cell -> parts.past().before(row, cell, point));
+    }
+    parts
+        .post()
+        .send(
+            reader,
+            new Frame.Fetched(
+                fetch.id(), clock, values, repairs.suspicions(row, fetch.mask(), point)));
+  }
+}

@@ -1,0 +1,139 @@
+package dev.unpick.core.live;
+
+import dev.unpick.core.exec.Program;
+import dev.unpick.core.exec.Suspended;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one action now and, if nothing is in its way, adds it to the open batch. */
+public final class Runner {
+  /** With this many packets waiting for a partition, requests that would call it are refused. */
+  private static final long MAX_BACKLOG_PACKETS = 200_000;
+
+  private final Parts parts;
+  private final Repairs repairs;
+  private final Outbox outbox;
+  private final Citations citations;
+
+  /**
+   * An action that is yet to run.
+   *
+   * @param program null for a call that was withdrawn
+   * @param amended it is a call with an amendment that is not final yet
+   */
+  record Task(
+      Origin origin,
+      String key,
+      String handler,
+      int version,
+      String input,
+      @Nullable Program program,
+      List<Receipt> receipts,
+      boolean amended) {}
+
+  sealed interface Outcome {}
+
+  record Committed(Action action) implements Outcome {}
+
+  record Refused(Problem problem, String detail) implements Outcome {}
+
+  /** Its reader resumes it. */
+  record Fetching() implements Outcome {}
+
+  public Runner(Parts parts, Repairs repairs, Lookups lookups, Outbox outbox) {
+    this.parts = parts;
+    this.repairs = repairs;
+    this.outbox = outbox;
+    citations = new Citations(parts, lookups);
+  }
+
+  Outcome run(Task task, Lookups.Reader reader, long now) {
+    var position = Position.live(parts.clock().tick(now), parts.id());
+    var action =
+        new Action(position, now, task.origin, task.key, task.handler, task.version, Run.CANCELLED);
+    Run run;
+    try {
+      run =
+          task.program == null
+              ? Run.CANCELLED
+              : parts
+                  .executor()
+                  .run(action, task.input, task.program, new LiveSource(parts, reader));
+      if (run.isDone() && !task.receipts.isEmpty()) {
+        List<Reads.Remote> cited = citations.check(task.receipts, run, reader);
+        if (cited == null) {
+          return refuse(Problem.STALE_RECEIPT);
+        }
+        run = run.withReads(run.input(), run.reads().citing(cited));
+      }
+    } catch (Suspended e) {
+      return new Fetching();
+    }
+    Repairs.Admission admission =
+        repairs.admit(task.origin, run, read -> suspicions(read, reader), task.amended, now);
+    if (admission.refusal() != null) {
+      return refuse(admission.refusal());
+    }
+    for (Call call : task.origin instanceof Origin.Request ? run.calls() : List.<Call>of()) {
+      if (parts.calls().backlogTo(parts.targetOf(call)) > MAX_BACKLOG_PACKETS) {
+        return new Refused(Problem.OVERLOADED, "Too many calls are waiting for " + call.service());
+      }
+    }
+    action = commit(action, run);
+    admission.committed(position);
+    if (!run.effects().isEmpty()) {
+      outbox.requested(action, now);
+    }
+    return new Committed(action);
+  }
+
+  private static Refused refuse(Problem problem) {
+    return new Refused(
+        problem,
+        problem == Problem.STALE_RECEIPT
+            ? "A repair has changed what a cited receipt read. Read again"
+            : "It reads a value that is being repaired. Try again shortly");
+  }
+
+  private static List<Frame.Suspicion> suspicions(Reads.Remote read, Lookups.Reader reader) {
+    Frame.Fetched fetched = reader.get(Citations.addressOf(read));
+    return fetched == null ? List.of() : fetched.suspicions();
+  }
+
+  private Action commit(Action header, Run run) {
+    var writes = new ArrayList<Write>(run.writes().size());
+    for (Write write : run.writes()) {
+      writes.add(
+          write.setMask() == 0
+              ? write
+              : write.withBefore(parts.rows().get(write.row()).only(write.setMask())));
+      parts.rows().apply(write);
+    }
+    run.serials().forEach(serial -> parts.serials().issue(serial.sequence()));
+    for (Call call : run.calls()) {
+      var origin = new Origin.Called(parts.id(), header.position(), call.name(), call.index(), 0);
+      parts
+          .calls()
+          .send(
+              parts.targetOf(call), new Delivery(origin, call.key(), call.handler(), call.input()));
+    }
+    Action action = header.with(run.withWrites(writes));
+    parts.history().append(action);
+    return action;
+  }
+}

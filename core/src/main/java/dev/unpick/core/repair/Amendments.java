@@ -1,0 +1,227 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.WaitingCalls;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the action behind each amendment and queues it. An amendment that has overtaken its call,
+ * or the call that a new one must follow, is kept until that has run.
+ */
+final class Amendments {
+  private static final char TAG = 'a';
+  private static final Comparator<Kept> ORDER =
+      Comparator.<Kept, Position>comparing(kept -> kept.amendment.position())
+          .thenComparingInt(Kept::awaitedIndex)
+          .thenComparingLong(Kept::number);
+  private static final Codec<Kept> KEPT =
+      new Codec<>(
+          (out, kept) ->
+              Message.CODEC
+                  .writer()
+                  .accept(out.number(kept.number).number(kept.source), kept.amendment),
+          in ->
+              new Kept(
+                  in.number(), in.count(), (Message.Amendment) Message.CODEC.reader().apply(in)));
+
+  private final Parts parts;
+  private final WorkQueue queue;
+  private final Shelf<Long, Kept> stored;
+  private final Register<Long> lastNumber;
+
+  /** New calls whose possible predecessors have not all arrived, in the order of arrival. */
+  private final List<Kept> lagging = new ArrayList<>();
+
+  private final Map<Delivery.Lane, TreeSet<Kept>> lanes = new HashMap<>();
+
+  private record Kept(long number, int source, Message.Amendment amendment) {
+    Delivery.Lane lane() {
+      return new Delivery.Lane(source, amendment.call().key());
+    }
+
+    /** It waits for its parent's live calls in the lane up to this index. */
+    int awaitedIndex() {
+      Call call = amendment.call();
+      return call.wasSentLive() ? call.index() : call.after();
+    }
+
+    boolean awaits(Origin.Called call) {
+      int order = call.parent().compareTo(amendment.position());
+      return order < 0 || (order == 0 && call.index() <= awaitedIndex());
+    }
+  }
+
+  Amendments(Parts parts, int space, WorkQueue queue) {
+    this.parts = parts;
+    this.queue = queue;
+    stored = parts.staging().shelf(space, TAG, number -> Keys.of(number.longValue()), KEPT);
+    lastNumber = parts.staging().register(space, 'A', Codec.NUMBER, 0L);
+    if (lastNumber.get() > 0) {
+      stored.all(TAG).forEach(found -> file(found.value()));
+    }
+  }
+
+  void receive(int source, Message.Amendment amendment) {
+    var kept = new Kept(lastNumber.get() + 1, source, amendment);
+    if (isLagging(kept) || !apply(kept)) {
+      lastNumber.set(kept.number);
+      stored.create(kept.number, kept);
+      file(kept);
+    }
+  }
+
+  private void file(Kept kept) {
+    if (isLagging(kept)) {
+      lagging.add(kept);
+    } else {
+      lanes.computeIfAbsent(kept.lane(), _ -> new TreeSet<>(ORDER)).add(kept);
+    }
+  }
+
+  private boolean isLagging(Kept kept) {
+    return !kept.amendment.call().wasSentLive()
+        && parts.calls().receivedFrom(kept.source) < kept.amendment.callPackets();
+  }
+
+  void callsArrived() {
+    if (!lagging.isEmpty()) {
+      List<Kept> all = List.copyOf(lagging);
+      lagging.clear();
+      all.forEach(this::file);
+      all.forEach(kept -> callRan(kept.lane()));
+    }
+  }
+
+  void callRan(Delivery.Lane lane) {
+    var kept = lanes.get(lane);
+    while (kept != null && !kept.isEmpty() && apply(kept.first())) {
+      drop(kept.first());
+    }
+  }
+
+  private void drop(Kept kept) {
+    stored.put(kept.number, null);
+    lanes.computeIfPresent(
+        kept.lane(), (_, rest) -> rest.remove(kept) && rest.isEmpty() ? null : rest);
+  }
+
+  /** The latest amendment to a call that is about to run. */
+  Message.@Nullable Amendment latestFor(Delivery delivery) {
+    List<Kept> kept = keptFor(delivery);
+    return kept.isEmpty() ? null : kept.getLast().amendment;
+  }
+
+  /** The call has run in its corrected form, so its amendments have nothing left to do. */
+  void settled(Delivery delivery) {
+    keptFor(delivery).forEach(this::drop);
+  }
+
+  private List<Kept> keptFor(Delivery delivery) {
+    var kept = lanes.isEmpty() ? null : lanes.get(delivery.lane());
+    if (kept == null || !(delivery.origin() instanceof Origin.Called call)) {
+      return List.of();
+    }
+    return kept.stream()
+        .takeWhile(each -> !call.parent().isBefore(each.amendment.position()))
+        .filter(
+            each ->
+                each.amendment.position().equals(call.parent())
+                    && each.amendment.call().wasSentLive()
+                    && each.awaitedIndex() == call.index())
+        .toList();
+  }
+
+  boolean isEmpty() {
+    return lagging.isEmpty() && lanes.isEmpty();
+  }
+
+  /** The others wait for a call that is yet to run, so they will land above the clock. */
+  Position lowMark() {
+    return lagging.stream()
+        .map(kept -> kept.amendment.position())
+        .reduce(Position.END, Position::min);
+  }
+
+  private boolean apply(Kept kept) {
+    Message.Amendment amendment = kept.amendment;
+    Call call = amendment.call();
+    Position parent = amendment.position();
+    String input = amendment.withdrawn() ? null : call.input();
+    if (call.wasSentLive()) {
+      Action ran =
+          parts
+              .history()
+              .findLive(
+                  Terms.call(parent, call.index()),
+                  parent.clock(),
+                  action ->
+                      action.origin() instanceof Origin.Called origin
+                          && origin.parent().equals(parent)
+                          && origin.index() == call.index());
+      if (ran != null) {
+        queue.add(ran.position(), new Visit(List.of(), new Visit.Offer(input, null)));
+      }
+      return ran != null;
+    }
+    WaitingCalls.Waiting first = parts.waiting().first(kept.lane());
+    if (first != null
+        && first.delivery().origin() instanceof Origin.Called waiting
+        && kept.awaits(waiting)) {
+      return false;
+    }
+    Position position = parent.child(call.index(), call.identity(), predecessor(kept));
+    var origin =
+        new Origin.Called(kept.source, parent, call.name(), call.index(), amendment.depth());
+    int version = parts.executor().latestVersion(call.handler());
+    var created =
+        new Action(
+            position,
+            amendment.wallMicros(),
+            origin,
+            call.key(),
+            call.handler(),
+            version,
+            Run.CANCELLED);
+    queue.add(position, new Visit(List.of(), new Visit.Offer(input, created)));
+    return true;
+  }
+
+  /** Only calls that were still on their way when the parent ran can have run after it. */
+  private @Nullable Position predecessor(Kept kept) {
+    Delivery.Lane lane = kept.lane();
+    Position found = null;
+    for (long after = kept.amendment.position().clock() - 1; ; after = found.clock()) {
+      Action next =
+          parts
+              .history()
+              .findLive(
+                  Terms.lane(lane.source(), lane.key()),
+                  after,
+                  action ->
+                      action.origin() instanceof Origin.Called call
+                          && call.source() == lane.source()
+                          && action.key().equals(lane.key()));
+      if (next == null || !kept.awaits((Origin.Called) next.origin())) {
+        return found;
+      }
+      found = next.position();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Pairs up the parts of two runs of one action. */
+final class Differences {
+  private Differences() {}
+
+  interface Visitor<T> {
+    void visit(@Nullable T before, @Nullable T after);
+  }
+
+  interface RowVisitor {
+    void visit(RowRef row, @Nullable Write before, @Nullable Write after);
+  }
+
+  /** Visits the items that differ: first those that vanished, then the changed and new in order. */
+  static <T, K> void forEach(
+      List<T> before, List<T> after, Function<T, K> identity, Visitor<T> visitor) {
+    if (before.equals(after)) {
+      return;
+    }
+    var vanished = new LinkedHashMap<K, T>();
+    before.forEach(item -> vanished.put(identity.apply(item), item));
+    var earlier = new ArrayList<@Nullable T>(after.size());
+    after.forEach(item -> earlier.add(vanished.remove(identity.apply(item))));
+    vanished.values().forEach(item -> visitor.visit(item, null));
+    for (int i = 0; i < after.size(); i++) {
+      if (!after.get(i).equals(earlier.get(i))) {
+        visitor.visit(earlier.get(i), after.get(i));
+      }
+    }
+  }
+
+  /** Visits at least the rows that the two write differently. A dormant write is no write. */
+  static void forEachRow(Run before, Run after, RowVisitor visitor) {
+    forEach(
+        before.writes(),
+        after.writes(),
+        Write::row,
+        (old, write) ->
+            visitor.visit(
+                Objects.requireNonNull(old == null ? write : old).row(),
+                effective(old),
+                effective(write)));
+  }
+
+  private static @Nullable Write effective(@Nullable Write write) {
+    return write == null || write.dormant() ? null : write;
+  }
+}

@@ -1,0 +1,210 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.exec.Source;
+import dev.unpick.core.exec.Suspended;
+import dev.unpick.core.history.Terms;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Trigger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The data as an action sees it at its position in a draft. Wherever this epoch has changed
+ * nothing, what the published run saw still holds, and no history is searched.
+ */
+final class DraftSource implements Source {
+  /** Past this many reads, searching them for a hint costs more than the index. */
+  private static final int MAX_HINTS = 32;
+
+  private final Desk desk;
+  private final Action action;
+  private final Position position;
+  private final Reads published;
+
+  DraftSource(Desk desk, Revised stored) {
+    this.desk = desk;
+    action = stored.action();
+    position = action.position();
+    published = stored.current().reads();
+  }
+
+  private boolean isUntouched(RowRef row, long cells) {
+    return desk.drafts().lastChange(row, cells, position) == null;
+  }
+
+  @Override
+  public Value cell(RowRef row, int cell) {
+    if (published.rows().size() <= MAX_HINTS) {
+      for (Reads.Local read : published.rows()) {
+        if (Cells.has(read.mask(), cell)
+            && read.row().equals(row)
+            && isUntouched(row, Cells.bit(cell))) {
+          return read.values().get(cell);
+        }
+      }
+    }
+    return desk.values().before(row, cell, position);
+  }
+
+  @Override
+  public boolean atLeast(RowRef row, int cell, long floor) {
+    if (published.guards().size() <= MAX_HINTS) {
+      for (Reads.Guard guard : published.guards()) {
+        boolean implies = guard.held() ? floor <= guard.floor() : floor >= guard.floor();
+        if (implies
+            && guard.cell() == cell
+            && guard.row().equals(row)
+            && isUntouched(row, Cells.bit(cell))) {
+          return guard.held();
+        }
+      }
+    }
+    return cell(row, cell).count() >= floor;
+  }
+
+  @Override
+  public List<String> keys(int table, String from, String to, int limit) {
+    for (Reads.Scan scan : published.scans()) {
+      boolean covers = scan.to().compareTo(to) >= 0 || scan.keys().size() >= limit;
+      if (covers
+          && scan.table() == table
+          && scan.from().equals(from)
+          && isUntouched(Terms.range(table, from), Cells.EXISTENCE)) {
+        return scan.keys().stream().filter(key -> key.compareTo(to) < 0).limit(limit).toList();
+      }
+    }
+    return desk.parts()
+        .rows()
+        .pastKeys(
+            table,
+            from,
+            to,
+            limit,
+            row -> desk.values().before(row, 0, position).equals(Value.Flag.TRUE));
+  }
+
+  @Override
+  public Position readPoint(int partition, RowRef row) {
+    for (Reads.Remote read : action.run().reads().remotes()) {
+      if (!read.cited() && read.partition() == partition && read.row().equals(row)) {
+        return read.point();
+      }
+    }
+    return position;
+  }
+
+  @Override
+  public Value remote(int partition, RowRef row, Position point, int cell) {
+    Value recorded = null;
+    for (Reads.Remote read : published.remotes()) {
+      if (Cells.has(read.mask(), cell)
+          && read.partition() == partition
+          && read.point().equals(point)
+          && read.row().equals(row)) {
+        recorded = read.values().get(cell);
+      }
+    }
+    Value value = desk.remote().at(new RemoteValues.Cell(partition, row, cell), point, recorded);
+    if (value == null) {
+      desk.messenger().send(partition, new Message.Ask(position, row, Cells.bit(cell), point));
+      throw new Suspended();
+    }
+    return value;
+  }
+
+  @Override
+  public long serial(String sequence, String name) {
+    return desk.parts().serials().forReplay(action, sequence, name);
+  }
+
+  /** The first of some reads that would now come out differently, or null if they all hold. */
+  Trigger.@Nullable Read firstChange(Reads reads) {
+    int here = desk.parts().id();
+    for (Reads.Local read : reads.rows()) {
+      long changed = refresh(read).values().differences(read.values());
+      if (changed != 0) {
+        return new Trigger.Read(here, read.row(), Cells.first(changed), position);
+      }
+    }
+    for (Reads.Guard guard : reads.guards()) {
+      if (refresh(guard).held() != guard.held()) {
+        return new Trigger.Read(here, guard.row(), guard.cell(), position);
+      }
+    }
+    for (Reads.Scan scan : reads.scans()) {
+      String key =
+          firstDifference(
+              scan.keys(), keys(scan.table(), scan.from(), scan.to(), scan.keys().size() + 1));
+      if (key != null) {
+        return new Trigger.Read(here, new RowRef(scan.table(), key), 0, position);
+      }
+    }
+    return firstChange(reads.remotes());
+  }
+
+  Trigger.@Nullable Read firstChange(List<Reads.Remote> remotes) {
+    for (Reads.Remote read : remotes) {
+      long changed = refresh(read).values().differences(read.values());
+      if (changed != 0) {
+        return new Trigger.Read(read.partition(), read.row(), Cells.first(changed), read.point());
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String firstDifference(List<String> one, List<String> other) {
+    for (int i = 0; i < Math.min(one.size(), other.size()); i++) {
+      int order = one.get(i).compareTo(other.get(i));
+      if (order != 0) {
+        return order < 0 ? one.get(i) : other.get(i);
+      }
+    }
+    if (one.size() == other.size()) {
+      return null;
+    }
+    return one.size() > other.size() ? one.get(other.size()) : other.get(one.size());
+  }
+
+  /** The same reads, with what they would now see. */
+  Reads refresh(Reads reads) {
+    return new Reads(
+        reads.rows().stream().map(this::refresh).toList(),
+        reads.guards().stream().map(this::refresh).toList(),
+        reads.scans().stream()
+            .map(
+                scan ->
+                    new Reads.Scan(
+                        scan.table(),
+                        scan.from(),
+                        scan.to(),
+                        keys(scan.table(), scan.from(), scan.to(), Integer.MAX_VALUE)))
+            .toList(),
+        reads.remotes().stream().map(this::refresh).toList());
+  }
+
+  private Reads.Local refresh(Reads.Local read) {
+    return new Reads.Local(
+        read.row(), read.mask(), Cells.gather(read.mask(), cell -> cell(read.row(), cell)));
+  }
+
+  private Reads.Guard refresh(Reads.Guard guard) {
+    return new Reads.Guard(
+        guard.row(),
+        guard.cell(),
+        guard.floor(),
+        atLeast(guard.row(), guard.cell(), guard.floor()));
+  }
+
+  private Reads.Remote refresh(Reads.Remote read) {
+    return read.with(
+        read.mask(),
+        Cells.gather(
+            read.mask(), cell -> remote(read.partition(), read.row(), read.point(), cell)));
+  }
+}

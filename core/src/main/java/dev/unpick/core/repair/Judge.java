@@ -1,0 +1,249 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.exec.Program;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Limits;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.RunCodec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Trigger;
+import dev.unpick.model.history.Write;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what one action becomes in a replay: unchanged, cancelled, re-executed, or kept under a
+ * doubt. It changes nothing, so it can be suspended at any read and started again.
+ */
+final class Judge {
+  private final Desk desk;
+  private final Revised stored;
+  private final Action action;
+  private final Revision published;
+  private final @Nullable String offered;
+  private final Ruling.@Nullable Verdict verdict;
+  private final DraftSource source;
+  private Trigger trigger = new Trigger.Ruled();
+
+  /** The offered input is null if the action is a call that its parent has withdrawn. */
+  Judge(Desk desk, Revised stored, @Nullable String offered) {
+    this.desk = desk;
+    this.stored = stored;
+    this.offered = offered;
+    action = stored.action();
+    published =
+        Objects.requireNonNullElseGet(
+            stored.latest(),
+            () ->
+                new Revision(
+                    0, stored.offered(), null, action.run(), null, false, new Trigger.Ruled()));
+    verdict = desk.rulings().verdict(action.position(), published.verdict());
+    source = new DraftSource(desk, stored);
+  }
+
+  /** Null if the action stands as published. The earlier draft is returned if it still holds. */
+  @Nullable Revision judge(@Nullable Revision drafted) {
+    if (!Objects.equals(offered, published.offered())) {
+      trigger = new Trigger.Amended();
+    }
+    if (offered == null
+        || desk.rulings().revokes(action)
+        || (verdict != null && verdict.choice() == Ruling.Choice.UNDO)) {
+      return hasSameOrders(published) && published.run().isCancelled()
+          ? null
+          : revision(Run.CANCELLED, null, false);
+    }
+    if (hasSameOrders(published) && !published.run().isCancelled()) {
+      Trigger change = source.firstChange(published.run().reads());
+      if (change == null) {
+        return null;
+      }
+      trigger = change;
+    }
+    if (drafted != null
+        && hasSameOrders(drafted)
+        && !drafted.run().isCancelled()
+        && source.firstChange(drafted.run().reads()) == null) {
+      return drafted;
+    }
+    return verdict != null && !verdict.input().isEmpty()
+        ? replay(verdict.input(), true)
+        : replay(offered, false);
+  }
+
+  private boolean hasSameOrders(Revision revision) {
+    return Objects.equals(revision.offered(), offered)
+        && Objects.equals(revision.verdict(), verdict);
+  }
+
+  private Revision replay(String input, boolean replaced) {
+    if (!replaced && action.origin() instanceof Origin.Request && !action.run().isDone()) {
+      return stayRefused();
+    }
+    Run last = stored.lastExecuted();
+    List<Reads.Remote> citations = replaced ? List.of() : action.run().reads().citations();
+    boolean knownChanged = trigger instanceof Trigger.Read && stored.revisions().isEmpty();
+    if (!knownChanged
+        && !last.isCancelled()
+        && last.input().equals(input)
+        && last.reads().citations().equals(citations)
+        && source.firstChange(last.reads()) == null) {
+      return revision(last, null, false);
+    }
+    if (!replaced
+        && action.origin() instanceof Origin.Called call
+        && call.depth() > Limits.REPLAY_DEPTH) {
+      return doubt(
+          Doubt.Cause.TOO_DEEP,
+          "Over " + Limits.REPLAY_DEPTH + " calls in a row exist only in the replay",
+          input,
+          Reads.NONE);
+    }
+    Trigger.Read cited = source.firstChange(citations);
+    if (cited != null) {
+      trigger = cited;
+      return doubt(
+          Doubt.Cause.CITED_READ_CHANGED,
+          "Its author had read " + subject() + ", which has changed",
+          input,
+          Reads.NONE);
+    }
+    Program program = desk.parts().executor().load(action.handler(), action.version(), input);
+    if (program == null) {
+      return doubt(
+          Doubt.Cause.HANDLER_MISSING,
+          "Version " + action.version() + " of " + action.handler() + " is not loaded",
+          input,
+          Reads.NONE);
+    }
+    if (program.isFact() && last.isDone() && !desk.rulings().replaces(action.position())) {
+      return doubt(
+          Doubt.Cause.FACT_CHANGED,
+          "It records a fact, and what it saw has changed",
+          input,
+          Reads.NONE);
+    }
+    Run run = execute(program, input);
+    if (run.status() == Run.Status.FAILED && (last.isDone() || last.isCancelled())) {
+      return doubt(Doubt.Cause.NOW_THROWS, run.answer(), input, run.reads());
+    }
+    if (run.status() == Run.Status.REJECTED && last.isDone()) {
+      boolean missing =
+          program instanceof Program.Edit edit && edit.kind() != EditInput.Kind.INSERT;
+      return doubt(
+          missing ? Doubt.Cause.ROW_MISSING : Doubt.Cause.NOW_REJECTED,
+          run.answer(),
+          input,
+          run.reads());
+    }
+    return revision(
+        run.withCalls(place(run.calls())).withReads(input, run.reads().citing(citations)),
+        null,
+        false);
+  }
+
+  /** Its client was told no, and has acted on that. */
+  private Revision stayRefused() {
+    Run first = action.run();
+    Program program =
+        desk.parts().executor().load(action.handler(), action.version(), first.input());
+    Run run = program == null ? null : execute(program, first.input());
+    Reads reads = run == null ? source.refresh(first.reads()) : run.reads();
+    return revision(first.withReads(first.input(), reads), null, run != null && run.isDone());
+  }
+
+  private Run execute(Program program, String input) {
+    Run run = desk.parts().executor().run(action, input, program, source);
+    desk.tallies().countExecution();
+    return run;
+  }
+
+  /** Lines up a replay's calls with those that the first run sent live. */
+  private List<Call> place(List<Call> calls) {
+    if (calls.isEmpty()) {
+      return calls;
+    }
+    var sentLive = new HashMap<Long, Call>();
+    action.run().calls().forEach(call -> sentLive.put(call.identity(), call));
+    var lastLive = new HashMap<List<String>, Integer>();
+    var placed = new ArrayList<Call>(calls.size());
+    for (Call call : calls) {
+      Call live = sentLive.get(call.identity());
+      List<String> lane = List.of(call.service(), call.key());
+      if (live == null) {
+        placed.add(call.placed(call.index(), lastLive.getOrDefault(lane, Call.FIRST)));
+      } else {
+        placed.add(call.placed(live.index(), Call.LIVE));
+        lastLive.put(lane, live.index());
+      }
+    }
+    return placed;
+  }
+
+  /**
+   * Keeps the last real results. The reads become all that could settle the doubt: what that run
+   * saw, what the failed attempt saw, and whether the rows that it writes exist.
+   */
+  private Revision doubt(Doubt.Cause cause, String detail, String input, Reads attempted) {
+    Run last = stored.lastExecuted();
+    var writes = new ArrayList<Write>();
+    var existence = new ArrayList<Reads.Local>();
+    for (Write write : last.writes()) {
+      boolean dormant = false;
+      if (!write.isWholeRow()) {
+        Cells cells = Cells.of(source.cell(write.row(), 0));
+        existence.add(new Reads.Local(write.row(), Cells.EXISTENCE, cells));
+        dormant = !cells.exists();
+      }
+      writes.add(
+          new Write(
+              write.row(), write.setMask(), write.addMask(), write.values(), Cells.EMPTY, dormant));
+    }
+    Reads reads =
+        source
+            .refresh(last.reads())
+            .plus(attempted)
+            .plus(new Reads(existence, List.of(), List.of(), List.of()));
+    var bytes = new Encoder().text(input);
+    RunCodec.writeReads(bytes, reads);
+    long seen = Hashes.of(0, new String(bytes.toBytes(), StandardCharsets.ISO_8859_1));
+    boolean kept =
+        verdict != null && verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == seen;
+    Run run =
+        last.isCancelled()
+            ? Run.refused(Run.Status.FAILED, input, detail, reads)
+            : last.withWrites(writes).withReads(input, reads);
+    return revision(run, new Doubt(cause, subject(), detail, seen, kept), false);
+  }
+
+  private String subject() {
+    if (trigger instanceof Trigger.Read read) {
+      return desk.parts()
+          .catalog()
+          .ofPartition(read.partition())
+          .cellName(read.row().table(), read.cell());
+    }
+    return trigger instanceof Trigger.Ruled && published.doubt() != null
+        ? published.doubt().subject()
+        : "";
+  }
+
+  private Revision revision(Run run, @Nullable Doubt doubt, boolean wouldSucceed) {
+    return new Revision(
+        desk.rulings().repair(), offered, verdict, run, doubt, wouldSucceed, trigger);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Report;
+import dev.unpick.core.link.Links;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Sends an epoch's repair messages, and remembers their positions until the coordinator has heard
+ * of them from their receivers. An acknowledgement to this partition is not enough.
+ */
+final class Messenger {
+  private static final int MAX_SPANS = 32;
+
+  private final Links<Message> links;
+  private final Register<Map<Integer, Log>> logs;
+
+  private static final class Log {
+    long forgotten;
+    final List<Report.Span> spans = new ArrayList<>();
+  }
+
+  Messenger(Parts parts, int space, long epoch) {
+    links = new Links<>(parts.staging(), space, epoch, parts.post(), Message.CODEC);
+    logs =
+        parts
+            .staging()
+            .register(space, 'm', new Codec<>(Messenger::write, Messenger::read), new TreeMap<>());
+  }
+
+  Links<Message> links() {
+    return links;
+  }
+
+  void send(int to, Message message) {
+    long packet = links.send(to, message);
+    List<Report.Span> spans = logs.get().computeIfAbsent(to, _ -> new Log()).spans;
+    Position least = message.position();
+    if (!spans.isEmpty() && (spans.getLast().through() == packet || spans.size() == MAX_SPANS)) {
+      if (spans.getLast().through() == packet && !least.isBefore(spans.getLast().least())) {
+        return;
+      }
+      least = Position.min(least, spans.removeLast().least());
+    }
+    spans.add(new Report.Span(packet, least));
+    logs.set(logs.get());
+  }
+
+  void forget(Map<Integer, Long> reported) {
+    logs.get()
+        .forEach(
+            (to, log) -> {
+              long through = reported.getOrDefault(to, 0L);
+              while (!log.spans.isEmpty() && log.spans.getFirst().through() <= through) {
+                log.forgotten = log.spans.removeFirst().through();
+              }
+            });
+  }
+
+  Map<Integer, Report.Sent> sent() {
+    var sent = new TreeMap<Integer, Report.Sent>();
+    logs.get()
+        .forEach((to, log) -> sent.put(to, new Report.Sent(log.forgotten, List.copyOf(log.spans))));
+    return sent;
+  }
+
+  private static void write(Encoder out, Map<Integer, Log> logs) {
+    out.list(
+        logs.entrySet(),
+        (o, e) ->
+            o.number(e.getKey())
+                .number(e.getValue().forgotten)
+                .list(
+                    e.getValue().spans,
+                    (s, span) -> s.number(span.through()).position(span.least())));
+  }
+
+  private static Map<Integer, Log> read(Decoder in) {
+    var logs = new TreeMap<Integer, Log>();
+    for (int count = in.length(); count > 0; count--) {
+      var log = new Log();
+      logs.put(in.count(), log);
+      log.forgotten = in.number();
+      log.spans.addAll(in.list(i -> new Report.Span(i.number(), i.position())));
+    }
+    return logs;
+  }
+}

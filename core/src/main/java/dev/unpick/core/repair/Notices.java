@@ -1,0 +1,152 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Tells other partitions of changes to cells that they may have read, and hears the same from them.
+ */
+final class Notices {
+  private final Desk desk;
+  private final Parts parts;
+
+  /**
+   * Counters changed in this slice, and from where. One notice covers all of a counter's changes.
+   */
+  private final Map<RemoteValues.Cell, Position> counters = new LinkedHashMap<>();
+
+  Notices(Desk desk) {
+    this.desk = desk;
+    parts = desk.parts();
+  }
+
+  void cellsChanged(RowRef row, long cells, Position position) {
+    if (parts.readers().of(row.table()).isEmpty()) {
+      return;
+    }
+    for (long rest = cells; rest != 0; rest &= rest - 1) {
+      int cell = Cells.first(rest);
+      if (parts.schema().isCounter(row.table(), cell)) {
+        counters.merge(new RemoteValues.Cell(parts.id(), row, cell), position, Position::min);
+      } else {
+        Write write = desk.drafts().write(position, row);
+        Value value =
+            write != null && write.sets(cell)
+                ? write.values().get(cell)
+                : desk.values().before(row, cell, position);
+        tell(new Message.Notice(position, row, cell, nextSet(row, cell, position), value));
+      }
+    }
+  }
+
+  void answerChanged(Action action, Run before, Run after) {
+    boolean citable =
+        action.origin() instanceof Origin.Request
+            && action.run().isDone()
+            && !action.run().answer().isEmpty();
+    if (citable
+        && !parts.readers().of(RowRef.ANSWERS).isEmpty()
+        && !before.answerCells().equals(after.answerCells())) {
+      Position position = action.position();
+      tell(
+          new Message.Notice(
+              position,
+              RowRef.answerOf(position),
+              1,
+              Position.after(position.clock()),
+              after.answerCells().get(1)));
+    }
+  }
+
+  void flush() {
+    counters.forEach(
+        (cell, from) -> tell(new Message.Notice(from, cell.row(), cell.number(), present(), null)));
+    counters.clear();
+  }
+
+  /** A later read is told at the time that its cell is under repair, and its reader asks. */
+  private Position present() {
+    return Position.after(parts.clock().read());
+  }
+
+  private Position nextSet(RowRef row, int cell, Position after) {
+    Position at = after;
+    while ((at = parts.history().next(Terms.row(row), Terms.sets(Cells.bit(cell)), at)) != null) {
+      Write write = desk.drafts().write(at, row);
+      if (write != null && write.sets(cell)) {
+        return at;
+      }
+    }
+    return present();
+  }
+
+  private void tell(Message.Notice notice) {
+    for (int reader : parts.readers().of(notice.row().table())) {
+      desk.messenger().send(reader, notice);
+      desk.tallies().countMessage(reader);
+    }
+  }
+
+  void receive(int from, Message.Notice notice) {
+    RowRef row = notice.row();
+    long cell = Cells.bit(notice.cell());
+    desk.remote()
+        .assign(
+            new RemoteValues.Cell(from, row, notice.cell()),
+            notice.position().successor(),
+            notice.until(),
+            notice.value());
+    long lastLookup = notice.until().clock() + Limits.LOOKUP_AGE_MICROS;
+    desk.queue()
+        .follow(
+            new Visit.Cursor(Terms.remote(from, row, false), null, cell, lastLookup),
+            notice.position());
+    desk.queue()
+        .follow(
+            new Visit.Cursor(Terms.remote(from, row, true), null, cell, Visit.Cursor.ENDLESS),
+            notice.position());
+  }
+
+  /** Answers with every cell that is cheap to find, to save the asker a round trip for each. */
+  void receive(int from, Message.Ask ask) {
+    RowRef row = ask.row();
+    parts.readers().add(row.table(), from);
+    long cells = ask.cells();
+    Cells values;
+    if (row.table() == RowRef.ANSWERS) {
+      values = desk.draftedRun(Position.parse(row.key())).answerCells();
+    } else {
+      for (long rest = parts.schema().cells(row.table()); rest != 0; rest &= rest - 1) {
+        cells |=
+            parts.schema().isCounter(row.table(), Cells.first(rest)) ? 0 : Long.lowestOneBit(rest);
+      }
+      values = Cells.gather(cells, cell -> desk.values().before(row, cell, ask.point()));
+    }
+    desk.messenger()
+        .send(from, new Message.Answer(ask.position(), row, cells, ask.point(), values));
+  }
+
+  void receive(int from, Message.Answer answer) {
+    for (long rest = answer.cells(); rest != 0; rest &= rest - 1) {
+      int cell = Cells.first(rest);
+      desk.remote()
+          .assign(
+              new RemoteValues.Cell(from, answer.row(), cell),
+              answer.point(),
+              answer.point(),
+              answer.values().get(cell));
+    }
+    desk.queue().add(answer.position(), Visit.PLAIN);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Status;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The running counts behind a {@link Tally}. */
+final class Tallies {
+  private final Register<Tally> stored;
+  private final Map<String, Tally.Actions> actions;
+  private final Map<String, Tally.Outside> outside;
+  private final Map<Integer, Long> messages;
+  private long executions;
+  private long published;
+  private long wouldSucceed;
+
+  Tallies(Staging staging, int space) {
+    stored = staging.register(space, 't', Codec.json(Tally.class), Tally.EMPTY);
+    Tally tally = stored.get();
+    actions = new TreeMap<>(tally.actions());
+    outside = new TreeMap<>(tally.outside());
+    messages = new TreeMap<>(tally.messages());
+    executions = tally.executions();
+    published = tally.published();
+    wouldSucceed = tally.wouldSucceed();
+  }
+
+  /** Adds a draft, with a sign of 1, or takes it out again, with -1. */
+  void count(String handler, @Nullable Draft draft, int sign) {
+    if (draft == null || draft.revision() == null) {
+      return;
+    }
+    Status status = draft.revision().status();
+    Tally.Actions old = actions.getOrDefault(handler, new Tally.Actions(0, 0, 0));
+    actions.put(
+        handler,
+        new Tally.Actions(
+            old.undone() + (status == Status.UNDONE ? sign : 0),
+            old.reExecuted() + (status == Status.RE_EXECUTED ? sign : 0),
+            old.awaitingDecision() + (status == Status.AWAITING_DECISION ? sign : 0)));
+    wouldSucceed += draft.revision().wouldSucceed() ? sign : 0;
+    for (Draft.Forecast forecast : draft.forecasts()) {
+      Tally.Outside sum = outside.getOrDefault(forecast.kind(), new Tally.Outside(0, 0, 0, 0));
+      Tally.Outside fate = forecast.fate();
+      outside.put(
+          forecast.kind(),
+          new Tally.Outside(
+              sum.dropped() + sign * fate.dropped(),
+              sum.sent() + sign * fate.sent(),
+              sum.compensated() + sign * fate.compensated(),
+              sum.awaitingDecision() + sign * fate.awaitingDecision()));
+    }
+  }
+
+  void countMessage(int to) {
+    messages.merge(to, 1L, Long::sum);
+  }
+
+  void countExecution() {
+    executions++;
+  }
+
+  void countPublished() {
+    published++;
+  }
+
+  /** The counts as of the last {@link #flush}. */
+  Tally get() {
+    return stored.get();
+  }
+
+  void flush() {
+    actions.values().removeIf(count -> count.total() == 0);
+    var tally =
+        new Tally(
+            new TreeMap<>(actions),
+            new TreeMap<>(outside),
+            new TreeMap<>(messages),
+            executions,
+            published,
+            wouldSucceed);
+    if (!tally.equals(stored.get())) {
+      stored.set(tally);
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch of one repair in one partition. Until it is applied, it is a plan. */
+public final class Workspace {
+  private final Desk desk;
+  private final Parts parts;
+  private final Notices notices;
+  private final Amendments amendments;
+  private final Drafter drafter;
+  private final Publisher publisher;
+  private final Register<Boolean> applying;
+  private final Register<Position> frontier;
+
+  /** The latest notice that the frontier has not passed, or the start. */
+  private final Register<Position> latestNotice;
+
+  private int fence;
+  private long fencedUntil;
+  private boolean news = true;
+
+  Workspace(long epoch, Parts parts, Outbox outbox) {
+    int space = Spaces.ofEpoch(epoch);
+    this.parts = parts;
+    desk = Desk.open(epoch, parts);
+    notices = new Notices(desk);
+    amendments = new Amendments(parts, space, desk.queue());
+    drafter = new Drafter(desk, outbox, notices);
+    publisher = new Publisher(desk, outbox);
+    applying =
+        parts.staging().register(space, 'y', new Codec<>(Encoder::flag, Decoder::flag), false);
+    frontier = parts.staging().register(space, 'F', Codec.POSITION, Position.START);
+    latestNotice = parts.staging().register(space, 'N', Codec.POSITION, Position.START);
+  }
+
+  /** 0 until the coordinator's brief arrives. */
+  public long repair() {
+    return desk.rulings().repair();
+  }
+
+  public Drafts drafts() {
+    return desk.drafts();
+  }
+
+  Amendments amendments() {
+    return amendments;
+  }
+
+  boolean isApplying() {
+    return applying.get();
+  }
+
+  boolean isFinal(Position position) {
+    return position.isBefore(frontier.get());
+  }
+
+  boolean isFenced(long now) {
+    return now < fencedUntil;
+  }
+
+  /** Once a partition has been seen idle, only a repair message may make it active again. */
+  boolean isActive() {
+    return desk.rulings().count() == 0
+        || !desk.queue().isEmpty()
+        || !amendments.isEmpty()
+        || !latestNotice.get().equals(Position.START)
+        || !desk.drafts().firstUnpublished().equals(Position.END);
+  }
+
+  void drive(Directive.Drive drive, long horizon, long now) {
+    if (drive.brief() != null) {
+      desk.rulings().take(drive.brief(), horizon, desk.queue());
+      news = true;
+    }
+    desk.messenger().forget(drive.reported());
+    if (drive.applying() && !applying.get()) {
+      applying.set(true);
+      news = true;
+    }
+    if (frontier.get().isBefore(drive.frontier())) {
+      frontier.setLazily(drive.frontier());
+      if (!latestNotice.get().equals(Position.START) && isFinal(latestNotice.get())) {
+        latestNotice.set(Position.START);
+        news = true;
+      }
+    }
+    if (drive.applying() && isActive()) {
+      parts.clock().advance(drive.clock());
+    }
+    if (drive.fence() != fence) {
+      fence = drive.fence();
+      fencedUntil = now + drive.fenceMicros();
+    }
+  }
+
+  void receive(int from, Frame.Packet packet) {
+    desk.messenger().links().receive(from, packet, message -> receive(from, message));
+    news = true;
+  }
+
+  private void receive(int from, Message message) {
+    parts.clock().advance(message.position().clock());
+    switch (message) {
+      case Message.Amendment amendment -> amendments.receive(from, amendment);
+      case Message.Notice notice -> {
+        notices.receive(from, notice);
+        latestNotice.set(Position.max(latestNotice.get(), notice.position()));
+      }
+      case Message.Ask ask -> notices.receive(from, ask);
+      case Message.Answer answer -> notices.receive(from, answer);
+    }
+  }
+
+  void callRan(Delivery.Lane lane) {
+    if (!amendments.isEmpty()) {
+      amendments.callRan(lane);
+    }
+  }
+
+  void callsArrived() {
+    amendments.callsArrived();
+  }
+
+  void acknowledged(int by, long packet, long now) {
+    desk.messenger().links().acknowledged(by, packet, now);
+  }
+
+  /** One slice. Returns whether there is more to do. */
+  boolean work(long now) {
+    if (!hasWork()) {
+      return false;
+    }
+    int steps = parts.settings().sliceSteps();
+    publisher.work(steps, frontier.get(), now);
+    drafter.work(steps, frontier.get(), now);
+    news = true;
+    return hasWork();
+  }
+
+  private boolean hasWork() {
+    return desk.rulings().count() > 0
+        && (!desk.queue().isEmpty() || isFinal(desk.drafts().firstUnpublished()));
+  }
+
+  /** Whether an action's outside effects must wait. */
+  boolean holds(Position position) {
+    return desk.drafts().get(position) != null || desk.queue().contains(position);
+  }
+
+  /** Whether drafting has yet to get as far as a position. */
+  boolean isBehind(Position position) {
+    return !position.isBefore(desk.queue().firstPosition());
+  }
+
+  /** What a reader elsewhere must be told about some cells at a read point, if anything. */
+  Frame.@Nullable Suspicion suspicion(RowRef row, long cells, Position point) {
+    long wrong;
+    if (row.table() == RowRef.ANSWERS) {
+      wrong = desk.drafts().get(Position.parse(row.key())) == null ? 0 : cells;
+    } else {
+      wrong = desk.drafts().wrongCells(row, cells & parts.schema().cells(row.table()), point);
+    }
+    long awaited = desk.queue().awaitedCells(row) & cells;
+    return (wrong | awaited) == 0 ? null : new Frame.Suspicion(desk.epoch(), wrong, awaited);
+  }
+
+  Taint inspect(Reads reads, Function<Reads.Remote, List<Frame.Suspicion>> told) {
+    var taint = new Taint(this);
+    reads.rows().forEach(read -> inspect(taint, read.row(), read.mask()));
+    reads.guards().forEach(guard -> inspect(taint, guard.row(), Cells.bit(guard.cell())));
+    reads
+        .scans()
+        .forEach(scan -> inspect(taint, Terms.range(scan.table(), scan.from()), Cells.EXISTENCE));
+    for (Reads.Remote read : reads.remotes()) {
+      for (Frame.Suspicion suspicion : told.apply(read)) {
+        if (suspicion.epoch() == desk.epoch()) {
+          taint.awaited |= (suspicion.awaited() & read.mask()) != 0;
+          if ((suspicion.wrong() & read.mask()) != 0) {
+            taint.wrong = true;
+            taint.doubted.add(read.with(suspicion.wrong() & read.mask(), read.values()));
+          }
+        }
+      }
+      for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
+        Value seen = read.values().get(Cells.first(rest));
+        if (!seen.equals(
+            desk.remote()
+                .at(
+                    new RemoteValues.Cell(read.partition(), read.row(), Cells.first(rest)),
+                    read.point(),
+                    seen))) {
+          taint.wrong = true;
+          taint.staleReceipt |= read.cited();
+        }
+      }
+    }
+    return taint;
+  }
+
+  private void inspect(Taint taint, RowRef row, long cells) {
+    taint.wrong = taint.wrong || desk.drafts().wrongCells(row, cells, Position.END) != 0;
+    taint.awaited |= (desk.queue().awaitedCells(row) & cells) != 0;
+  }
+
+  /** Takes in a live action that saw wrong values. */
+  void join(Position position, Taint taint) {
+    for (Reads.Remote read : taint.doubted) {
+      for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
+        desk.remote()
+            .assign(
+                new RemoteValues.Cell(read.partition(), read.row(), Cells.first(rest)),
+                read.point(),
+                read.point(),
+                null);
+      }
+    }
+    desk.queue().add(position, Visit.PLAIN);
+  }
+
+  /** Returns whether the coordinator should hear of this epoch soon. */
+  boolean flush(long now) {
+    desk.messenger().links().flush(now);
+    if (news) {
+      desk.tallies().flush();
+    }
+    return news;
+  }
+
+  Report.Progress progress(long now) {
+    news = false;
+    Position lowMark = Position.min(desk.queue().firstPosition(), amendments.lowMark());
+    if (applying.get() && isActive()) {
+      lowMark = Position.min(lowMark, Position.before(parts.clock().advance(now) + 1));
+    }
+    return new Report.Progress(
+        desk.epoch(),
+        desk.rulings().count(),
+        applying.get(),
+        lowMark,
+        desk.drafts().firstUnpublished(),
+        desk.messenger().sent(),
+        desk.messenger().links().received(),
+        desk.tallies().get());
+  }
+}
