@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TestCluster {
   private static final int DEFAULT_PARTITIONS = 2;
+  private static final int PAGE = 100;
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final Determinism determinism = new Determinism();
@@ -190,6 +191,18 @@ public final class TestCluster {
 
   public RepairView show(RepairView repair) {
     return order(new Control.Show(repair.id()));
+  }
+
+  /** Every repair so far, automatic follow-ups included, oldest first. */
+  public List<RepairView> repairs() {
+    var all = new ArrayList<RepairView>();
+    List<RepairView> page;
+    do {
+      var next = new Control.ListRepairs(all.isEmpty() ? Long.MAX_VALUE : all.getLast().id(), PAGE);
+      page = expect(cluster.call(cluster.coordinator(), next), Reply.Repairs.class).repairs();
+      page.forEach(repair -> all.add(show(repair)));
+    } while (!page.isEmpty());
+    return all.reversed();
   }
 
   /** Runs until a repair is done and its compensations have stopped flowing. */

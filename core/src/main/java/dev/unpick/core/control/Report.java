@@ -1,5 +1,6 @@
 package dev.unpick.core.control;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
@@ -49,6 +50,7 @@ public record Report(
       Map<Integer, Sent> sent,
       Map<Integer, Long> received,
       Tally tally) {
+    @JsonIgnore
     public boolean isIdle() {
       return lowMark.equals(Position.END);
     }

@@ -39,6 +39,7 @@ final class Audit {
   private final BiFunction<Handler<?>, Long, Presence> presence;
   private final Findings findings;
   private final Map<SerialBlock, Long> issuedSerials = new HashMap<>();
+  private final Map<List<Object>, Long> replayedSerials = new HashMap<>();
   private final Map<Place, Long> closureCells = new HashMap<>();
   private long actions;
   private long changedActions;
@@ -95,7 +96,7 @@ final class Audit {
   }
 
   private boolean readsAreRight(Subject subject, Run held, Judgement right) {
-    if (right.run().isCancelled() && right.cause() == null) {
+    if (right.run().isCancelled()) {
       return true;
     }
     boolean seesTheReplay =
@@ -185,7 +186,13 @@ final class Audit {
       var block = new SerialBlock(service, serial.sequence(), serial.number() / Long.SIZE);
       long bit = 1L << (serial.number() % Long.SIZE);
       long issued = issuedSerials.getOrDefault(block, 0L);
-      unique &= (issued & bit) == 0;
+      // A replay-only call that moves among its siblings is a new action with the old numbers.
+      Action action = subject.action();
+      Long holder =
+          action.position().isLive()
+              ? null
+              : replayedSerials.put(List.of(service, serial), action.random(""));
+      unique &= (issued & bit) == 0 || Objects.equals(holder, action.random(""));
       issuedSerials.put(block, issued | bit);
     }
     return unique;

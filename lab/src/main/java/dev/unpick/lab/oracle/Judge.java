@@ -17,7 +17,6 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -112,15 +111,13 @@ final class Judge {
     }
     Handler<?> handler = handler(subject);
     boolean isFact = handler != null && handler.isFact();
-    return isFact && !last.isCancelled() && !isNewlyReplaced(subject) ? Cause.FACT_CHANGED : null;
+    return isFact && last.isDone() && !isNewlyReplaced(subject) ? Cause.FACT_CHANGED : null;
   }
 
   /** Whoever replaces a fact's input vouches for it as the world then is, but not for ever. */
   private boolean isNewlyReplaced(Subject subject) {
-    Ruling.Verdict verdict = rulings.verdict(subject.id());
-    Revision previous = subject.earlier().latest();
-    return chose(verdict, Choice.REPLACE)
-        && (previous == null || !Objects.equals(previous.verdict(), verdict));
+    Revision latest = subject.recorded().latest();
+    return latest != null && rulings.replaces(latest.repair(), subject.id());
   }
 
   private @Nullable Cause causeAfterRunning(Subject subject, Run last, Run run, String input) {
@@ -135,6 +132,9 @@ final class Judge {
 
   /** The last real run's results, with its writes to rows that are not there made dormant. */
   private Run keep(Subject subject, Run last, String input) {
+    if (last.isCancelled()) {
+      return Run.refused(Run.Status.FAILED, input, "", Reads.NONE);
+    }
     Rows rows = world.rows(subject.partition());
     var writes = new ArrayList<Write>();
     for (Write write : last.writes()) {

@@ -8,12 +8,17 @@ import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The rulings in force after the repairs that are done. */
 final class Rulings {
+  private record Replacement(long repair, ActionId action) {}
+
+  private final Set<Replacement> replacements = new HashSet<>();
   private final List<Ruling.Revoke> revocations = new ArrayList<>();
   private final Map<ActionId, Ruling.Verdict> verdicts = new HashMap<>();
   private final Map<Long, Long> orders = new HashMap<>();
@@ -25,16 +30,24 @@ final class Rulings {
         .forEach(
             repair -> {
               orders.put(repair.id(), repair.order());
-              repair.rulings().forEach(this::add);
+              repair.rulings().forEach(ruling -> add(repair.id(), ruling));
             });
   }
 
-  private void add(Ruling ruling) {
+  private void add(long repair, Ruling ruling) {
     switch (ruling) {
       case Ruling.Revoke revoke -> revocations.add(revoke);
       case Ruling.Reinstate(String principal) ->
           revocations.removeIf(revoke -> revoke.principal().equals(principal));
-      case Ruling.Verdict verdict -> verdicts.merge(verdict.action(), verdict, Rulings::supersede);
+      case Ruling.Verdict verdict -> {
+        verdicts.merge(verdict.action(), verdict, Rulings::supersede);
+        var replacement = new Replacement(repair, verdict.action());
+        if (verdict.choice() == Ruling.Choice.REPLACE) {
+          replacements.add(replacement);
+        } else if (verdict.choice() == Ruling.Choice.UNDO) {
+          replacements.remove(replacement);
+        }
+      }
     }
   }
 
@@ -62,6 +75,11 @@ final class Rulings {
 
   Ruling.@Nullable Verdict verdict(ActionId action) {
     return verdicts.isEmpty() ? null : verdicts.get(action);
+  }
+
+  /** Whether this very repair gave the action a new input. */
+  boolean replaces(long repair, ActionId action) {
+    return replacements.contains(new Replacement(repair, action));
   }
 
   /** A repair's place among those that are done, from 1, or 0 if it is not done. */

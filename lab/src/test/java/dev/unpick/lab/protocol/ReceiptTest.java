@@ -1,0 +1,83 @@
+package dev.unpick.lab.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Status;
+import dev.unpick.testkit.Network;
+import dev.unpick.testkit.RefusedException;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** Taint must not escape through what a person read before a repair and acts on after it. */
+final class ReceiptTest extends ThreeDepots {
+  @Test
+  void aReceiptFromBeforeARepairIsRefusedIfItIsWrong() {
+    bot.set(north.value, "a", 9L);
+    ann.read(north.value, "a");
+    unpick.revoke("bot");
+
+    assertRefused(Problem.STALE_RECEIPT, () -> ann.set(south.value, "a", 9L));
+  }
+
+  @Test
+  void aReceiptFromBeforeARepairPassesIfItIsStillRight() {
+    bot.set(north.value, "a", 9L);
+    ann.read(north.value, "b");
+    unpick.revoke("bot");
+
+    ann.set(south.value, "a", 2L);
+
+    assertThat(unpick.get(south.value, "a")).isEqualTo(2);
+  }
+
+  @Test
+  void anIdlePartitionRefusesAStaleReceipt_evenBeforeItHearsThatTheRepairIsDone() {
+    ann.read(north.value, "b");
+    ann.set(south.value, "b", 2L);
+    bot.set(north.value, "a", 9L);
+    ann.read(north.value, "a");
+    Network.Hold reports = cut(group(east), cluster.coordinator());
+    RepairView repair = unpick.startRevoking("bot");
+    pass(500);
+    reports.release();
+    Network.Hold news = cut(cluster.coordinator(), group(south));
+    pass(1000);
+
+    // Either way is safe, as the oracle checks: refusing the edit, or taking it into the repair.
+    boolean wasDone = stateOf(repair) == RepairView.State.DONE;
+    try {
+      ann.set(south.value, "a", 9L);
+      assertThat(wasDone).as("an edit on a stale receipt after the end").isFalse();
+    } catch (RefusedException refusal) {
+      assertThat(refusal.problem()).isEqualTo(Problem.STALE_RECEIPT);
+    }
+    news.release();
+    unpick.finish(repair);
+  }
+
+  @Test
+  void aReceiptOlderThanTheReadersRegistrationIsCheckedWithItsSource() {
+    bot.set(north.value, "a", 9L);
+    ann.read(north.value, "a");
+    RepairView plan = unpick.plan("bot");
+    Reply.Done edit = ann.set(east.value, "a", 9L);
+
+    unpick.apply(plan);
+
+    assertThat(unpick.status(edit.action())).contains(Status.AWAITING_DECISION);
+  }
+
+  @Test
+  void aHandlersAnswerIsAReadToo() {
+    bot.set(north.value, "a", 9L);
+    Reply.Done answer = ann.call(north.mirror, A);
+    Reply.Done edit = ann.cite(Objects.requireNonNull(answer.receipt())).set(south.value, "a", 9L);
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.status(edit.action())).contains(Status.AWAITING_DECISION);
+  }
+}
