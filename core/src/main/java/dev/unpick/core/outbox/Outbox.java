@@ -18,6 +18,7 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.time.Duration;
@@ -78,6 +79,13 @@ public final class Outbox {
         new Reconciler(service, book, listings, lanes, new Results(service, host), releasedEpoch);
     dispatcher = new Dispatcher(settings, book, lanes, reconciler, host);
     desk = new Desk(service, book, listings, reconciler);
+  }
+
+  /** The outbox in a store that nothing else is using, for its listings and counts alone. */
+  public static Outbox reading(Store store, Catalog catalog, int partition) {
+    var settings = Settings.defaults("");
+    var staging = new Staging(store, 0, settings.cacheEntries());
+    return new Outbox(staging, catalog, partition, settings, new NoHost());
   }
 
   /** A live action has requested effects. */

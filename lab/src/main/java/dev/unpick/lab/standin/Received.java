@@ -8,6 +8,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Service;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -24,6 +25,13 @@ public record Received(
     String reference,
     String payload,
     List<String> amends) {
+  /** The order in which one effect's operations were opened. */
+  static final Comparator<Received> BY_OPERATION =
+      Comparator.comparingInt(
+          request ->
+              Integer.parseInt(
+                  request.key, request.key.lastIndexOf('.') + 1, request.key.length(), 10));
+
   public static Received of(Attempt attempt, long nowMicros) {
     return new Received(
         nowMicros,

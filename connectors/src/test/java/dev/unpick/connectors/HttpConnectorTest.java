@@ -1,0 +1,144 @@
+package dev.unpick.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.Attempt.Verb;
+import dev.unpick.model.api.Outcome;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpConnectorTest {
+  private static final int HANG_UP = 0;
+  private static final int STALL_IN_THE_BODY = 1;
+  private static final Map<String, BigDecimal> PAYLOAD = Map.of("postage", new BigDecimal("1.10"));
+
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/v1/";
+  private final Sender sender = new Sender(new ConnectorConfig.Http(URI.create(url), "SECRET", 20));
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+  private volatile int status = 200;
+  private volatile String body = "{}";
+  private volatile String retryAfter = "soon";
+
+  HttpConnectorTest() throws IOException {
+    server.createContext("/", this::serve);
+    server.start();
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    requests.add(
+        String.join(
+            " ",
+            exchange.getRequestMethod(),
+            exchange.getRequestURI().toString(),
+            exchange.getRequestHeaders().getFirst("Authorization"),
+            exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+            new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+    exchange.getResponseHeaders().set("Location", url + "elsewhere");
+    exchange.getResponseHeaders().set("Retry-After", retryAfter);
+    if (status == STALL_IN_THE_BODY) {
+      exchange.sendResponseHeaders(200, 100);
+      exchange.getResponseBody().flush();
+      return;
+    }
+    if (status != HANG_UP) {
+      exchange.sendResponseHeaders(status, body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+    exchange.close();
+  }
+
+  @AfterEach
+  void stop() {
+    sender.close();
+    server.stop(0);
+  }
+
+  @Test
+  void requestsFollowTheContractAndAReferenceNeverReachesTheAddress() {
+    sender.attempt(Verb.SEND, "../x", PAYLOAD);
+    sender.attempt(Verb.VOID, "p", PAYLOAD, "k0");
+    sender.attempt(Verb.LOOK_UP, "p", PAYLOAD);
+
+    assertThat(requests)
+        .containsExactly(
+            """
+            POST /v1/thing Bearer s3 k1 {"reference":"../x","payload":{"postage":1.10},"amends":[]}\
+            """,
+            """
+            POST /v1/thing/k0/void Bearer s3 k1 \
+            {"reference":"p","payload":{"postage":1.10},"amends":["k0"]}\
+            """,
+            "GET /v1/thing/k1 Bearer s3 null ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SEND, 201, DONE",
+    "SEND, 202, PENDING",
+    "SEND, 422, REFUSED",
+    "SEND, 401, NOT_SENT",
+    "SEND, 404, NOT_SENT",
+    "SEND, 429, NOT_SENT",
+    "SEND, 409, UNKNOWN",
+    "SEND, 503, UNKNOWN",
+    "SEND, 307, UNKNOWN",
+    "SEND, 0, UNKNOWN",
+    "LOOK_UP, 404, NOT_FOUND",
+    "LOOK_UP, 400, NOT_SENT",
+  })
+  void eachAnswerHasOneMeaningAndNoRequestIsRepeated(Verb verb, int code, Outcome.Kind expected) {
+    // The first request leaves a kept-alive connection, where libraries are keenest to retry.
+    sender.attempt(Verb.SEND, "p", PAYLOAD);
+    status = code;
+
+    assertThat(sender.attempt(verb, "p", PAYLOAD).kind()).isEqualTo(expected);
+    assertThat(requests).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 7", "'Tue, 01 Jan 2030 00:01:00 GMT', 60", "999999999999999999, 86400", "-1, 0"})
+  void retryAfterIsSecondsOrADate(String header, long seconds) {
+    status = 429;
+    retryAfter = header;
+
+    assertThat(sender.attempt(Verb.SEND, "p", PAYLOAD).retryAfterMicros())
+        .isEqualTo(seconds * 1_000_000);
+  }
+
+  @Test
+  void anAnswerThatIsHugeOrNeverEndsIsUnknown() {
+    body = "x".repeat(Limits.INPUT_CHARS);
+    assertThat(sender.attempt(Verb.SEND, "p", PAYLOAD).kind()).isEqualTo(Outcome.Kind.UNKNOWN);
+    status = STALL_IN_THE_BODY;
+    try (var hasty = new Sender(new ConnectorConfig.Http(URI.create(url), null, 2))) {
+      assertThat(hasty.attempt(Verb.SEND, "p", PAYLOAD).kind()).isEqualTo(Outcome.Kind.UNKNOWN);
+    }
+  }
+
+  @Test
+  void nothingLeavesWithoutAServerOrTime() throws IOException {
+    URI nowhere = URI.create("http://127.0.0.1:" + Sender.closedPort());
+    try (var down = new Sender(ConnectorConfig.Http.of(nowhere))) {
+      assertThat(down.attempt(Verb.SEND, "p", PAYLOAD).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
+    }
+    assertThat(sender.late().attempt(Verb.SEND, "p", PAYLOAD).kind())
+        .isEqualTo(Outcome.Kind.NOT_SENT);
+    assertThat(requests).isEmpty();
+  }
+}

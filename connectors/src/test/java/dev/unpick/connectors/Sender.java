@@ -1,0 +1,61 @@
+package dev.unpick.connectors;
+
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Outcome;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One connector, on a clock that stands still. */
+final class Sender implements AutoCloseable {
+  static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
+
+  private final Connectors connectors;
+  private long deadlineMicros = NOW.plusSeconds(10).toEpochMilli() * 1000;
+
+  Sender(ConnectorConfig config) {
+    connectors =
+        Connectors.open(Map.of("out", config), Map.of("SECRET", "s3"), InstantSource.fixed(NOW));
+  }
+
+  static int closedPort() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  Sender late() {
+    deadlineMicros = NOW.minusSeconds(1).toEpochMilli() * 1000;
+    return this;
+  }
+
+  Outcome attempt(Attempt.Verb verb, String reference, Object payload, String... amends) {
+    var attempt =
+        new Attempt(
+            EffectId.parse("1-5:it"),
+            1,
+            verb,
+            new Attempt.Outside("out"),
+            "thing",
+            "k1",
+            reference,
+            Json.write(payload),
+            List.of(amends),
+            deadlineMicros);
+    var outcome = new CompletableFuture<Outcome>();
+    connectors.dispatch(attempt, report -> outcome.complete(report.outcome()));
+    return outcome.join();
+  }
+
+  @Override
+  public void close() {
+    connectors.close();
+  }
+}

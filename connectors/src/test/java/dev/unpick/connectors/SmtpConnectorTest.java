@@ -1,0 +1,175 @@
+package dev.unpick.connectors;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.icegreen.greenmail.junit5.GreenMailExtension;
+import com.icegreen.greenmail.util.ServerSetupTest;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.sdk.Mail;
+import jakarta.mail.internet.MimeMessage;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SmtpConnectorTest {
+  private static final Mail MAIL = new Mail("Your invoice", "It is 10.");
+
+  @RegisterExtension
+  static final GreenMailExtension SERVER =
+      new GreenMailExtension(ServerSetupTest.SMTP.dynamicPort());
+
+  private static Sender to(int port) {
+    return new Sender(ConnectorConfig.Smtp.of("127.0.0.1", port, "Shop <shop@example.com>"));
+  }
+
+  private static Outcome.Kind send(Sender sender) {
+    return sender.attempt(Attempt.Verb.SEND, "ann@example.com", MAIL).kind();
+  }
+
+  @Test
+  void usersTextStaysText() throws Exception {
+    var mail = new Mail("Grüße\r\nBcc: eve@example.com", "£10\r\n.\r\nRCPT TO:<eve@example.com>");
+    try (Sender sender = to(SERVER.getSmtp().getPort())) {
+      assertThat(sender.attempt(Attempt.Verb.SEND, "ann@example.com", mail, "k0").kind())
+          .isEqualTo(Outcome.Kind.DONE);
+    }
+
+    assertThat(SERVER.getReceivedMessages()).hasSize(1);
+    MimeMessage received = SERVER.getReceivedMessages()[0];
+    assertThat(received.getSubject()).isEqualTo("Grüße Bcc: eve@example.com");
+    assertThat(received.getHeader("Bcc")).isNull();
+    assertThat(received.getContent().toString().strip()).isEqualTo(mail.body());
+    assertThat(received.getMessageID()).isEqualTo("<k1@example.com>");
+    assertThat(received.getHeader("References")).containsExactly("<k0@example.com>");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "ann",
+        "ann@example.com, eve@example.com",
+        "all:ann@example.com,eve@example.com;",
+        "\"a\r\n RCPT TO:<eve@example.com>\"@example.com"
+      })
+  void anythingButOneAddressIsRefused(String reference) {
+    try (Sender sender = to(SERVER.getSmtp().getPort())) {
+      assertThat(sender.attempt(Attempt.Verb.SEND, reference, MAIL).kind())
+          .isEqualTo(Outcome.Kind.REFUSED);
+    }
+    assertThat(SERVER.getReceivedMessages()).isEmpty();
+  }
+
+  @Test
+  void nothingLeavesWithoutAServerOrEncryptionOrTime() throws IOException {
+    int port = SERVER.getSmtp().getPort();
+    var needsTls =
+        new ConnectorConfig.Smtp(
+            "127.0.0.1",
+            port,
+            "shop@example.com",
+            ConnectorConfig.Security.STARTTLS,
+            null,
+            null,
+            1);
+    try (Sender down = to(Sender.closedPort());
+        Sender plain = new Sender(needsTls);
+        Sender late = to(port).late()) {
+      assertThat(new Outcome.Kind[] {send(down), send(plain), send(late)})
+          .containsOnly(Outcome.Kind.NOT_SENT);
+    }
+    assertThat(SERVER.getReceivedMessages()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MAIL, hang up, NOT_SENT",
+    "MAIL, 530 Log in first, NOT_SENT",
+    "RCPT, 450 Greylisted, NOT_SENT",
+    "RCPT, 550 No such user, REFUSED",
+    "DATA, hang up, NOT_SENT",
+    "., 451 Try later, NOT_SENT",
+    "., 554 Spam, REFUSED",
+    "., hang up, UNKNOWN",
+    "., garbage, UNKNOWN",
+  })
+  void onlySilenceAfterTheDotIsUnknown(String command, String reply, Outcome.Kind expected)
+      throws IOException {
+    try (var server = new Scripted(command, reply, Integer.MAX_VALUE);
+        Sender sender = to(server.listener.getLocalPort())) {
+      assertThat(send(sender)).isEqualTo(expected);
+      assertThat(server.connections).hasValue(1);
+    }
+  }
+
+  @Test
+  void aConnectionIsReusedAndReplacedOnceTheServerHasClosedIt() throws IOException {
+    try (var server = new Scripted("none", "", 3);
+        Sender sender = to(server.listener.getLocalPort())) {
+      for (int mail = 0; mail < 5; mail++) {
+        assertThat(send(sender)).isEqualTo(Outcome.Kind.DONE);
+      }
+      assertThat(server.connections).hasValue(2);
+      assertThat(server.mails).hasValue(5);
+    }
+  }
+
+  /** Says yes to all but one command. */
+  private static final class Scripted implements AutoCloseable {
+    final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    final AtomicInteger connections = new AtomicInteger();
+    final AtomicInteger mails = new AtomicInteger();
+
+    Scripted(String command, String reply, int mailsPerConnection) throws IOException {
+      Thread.ofVirtual()
+          .start(
+              () -> {
+                while (!listener.isClosed()) {
+                  try (Socket socket = listener.accept()) {
+                    connections.incrementAndGet();
+                    converse(socket, command, reply, mailsPerConnection);
+                  } catch (IOException _) {
+                    // The test has ended, or the sender has hung up.
+                  }
+                }
+              });
+    }
+
+    private void converse(Socket socket, String command, String reply, int limit)
+        throws IOException {
+      var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      String answer = "220 Hello";
+      for (int taken = 0; !answer.equals("hang up"); ) {
+        socket.getOutputStream().write((answer + "\r\n").getBytes(US_ASCII));
+        String line = taken == limit ? null : in.readLine();
+        while (answer.startsWith("354") && line != null && !line.equals(".")) {
+          line = in.readLine();
+        }
+        if (line == null) {
+          return;
+        }
+        if (line.equals(".")) {
+          taken++;
+          mails.incrementAndGet();
+        }
+        answer = line.startsWith(command) ? reply : line.equals("DATA") ? "354 Go on" : "250 OK";
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      listener.close();
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package dev.unpick.core.outbox;
+
+import static dev.unpick.core.outbox.Rig.CHARGE;
+import static dev.unpick.core.outbox.Rig.FAX;
+import static dev.unpick.core.outbox.Rig.LABEL;
+import static dev.unpick.core.outbox.Rig.MAIL;
+import static dev.unpick.core.outbox.Rig.effect;
+import static dev.unpick.core.outbox.Rig.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Attempt.Verb;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What repairs do to effects in each state, with the races that a whole cluster seldom shows. */
+class CompensationTest {
+  private static final Outcome DONE = Outcome.done("");
+
+  private final Rig rig = new Rig();
+
+  @Test
+  void aHeldEffectWaitsAndGoesOutUnchangedIfItsActionIsCleared() {
+    EffectId id = rig.request(effect(MAIL, "ann", "12"));
+    rig.underRepair.add(id.action().position());
+    assertThat(rig.soon()).isEmpty();
+    rig.restart();
+    assertThat(rig.soon()).isEmpty();
+    rig.underRepair.clear();
+
+    assertThat(text(rig.next().payload())).isEqualTo("12");
+  }
+
+  @Test
+  void aCorrectedPayloadNeverReusesTheKeyOfTheWrongOne() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "12"));
+    Attempt wrong = rig.next();
+    rig.repair(id, effect(CHARGE, "ann", "10"));
+    rig.answer(wrong, Outcome.notSent("down", 0));
+    Attempt right = rig.next();
+    rig.answer(right, DONE);
+
+    assertThat(right.key()).isNotEqualTo(wrong.key());
+    assertThat(text(right.payload())).isEqualTo("10");
+    assertThat(rig.view(id).status()).isEqualTo(Status.RE_EXECUTED);
+  }
+
+  @Test
+  void anAttemptInDoubtIsResolvedBeforeItIsVoided() {
+    EffectId id = rig.request(effect(LABEL, "p1", "far"));
+    Attempt booking = rig.next();
+    rig.repair(id, null);
+    assertThat(rig.soon()).isEmpty();
+    rig.answer(booking, Outcome.unknown("lost"));
+    Attempt lookUp = rig.next();
+    rig.answer(lookUp, Outcome.done("{\"tracking\":\"T\"}"));
+    Attempt voiding = rig.next();
+    rig.answer(voiding, DONE);
+
+    assertThat(List.of(lookUp.verb(), voiding.verb())).containsExactly(Verb.LOOK_UP, Verb.VOID);
+    assertThat(voiding.amends()).containsExactly(booking.key());
+    assertThat(rig.view(id).status()).isEqualTo(Status.COMPENSATED);
+    assertThat(rig.resultInputs).isEmpty();
+  }
+
+  @Test
+  void aRepeatedReportOfTheSendDoesNotConfirmItsReversal() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "12"));
+    Attempt send = rig.next();
+    rig.answer(send, DONE);
+    rig.repair(id, null);
+    rig.next();
+    rig.answer(send, DONE);
+
+    assertThat(rig.view(id).status()).isEqualTo(Status.PENDING);
+  }
+
+  @Test
+  void aRebookingChangesTheResultOnceEvenIfThatHasNotRunYet() {
+    EffectId id = rig.delivered(effect(LABEL, "p1", "far"));
+    rig.repair(id, effect(LABEL, "p1", "near"));
+    rig.answer(rig.next(), DONE);
+    rig.answer(rig.next(), Outcome.done("{\"tracking\":\"T1\"}"));
+    rig.restart();
+    assertThat(rig.outbox.awaitedResults()).isOne();
+    rig.runResults();
+
+    assertThat(rig.outbox.awaitedResults()).isZero();
+    assertThat(rig.resultInputs)
+        .containsExactly("{\"parcel\":17,\"reference\":\"p1\",\"tracking\":\"T0\"}");
+    assertThat(rig.verdicts)
+        .extracting(Ruling.Verdict::input)
+        .containsExactly("{\"parcel\":17,\"reference\":\"p1\",\"tracking\":\"T1\"}");
+  }
+
+  @Test
+  void aVoidThatIsPendingForWeeksHoldsUpNothingAndCountsOnlyOnceConfirmed() {
+    EffectId id = rig.delivered(effect(LABEL, "p1", "far"));
+    rig.runResults();
+    rig.repair(id, null);
+    rig.answer(rig.next(), Outcome.pending(0));
+    for (int day = 0; day < 35; day++) {
+      for (Attempt poll : rig.after(Duration.ofDays(1))) {
+        assertThat(poll.verb()).isEqualTo(Verb.LOOK_UP);
+        rig.answer(poll, Outcome.pending(0));
+      }
+    }
+    assertThat(rig.view(id).status()).isEqualTo(Status.PENDING);
+    assertThat(rig.outbox.unanswered() + rig.outbox.awaitedResults()).isZero();
+    assertThat(rig.verdicts).isEmpty();
+
+    rig.answer(rig.after(Duration.ofDays(1)).getFirst(), DONE);
+    assertThat(rig.view(id).status()).isEqualTo(Status.COMPENSATED);
+    assertThat(rig.verdicts).extracting(Ruling.Verdict::choice).containsExactly(Ruling.Choice.UNDO);
+  }
+
+  @Test
+  void correctionsWaitForTheFollowUpsAndMergeByRecipient() {
+    EffectId one = rig.delivered(effect(MAIL, "ann", "a"));
+    EffectId two = rig.delivered(effect(MAIL, "ann", "b"));
+    EffectId other = rig.delivered(effect(MAIL, "bob", "c"));
+    rig.repair++;
+    rig.revise(one, effect(MAIL, "ann", "A"));
+    rig.revise(other, effect(MAIL, "bob", "C"));
+    assertThat(rig.soon()).isEmpty();
+    rig.repair(two, null);
+    List<Attempt> corrections = rig.soon();
+    corrections.forEach(attempt -> rig.answer(attempt, DONE));
+
+    assertThat(corrections)
+        .map(attempt -> text(attempt.payload()))
+        .containsExactly("a>A,b>null", "c>C");
+    assertThat(rig.outbox.counts(1)).isEqualTo(Map.of("mail", Map.of(Status.COMPENSATED, 2L)));
+    assertThat(rig.outbox.unanswered()).isZero();
+  }
+
+  @Test
+  void aLaterRepairStartsFromWhatTheReceiverHoldsNow() {
+    EffectId id = rig.delivered(effect(MAIL, "ann", "12"));
+    rig.repair(id, effect(MAIL, "ann", "10"));
+    rig.answer(rig.next(), DONE);
+    rig.repair(id, effect(MAIL, "ann", "11"));
+    rig.repair(id, effect(MAIL, "ann", "9"));
+
+    assertThat(text(rig.next().payload())).isEqualTo("10>9");
+  }
+
+  @Test
+  void aMailToTheWrongPersonIsWithdrawnAndSentToTheRightOne() {
+    EffectId id = rig.delivered(effect(MAIL, "ann", "12"));
+    rig.repair(id, effect(MAIL, "bob", "12"));
+    Attempt withdrawal = rig.next();
+    rig.answer(withdrawal, DONE);
+
+    assertThat(List.of(withdrawal, rig.next()))
+        .map(attempt -> attempt.reference() + " " + text(attempt.payload()))
+        .containsExactly("ann 12>null", "bob 12");
+  }
+
+  @Test
+  void aReversalThatThrowsBlocksNoOther() {
+    EffectId poison = rig.delivered(effect(CHARGE, "ann", "poison"));
+    EffectId sound = rig.delivered(effect(CHARGE, "ann", "12"));
+    rig.repair(poison, null);
+    rig.revise(sound, null);
+
+    assertThat(text(rig.next().payload())).isEqualTo("-12");
+    assertThat(rig.view(poison).cause()).isEqualTo(Cause.COMPENSATION_THREW);
+    assertThat(rig.view(poison).note()).contains("no opposite");
+  }
+
+  @Test
+  void aRefusedVoidIsTriedAgainUnderANewKeyAndItsStatusDoesNotFall() {
+    EffectId id = rig.delivered(effect(LABEL, "p1", "far"));
+    rig.repair(id, null);
+    Attempt refused = rig.next();
+    rig.answer(refused, Outcome.refused("Too early"));
+    rig.resolve(Resolution.SEND, "", id);
+
+    assertThat(rig.next().key()).isNotEqualTo(refused.key());
+    assertThat(rig.view(id).status()).isEqualTo(Status.AWAITING_DECISION);
+  }
+
+  @Test
+  void anEffectThatAPersonLeftIsAskedAboutAgainByALaterRepair() {
+    EffectId id = rig.delivered(effect(FAX, "ann", "12"));
+    rig.repair(id, effect(FAX, "ann", "10"));
+    rig.resolve(Resolution.LEAVE, "", id);
+    assertThat(rig.view(id).status()).isEqualTo(Status.RE_EXECUTED);
+    rig.repair(id, null);
+
+    assertThat(rig.view(id).cause()).isEqualTo(Cause.NO_COMPENSATION);
+    assertThat(rig.view(id).sent()).contains("12");
+  }
+
+  @Test
+  void aLateFailureOpensALinkedEffectAndTheOldStatusStands() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "12"));
+    rig.repair(id, null);
+    Attempt refund = rig.next();
+    rig.answer(refund, DONE);
+    rig.resolve(Resolution.FAILED, "", id);
+    EffectView linked = rig.parked().getFirst();
+    assertThat(linked.linkedTo()).isEqualTo(id);
+    assertThat(rig.view(id).status()).isEqualTo(Status.COMPENSATED);
+    rig.resolve(Resolution.SEND, "", linked.id());
+    Attempt again = rig.next();
+    rig.answer(again, DONE);
+
+    assertThat(again.key()).isNotEqualTo(refund.key());
+    assertThat(again.amends()).isEqualTo(refund.amends());
+    assertThat(again.payload()).isEqualTo(refund.payload());
+    assertThat(rig.outbox.counts(1)).isEqualTo(Map.of("charge", Map.of(Status.COMPENSATED, 2L)));
+  }
+
+  @Test
+  void aForecastSaysWhatPublishingWouldDo() {
+    EffectId sent = rig.delivered(effect(MAIL, "ann", "a"));
+    EffectId faxed = rig.delivered(effect(FAX, "ann", "a"));
+    EffectId queued = rig.request(effect(MAIL, "ann", "a"));
+    EffectId none = rig.request(null);
+    Run.Effect right = effect(MAIL, "ann", "b");
+    assertThat(forecast(sent, null)).isEqualTo(new Tally.Outside(0, 0, 1, 0));
+    assertThat(forecast(faxed, null)).isEqualTo(new Tally.Outside(0, 0, 0, 1));
+    assertThat(forecast(queued, null)).isEqualTo(new Tally.Outside(1, 0, 0, 0));
+    assertThat(forecast(queued, right)).isEqualTo(new Tally.Outside(0, 1, 0, 0));
+    assertThat(forecast(none, right)).isEqualTo(new Tally.Outside(0, 1, 0, 0));
+    rig.after(Duration.ofHours(2));
+    assertThat(forecast(none, right)).isEqualTo(new Tally.Outside(0, 0, 0, 1));
+  }
+
+  private Tally.Outside forecast(EffectId id, Run.@Nullable Effect right) {
+    Run.Effect before = rig.action(id).run().effects().stream().findFirst().orElse(null);
+    return rig.outbox.forecast(rig.action(id), before, right, rig.now);
+  }
+}

@@ -1,0 +1,234 @@
+package dev.unpick.core.outbox;
+
+import static dev.unpick.core.outbox.Rig.CHARGE;
+import static dev.unpick.core.outbox.Rig.FAX;
+import static dev.unpick.core.outbox.Rig.LABEL;
+import static dev.unpick.core.outbox.Rig.MAIL;
+import static dev.unpick.core.outbox.Rig.POSTING;
+import static dev.unpick.core.outbox.Rig.SMS;
+import static dev.unpick.core.outbox.Rig.effect;
+import static dev.unpick.core.outbox.Rig.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Attempt.Verb;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Getting one request to its receiver at most once, and knowing whether it arrived. */
+class DeliveryTest {
+  private static final Outcome DONE = Outcome.done("");
+  private static final Outcome LOST = Outcome.unknown("The line went dead");
+  private static final Outcome DOWN = Outcome.notSent("Connection refused", 0);
+
+  private final Rig rig = new Rig();
+
+  @Test
+  void anEffectThatGoesOutAtOnceLeavesNothingStored() {
+    rig.delivered(effect(MAIL, "ann", "hello"));
+
+    assertThat(rig.store.scan(Book.ENTRIES, new byte[0], null, 9)).isEmpty();
+    assertThat(rig.outbox.pin()).isEqualTo(Position.END);
+    assertThat(rig.soon()).isEmpty();
+  }
+
+  @Test
+  void mailThatCertainlyDidNotLeaveIsSentAgain() {
+    rig.request(effect(MAIL, "ann", "hello"));
+    Attempt first = rig.next();
+    rig.answer(first, DOWN);
+
+    assertThat(rig.next().key()).isEqualTo(first.key());
+  }
+
+  @Test
+  void mailInFlightWhenTheLeaderDiesGoesToAPersonUntilItsReportArrives() {
+    rig.request(effect(MAIL, "ann", "hello"));
+    Attempt first = rig.next();
+    rig.restart();
+
+    assertThat(rig.after(Duration.ofDays(1))).isEmpty();
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.OUTCOME_UNKNOWN);
+    rig.answer(first, DONE);
+    assertThat(rig.parked()).isEmpty();
+    assertThat(rig.soon()).isEmpty();
+  }
+
+  @Test
+  void aLateReportThatNothingLeftClearsTheDoubtOnlyOnce() {
+    rig.request(effect(MAIL, "ann", "hello"));
+    Attempt first = rig.next();
+    rig.restart();
+    rig.soon();
+    rig.answer(first, DOWN);
+    rig.answer(rig.next(), LOST);
+    rig.answer(first, DOWN);
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).hasSize(1);
+  }
+
+  @Test
+  void anAttemptThatNeverReportsEndsAsUnknown() {
+    rig.request(effect(MAIL, "ann", "hello"));
+    rig.next();
+
+    assertThat(rig.after(Duration.ofMinutes(2))).isEmpty();
+    assertThat(rig.parked()).hasSize(1);
+  }
+
+  @Test
+  void aKeyIsRepeatedWithinItsLifetimeAndNeverAfter() {
+    rig.request(effect(CHARGE, "ann", "10"));
+    Attempt first = rig.next();
+    long expiry = rig.now + Duration.ofMinutes(20).toNanos() / 1000;
+    rig.answer(first, LOST);
+    var repeats = new ArrayList<Attempt>();
+    for (int minute = 0; minute < 60; minute++) {
+      for (Attempt repeat : rig.after(Duration.ofMinutes(1))) {
+        repeats.add(repeat);
+        // Doubt is sticky: these certain failures say nothing about the first attempt.
+        rig.answer(repeat, DOWN);
+      }
+    }
+
+    assertThat(repeats)
+        .hasSizeGreaterThan(5)
+        .allMatch(repeat -> repeat.key().equals(first.key()))
+        .allMatch(repeat -> repeat.notAfterMicros() + Attempt.MAX_DURATION_MICROS <= expiry);
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aLookUpThatFindsNothingNeverLicensesAResend() {
+    rig.request(effect(FAX, "ann", "hello"));
+    rig.answer(rig.next(), LOST);
+    var verbs = new ArrayList<Verb>();
+    while (rig.parked().isEmpty()) {
+      for (Attempt attempt : rig.after(Duration.ofMinutes(1))) {
+        verbs.add(attempt.verb());
+        rig.answer(attempt, Outcome.notFound());
+      }
+    }
+
+    assertThat(verbs).containsOnly(Verb.LOOK_UP);
+  }
+
+  @Test
+  void aReceiverThatStaysDownIsGivenUpOnAndAPersonCanTryAgain() {
+    EffectId id = rig.request(effect(MAIL, "ann", "hello"));
+    for (int minute = 0; minute < 90; minute++) {
+      rig.after(Duration.ofMinutes(1)).forEach(attempt -> rig.answer(attempt, DOWN));
+    }
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.UNREACHABLE);
+
+    assertThat(rig.resolve(Resolution.SEND, "k", id)).isEqualTo(new Reply.Accepted());
+    rig.answer(rig.next(), LOST);
+    assertThat(rig.resolve(Resolution.SEND, "k", id)).isEqualTo(new Reply.Accepted());
+    assertThat(rig.soon()).as("the same order given twice sends once").isEmpty();
+    assertThat(rig.parked().getFirst().decisions())
+        .extracting(EffectView.Decision::principal)
+        .containsExactly("olga");
+  }
+
+  @Test
+  void aResolutionThatDoesNotFitOneEffectChangesNone() {
+    EffectId doubtful = rig.request(effect(MAIL, "ann", "hello"));
+    rig.answer(rig.next(), LOST);
+    EffectId queued = rig.request(effect(MAIL, "bob", "hello"));
+
+    assertThat(rig.resolve(Resolution.LEAVE, "", doubtful, queued))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, no -> assertThat(no.problem()).isEqualTo(Problem.CONFLICT));
+    assertThat(rig.parked()).hasSize(1);
+  }
+
+  @Test
+  void retryAfterPausesItsKindAndNoOther() {
+    rig.request(effect(CHARGE, "ann", "10"));
+    rig.answer(rig.next(), Outcome.notSent("429", 30_000_000));
+    rig.request(effect(CHARGE, "bob", "10"));
+    rig.request(effect(MAIL, "bob", "hello"));
+
+    assertThat(rig.after(Duration.ofSeconds(29))).extracting(Attempt::kind).containsExactly("mail");
+    assertThat(rig.after(Duration.ofSeconds(2))).hasSize(2);
+  }
+
+  @Test
+  void aRateLimitHoldsAndServesLiveEffectsFirst() {
+    List<EffectId> old =
+        IntStream.range(0, 30).mapToObj(n -> rig.delivered(effect(SMS, "n" + n, "old"))).toList();
+    rig.soon();
+    rig.repair++;
+    old.forEach(id -> rig.revise(id, null));
+    IntStream.range(0, 4).forEach(n -> rig.request(effect(SMS, "live", "new")));
+    var verbs = new ArrayList<Verb>();
+    for (int tick = 0; tick < 490; tick++) {
+      rig.after(Duration.ofMillis(10)).forEach(attempt -> verbs.add(attempt.verb()));
+    }
+
+    assertThat(verbs).hasSize(10);
+    assertThat(verbs.subList(0, 4)).containsOnly(Verb.SEND);
+    assertThat(verbs.subList(4, 10)).containsOnly(Verb.VOID);
+  }
+
+  @Test
+  void aCrashPutsOnlyAWindowOfMailInDoubtAndTheRestStillGoes() {
+    IntStream.range(0, 200).forEach(n -> rig.request(effect(MAIL, "n" + n, "hello")));
+    assertThat(rig.soon()).hasSize(32);
+    rig.restart();
+    var keys = new HashSet<String>();
+    for (int round = 0; round < 10; round++) {
+      for (Attempt attempt : rig.soon()) {
+        keys.add(attempt.key());
+        rig.answer(attempt, DONE);
+      }
+    }
+
+    assertThat(rig.outbox.awaitingDecisionCount()).isEqualTo(32);
+    assertThat(keys).hasSize(168);
+  }
+
+  @Test
+  void aSilentPartitionOfTheLedgerHoldsUpOnlyItsOwnPostings() {
+    IntStream.range(0, 2100).forEach(n -> rig.request(effect(POSTING, "", "account-1")));
+    IntStream.range(0, 10).forEach(n -> rig.soon());
+    rig.request(effect(POSTING, "", "account-4"));
+
+    assertThat(text(rig.next().payload())).isEqualTo("account-4");
+  }
+
+  @Test
+  void anEffectWhoseKindIsGoneWaitsForAPerson() {
+    rig.request(effect(FAX, "ann", "hello"));
+    rig.catalog = Rig.catalog(MAIL);
+    rig.restart();
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.KIND_MISSING);
+  }
+
+  @Test
+  void expiryKeepsWhatIsOpen() {
+    rig.delivered(effect(LABEL, "p1", "old"));
+    EffectId open = rig.request(effect(MAIL, "ann", "hello"));
+    rig.answer(rig.next(), LOST);
+    rig.outbox.expire(rig.now + 1);
+    rig.commit();
+    rig.restart();
+
+    assertThat(rig.outbox.pin()).isEqualTo(open.action().position());
+    assertThat(rig.store.scan(Book.ENTRIES, new byte[0], null, 9)).hasSize(1);
+    assertThat(rig.parked()).extracting(EffectView::id).containsExactly(open);
+  }
+}

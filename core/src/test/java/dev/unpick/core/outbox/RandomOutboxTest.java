@@ -1,0 +1,230 @@
+package dev.unpick.core.outbox;
+
+import static dev.unpick.core.outbox.Rig.CHARGE;
+import static dev.unpick.core.outbox.Rig.LABEL;
+import static dev.unpick.core.outbox.Rig.MAIL;
+import static dev.unpick.core.outbox.Rig.POSTING;
+import static dev.unpick.core.outbox.Rig.effect;
+import static dev.unpick.core.outbox.Rig.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Attempt.Verb;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import dev.unpick.sdk.EffectKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Random requests, repairs, holds, crashes, lost and repeated reports, and honest people. In the
+ * end each receiver must hold exactly what is right, having acted on no key twice.
+ */
+class RandomOutboxTest {
+  private static final int SEEDS = Integer.getInteger("outbox.seeds", 300);
+  private static final List<EffectKind<Rig.Note>> KINDS = List.of(MAIL, LABEL, CHARGE, POSTING);
+
+  @Test
+  void receiversEndUpHoldingWhatIsRight() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      try {
+        new Story(seed).play();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("Seed " + seed, e);
+      }
+    }
+  }
+
+  private static final class Story {
+    private final Rig rig = new Rig();
+    private final Random random;
+    private final List<EffectId> ids = new ArrayList<>();
+    private final List<Attempt> onTheirWay = new ArrayList<>();
+    private final List<Runnable> reports = new ArrayList<>();
+    private final Map<String, Long> actedAt = new HashMap<>();
+    private final Map<String, String> holds = new HashMap<>();
+    private final Map<String, Status> statuses = new HashMap<>();
+    private final Map<EffectId, String> lastKeys = new HashMap<>();
+    private boolean calm;
+
+    Story(int seed) {
+      random = new Random(seed);
+    }
+
+    void play() {
+      for (int step = 0; step < 300; step++) {
+        step();
+        checkStatuses();
+      }
+      calm = true;
+      rig.underRepair.clear();
+      rig.outbox.releaseCorrections(rig.repair);
+      for (int round = 0; round < 200 && !rig.outbox.pin().equals(Position.END); round++) {
+        dispatch(Duration.ofMinutes(2));
+        decide();
+        rig.runResults();
+        checkStatuses();
+      }
+      rig.runResults();
+      assertThat(rig.outbox.pin()).isEqualTo(Position.END);
+      assertThat(rig.outbox.unanswered() + rig.outbox.awaitedResults()).isZero();
+      assertThat(statuses.values()).allMatch(status -> status.rank() == 2);
+      for (EffectId id : ids) {
+        assertThat(holds.get(id.token()))
+            .isEqualTo(
+                rig.action(id).run().effects().stream()
+                    .map(right -> right.reference() + " " + text(right.payload()))
+                    .findFirst()
+                    .orElse(null));
+      }
+    }
+
+    private void step() {
+      switch (random.nextInt(14)) {
+        case 0 -> ids.add(rig.request(anyEffect()));
+        case 1, 2 -> {
+          if (!ids.isEmpty()) {
+            rig.repair++;
+            random
+                .ints(3, 0, ids.size())
+                .distinct()
+                .forEach(n -> rig.revise(ids.get(n), anyEffect()));
+          }
+        }
+        case 3 -> rig.outbox.releaseCorrections(rig.repair);
+        case 4 -> {
+          rig.underRepair.clear();
+          ids.stream()
+              .filter(_ -> random.nextInt(4) == 0)
+              .forEach(id -> rig.underRepair.add(id.action().position()));
+        }
+        case 5 -> rig.restart();
+        case 6, 7 -> arrive();
+        case 8, 9 -> {
+          if (!reports.isEmpty()) {
+            int n = random.nextBoolean() ? reports.size() - 1 : random.nextInt(reports.size());
+            (random.nextInt(3) == 0 ? reports.get(n) : reports.remove(n)).run();
+          }
+        }
+        case 10 -> rig.runResults();
+        case 11 -> decide();
+        default -> dispatch(Duration.ofSeconds(random.nextInt(20) == 0 ? 900 : 1));
+      }
+    }
+
+    private Run.@Nullable Effect anyEffect() {
+      EffectKind<Rig.Note> kind = random.nextBoolean() ? MAIL : KINDS.get(random.nextInt(4));
+      return random.nextInt(4) == 0
+          ? null
+          : effect(kind, "r" + random.nextInt(2), "v" + random.nextInt(3));
+    }
+
+    private void dispatch(Duration wait) {
+      for (Attempt attempt : rig.after(wait)) {
+        onTheirWay.add(attempt);
+        lastKeys.put(attempt.effect(), attempt.key());
+      }
+    }
+
+    private void arrive() {
+      for (Attempt attempt : onTheirWay) {
+        Outcome outcome = receive(attempt);
+        reports.add(() -> rig.answer(attempt, outcome));
+        if (calm || random.nextBoolean()) {
+          reports.removeLast().run();
+        }
+      }
+      onTheirWay.clear();
+    }
+
+    private Outcome receive(Attempt attempt) {
+      int luck = calm ? 9 : random.nextInt(10);
+      Long acted = actedAt.get(attempt.key());
+      if (luck == 0 || attempt.notAfterMicros() < rig.now) {
+        return Outcome.notSent("down", 0);
+      }
+      if (luck == 1) {
+        return Outcome.unknown("lost on the way there");
+      }
+      if (attempt.verb() == Verb.LOOK_UP) {
+        return acted == null || luck == 2 ? Outcome.notFound() : Outcome.done("{}");
+      }
+      if (acted == null) {
+        actedAt.put(attempt.key(), rig.now);
+        act(attempt);
+      } else {
+        long lifetime =
+            Retries.keyLifetimeMicros(
+                Objects.requireNonNull(rig.catalog.ofPartition(1).effect(attempt.kind())));
+        assertThat(rig.now - acted).as("the age of a repeated key").isLessThan(lifetime);
+      }
+      return luck == 3 ? Outcome.unknown("lost on the way back") : Outcome.done("{}");
+    }
+
+    private void act(Attempt attempt) {
+      String to = attempt.reference() + " ";
+      String text = text(attempt.payload());
+      if (attempt.amends().isEmpty()) {
+        assertThat(holds.put(attempt.effect().token(), to + text)).isNull();
+      }
+      for (int n = 0; n < attempt.amends().size(); n++) {
+        assertThat(actedAt).containsKey(attempt.amends().get(n));
+        String token = EffectId.tokenOf(attempt.amends().get(n));
+        String[] change = text.split(",", -1)[n].replace("-", "").split(">", -1);
+        assertThat(holds.remove(token)).isEqualTo(to + change[0]);
+        if (change.length == 2 && !change[1].equals("null")) {
+          holds.put(token, to + change[1]);
+        }
+      }
+    }
+
+    /** A person waits until nothing is on its way, and then asks the receiver. */
+    private void decide() {
+      arrive();
+      // One word settles a whole merged correction, so the list is read again each time.
+      for (int n = 0; n < 99 && !rig.parked().isEmpty(); n++) {
+        EffectView view = rig.parked().getFirst();
+        boolean happened =
+            view.cause() == Cause.OUTCOME_UNKNOWN && actedAt.containsKey(keyInDoubt(view.id()));
+        rig.resolve(happened ? Resolution.HAPPENED : Resolution.SEND, "", view.id());
+      }
+    }
+
+    private String keyInDoubt(EffectId id) {
+      var book = new Book(new Staging(rig.store, 0, 4), 1);
+      Operation operation = book.get(id).operation;
+      EffectId carrier = operation == null || operation.carrier == null ? id : operation.carrier;
+      return lastKeys.getOrDefault(carrier, "");
+    }
+
+    private void checkStatuses() {
+      if (calm || random.nextInt(10) == 0) {
+        for (long repair = 1; repair <= rig.repair; repair++) {
+          List<EffectView> views = rig.outbox.listed(repair, null, 99);
+          for (EffectView view : views) {
+            Status old = statuses.put(repair + " " + view.id(), view.status());
+            assertThat(old == null || old == view.status() || old.rank() < view.status().rank())
+                .isTrue();
+          }
+          long counted =
+              rig.outbox.counts(repair).values().stream()
+                  .flatMap(byStatus -> byStatus.values().stream())
+                  .reduce(0L, Long::sum);
+          assertThat(counted).isEqualTo(views.size());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package dev.unpick.lab.standin;
+
+import dev.unpick.core.outbox.Cause;
+import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.lab.oracle.Oracle;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Store;
+import dev.unpick.sdk.EffectKind;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole check of a drained cluster's outside effects. Pass it to {@link Oracle#onEffect}, run
+ * the oracle, and then call {@link #check}. With several repairs, do so after each: it remembers
+ * what was right before, to explain the corrections of that time.
+ */
+public final class OutsideAudit implements Consumer<Oracle.Effect> {
+  private static final int PAGE = 4096;
+  private static final int MAX_EXAMPLES = 10;
+
+  /**
+   * What the audit found.
+   *
+   * @param unlisted effects that changed and that no repair lists
+   * @param pending listed effects that have neither ended nor gone to a person
+   * @param decisions the effects that wait for a person. The caller knows which causes it provoked
+   */
+  public record Report(
+      EffectCheck.Result receivers,
+      long unlisted,
+      long pending,
+      Map<Cause, Long> decisions,
+      List<String> examples) {
+    public boolean isClean() {
+      return receivers.isClean() && unlisted + pending == 0;
+    }
+  }
+
+  private final List<Map<EffectId, Run.Effect>> stages = new ArrayList<>();
+  private final Set<EffectId> changed = new LinkedHashSet<>();
+  private final Set<EffectId> resolved = new HashSet<>();
+  private Map<EffectId, Run.Effect> right = new HashMap<>();
+
+  @Override
+  public void accept(Oracle.Effect effect) {
+    if (effect.right() != null) {
+      right.put(effect.id(), effect.right());
+    }
+    if (!Objects.equals(effect.first(), effect.right())) {
+      changed.add(effect.id());
+    }
+  }
+
+  /** Notes that a person has settled an effect, so that its receiver may differ from history. */
+  public void resolved(EffectId effect) {
+    resolved.add(effect);
+  }
+
+  /**
+   * Compares the receivers and the listings with what the oracle has just shown.
+   *
+   * @param stores one replica of each partition, from partition 1 on
+   * @param outside what the connectors' receivers logged; those inside are read from the stores
+   */
+  public Report check(
+      Catalog catalog,
+      List<? extends Store> stores,
+      List<RepairView> repairs,
+      List<Received> outside) {
+    var received = new ArrayList<>(outside);
+    var excused = new HashSet<>(resolved);
+    var decisions = new EnumMap<Cause, Long>(Cause.class);
+    var pending = new ArrayList<EffectView>();
+    for (int partition = 1; partition <= stores.size(); partition++) {
+      Store store = stores.get(partition - 1);
+      Outbox outbox = Outbox.reading(store, catalog, partition);
+      forEach(
+          after -> outbox.awaitingDecision(after, PAGE),
+          view -> {
+            excused.add(view.id());
+            decisions.merge(Objects.requireNonNull(view.cause()), 1L, Long::sum);
+          });
+      for (RepairView repair : repairs) {
+        forEach(
+            after -> outbox.listed(repair.id(), after, PAGE),
+            view -> {
+              changed.remove(view.id());
+              if (view.status() == Status.PENDING) {
+                pending.add(view);
+              }
+            });
+      }
+      if (receivesEffects(catalog, catalog.ofPartition(partition))) {
+        readInside(store, catalog, received);
+      }
+    }
+    stages.add(right);
+    right = new HashMap<>();
+    // An effect may be reversed in one partition and sent again to another.
+    received.subList(outside.size(), received.size()).sort(Received.BY_OPERATION);
+    EffectCheck.Result receivers = EffectCheck.of(catalog, stages, received, excused);
+    var examples = new ArrayList<>(receivers.examples());
+    changed.stream().limit(MAX_EXAMPLES).forEach(id -> examples.add("Not listed: " + id));
+    pending.stream().limit(MAX_EXAMPLES).forEach(view -> examples.add("Still pending: " + view));
+    var report = new Report(receivers, changed.size(), pending.size(), decisions, examples);
+    changed.clear();
+    return report;
+  }
+
+  private static void forEach(
+      Function<@Nullable EffectId, List<EffectView>> pages, Consumer<EffectView> visitor) {
+    for (var page = pages.apply(null); !page.isEmpty(); page = pages.apply(page.getLast().id())) {
+      page.forEach(visitor);
+    }
+  }
+
+  private static boolean receivesEffects(Catalog catalog, Deployment receiver) {
+    return catalog.services().stream()
+        .flatMap(sender -> sender.service().effects().stream())
+        .anyMatch(
+            kind ->
+                kind.route() instanceof EffectKind.Inside<?> inside
+                    && inside.endpoint().service().equals(receiver.name()));
+  }
+
+  private static void readInside(Store store, Catalog catalog, List<Received> received) {
+    var archive = new Archive(store);
+    List<Action> page = archive.actions(0, PAGE);
+    while (!page.isEmpty()) {
+      page.forEach(action -> Received.of(action, catalog).ifPresent(received::add));
+      page = archive.actions(page.getLast().position().clock(), PAGE);
+    }
+  }
+}

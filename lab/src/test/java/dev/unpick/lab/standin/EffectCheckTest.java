@@ -1,0 +1,115 @@
+package dev.unpick.lab.standin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Attempt.Verb;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Run;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Mail;
+import dev.unpick.sdk.Service;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Each way to go wrong is planted once, to show that the check notices. */
+class EffectCheckTest {
+  private static final EffectId ID = EffectId.parse("1-5:it");
+  private static final Catalog CATALOG =
+      new Catalog()
+          .add(
+              Service.named("shop")
+                  .effect(kind("label").voidable())
+                  .effect(kind("charge").reversedBy(sent -> mail("-" + sent.body())))
+                  .effect(
+                      kind("mail")
+                          .correctedBy(
+                              all ->
+                                  mail(
+                                      all.getFirst().sent().body()
+                                          + " is "
+                                          + all.getFirst().right())))
+                  .build(),
+              1);
+  private static final String CORRECTION = "12 is " + mail("10");
+
+  private static EffectKind<Mail> kind(String name) {
+    return EffectKind.through("out", name, Mail.class);
+  }
+
+  private static Mail mail(String body) {
+    return new Mail("", body);
+  }
+
+  private static Received got(Verb verb, String kind, int operation, String body, int... amends) {
+    return new Received(
+        0,
+        verb,
+        kind,
+        ID.key("c", operation),
+        "ann",
+        Json.write(mail(body)),
+        Arrays.stream(amends).mapToObj(number -> ID.key("c", number)).toList());
+  }
+
+  private static Received sent(String kind, int operation, String body, int... amends) {
+    return got(Verb.SEND, kind, operation, body, amends);
+  }
+
+  /** Duplicates, missing and wrong, when the receiver should hold 10. */
+  private static List<Long> errors(Received... log) {
+    var right = new Run.Effect("it", log[0].kind(), "ann", Json.write(mail("10")));
+    var result = EffectCheck.of(CATALOG, List.of(Map.of(ID, right)), List.of(log), Set.of());
+    return List.of(result.duplicates(), result.missing(), result.wrong());
+  }
+
+  @Test
+  void voids() {
+    Received wrong = sent("label", 0, "12");
+    Received voided = got(Verb.VOID, "label", 1, "12", 0);
+    Received right = sent("label", 3, "10");
+    assertThat(errors(wrong, voided, right)).containsExactly(0L, 0L, 0L);
+    assertThat(errors(wrong)).containsExactly(0L, 0L, 1L);
+    assertThat(errors(wrong, voided)).containsExactly(0L, 1L, 0L);
+    assertThat(errors(wrong, right)).containsExactly(1L, 0L, 1L);
+    assertThat(errors(right, right)).containsExactly(1L, 0L, 0L);
+    assertThat(errors(wrong, voided, got(Verb.VOID, "label", 2, "12", 0), right))
+        .containsExactly(1L, 0L, 0L);
+  }
+
+  @Test
+  void reversals() {
+    Received wrong = sent("charge", 0, "12");
+    Received reversed = sent("charge", 1, "-12", 0);
+    Received right = sent("charge", 3, "10");
+    assertThat(errors(wrong, reversed, right)).containsExactly(0L, 0L, 0L);
+    assertThat(errors(wrong, reversed, sent("charge", 2, "-12", 0), right))
+        .containsExactly(1L, 0L, 0L);
+    assertThat(errors(wrong, sent("charge", 1, "-2", 0))).containsExactly(0L, 0L, 2L);
+  }
+
+  @Test
+  void corrections() {
+    Received wrong = sent("mail", 0, "12\r\n");
+    Received corrected = sent("mail", 1, CORRECTION, 0);
+    assertThat(errors(wrong, corrected)).containsExactly(0L, 0L, 0L);
+    assertThat(errors(wrong, corrected, sent("mail", 2, CORRECTION, 0)))
+        .containsExactly(1L, 0L, 0L);
+    assertThat(errors(wrong, sent("mail", 1, "12 is 11", 0))).containsExactly(0L, 0L, 2L);
+  }
+
+  @Test
+  void anEffectWithAPersonMayBeWrongButNotDoubled() {
+    Received wrong = sent("mail", 0, "12");
+    assertThat(EffectCheck.of(CATALOG, List.of(Map.of()), List.of(wrong), Set.of(ID)).isClean())
+        .isTrue();
+    assertThat(
+            EffectCheck.of(CATALOG, List.of(Map.of()), List.of(wrong, wrong), Set.of(ID))
+                .duplicates())
+        .isOne();
+  }
+}
