@@ -16,6 +16,7 @@ import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
@@ -62,6 +63,11 @@ public final class HttpInspector implements Inspector {
   @Override
   public Page<OutsideEffect> outside(long repair, EffectFilter filter, Paging paging) {
     return new Get("repairs/" + repair + "/outside").with(filter).page(paging, OutsideEffect.class);
+  }
+
+  @Override
+  public List<OutsideCount> outsideCounts(long repair) {
+    return List.of(new Get("repairs/" + repair + "/outside/counts").as(OutsideCount[].class));
   }
 
   @Override

@@ -1,4 +1,4 @@
-/** Answers to operators' questions, from one partition, in bounded work. */
+/** Answers from one partition, each for a bounded amount of work, and without changing anything. */
 @NullMarked
 package dev.unpick.core.query;
 

@@ -1,17 +1,208 @@
 package dev.unpick.model.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.view.ActionRecord;
+import dev.unpick.model.view.AffectedAction;
+import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.OutsideCount;
+import dev.unpick.model.view.OutsideEffect;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.TimeRange;
+import dev.unpick.model.view.Version;
+import dev.unpick.model.view.Why;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A question to one partition that changes nothing. */
+/**
+ * A question to one partition that changes nothing. Each takes a bounded amount of work, so a
+ * listing may stop short of its limit and say where to go on. A null cursor is the start, and a
+ * null filter matches everything.
+ */
 public sealed interface Query extends Command {
-  /** The existing rows of a table after a key, in key order. Answered with {@link Rows}. */
-  record ListRows(String table, String afterKey, int limit) implements Query {}
+  /** The most ids that one query may name. */
+  int MAX_IDS = 256;
+
+  /**
+   * A repair as a partition knows it.
+   *
+   * @param id 0 for whichever repair last touched an action
+   * @param epoch the draft to include, or 0 for only what is published
+   */
+  record Repair(long id, long epoch) {
+    public static final Repair LATEST = new Repair(0, 0);
+  }
+
+  /** The existing rows of a table, in key order. Answered with {@link Rows}. */
+  record ListRows(String table, Paging paging) implements Query {}
+
+  /** Answered with {@link Effects}. */
+  record ListEffects(Repair repair, EffectFilter filter, Paging paging) implements Query {}
+
+  /** A few unlike effects, with details. Answered with {@link Effects}. */
+  record ListExamples(Repair repair) implements Query {}
+
+  /** Answered with {@link Outside}. */
+  record ListOutside(Repair repair, EffectFilter filter, Paging paging) implements Query {}
+
+  /** Answered with {@link OutsideCounts}. */
+  record CountOutside(long repair) implements Query {}
+
+  /**
+   * Some open decisions.
+   *
+   * @param plan {@link Repair#LATEST} for what is being asked now
+   * @param asker set if it may see only its own, and none once it is revoked
+   */
+  record Selection(
+      Repair plan, @Nullable String group, @Nullable String principal, @Nullable Caller asker) {}
+
+  /** Answered with {@link Counts}. */
+  record CountDecisions(Selection selection, @Nullable String cursor) implements Query {}
+
+  /** Answered with {@link Opens}. */
+  record ListOpen(Selection selection, Paging paging) implements Query {}
+
+  /**
+   * Those of the ids that are open. Answered with {@link Opens}.
+   *
+   * @param patch if set, each comes with its input so patched and checked
+   */
+  record FindOpen(Selection selection, List<String> ids, @Nullable ObjectNode patch)
+      implements Query {}
+
+  /** Those of the ids that are open. Answered with {@link Decisions}. */
+  record ShowDecisions(Selection selection, List<String> ids) implements Query {}
+
+  /**
+   * Follows a path towards a ruling while it stays in the partition. Answered with a {@link Trail}.
+   */
+  record Trace(Repair repair, Clue clue) implements Query {}
+
+  /** Answered with {@link Versions}. */
+  record ListVersions(CellName cell, Paging paging) implements Query {}
+
+  /** Answered with {@link Records} of one action. */
+  record ShowAction(Position position) implements Query {}
+
+  /** Answered with {@link Records}. A cursor is a position, so that partitions can share one. */
+  record ListActions(@Nullable String principal, TimeRange range, Paging paging) implements Query {}
+
+  /** When a principal's requests in a range begin and end. Answered with a {@link Span}. */
+  record FindSpan(String principal, TimeRange range) implements Query {}
+
+  /** Answered with a {@link Histogram}. */
+  record CountRequests(
+      String principal, TimeRange range, long bucketMicros, @Nullable String cursor)
+      implements Query {}
+
+  /** Answered with a {@link Sample}. */
+  record SampleRequests(String nameContains, TimeRange range) implements Query {}
 
   /** An answer to a query. */
   sealed interface Answer extends Reply {}
 
-  record Rows(List<KeyedRow> rows) implements Answer {}
+  /** Items, and the cursor of those that follow. */
+  interface Listing<T> {
+    List<T> items();
+
+    @Nullable String next();
+  }
+
+  record Rows(List<KeyedRow> items, @Nullable String next) implements Answer, Listing<KeyedRow> {}
 
   record KeyedRow(String key, ObjectNode fields) {}
+
+  record Effects(List<AffectedAction> items, @Nullable String next)
+      implements Answer, Listing<AffectedAction> {}
+
+  record Outside(List<OutsideEffect> items, @Nullable String next)
+      implements Answer, Listing<OutsideEffect> {}
+
+  record OutsideCounts(List<OutsideCount> items) implements Answer {}
+
+  record Counts(List<GroupCount> items, @Nullable String next)
+      implements Answer, Listing<GroupCount> {}
+
+  /**
+   * Part of a group.
+   *
+   * @param first the id of its first member
+   * @param lastClock the highest clock among its members
+   * @param fingerprint the sum of its members' {@link Open#fingerprint}s
+   */
+  record GroupCount(String group, long count, String first, long lastClock, long fingerprint) {
+    public GroupCount plus(GroupCount later) {
+      return new GroupCount(
+          group,
+          count + later.count,
+          first,
+          Math.max(lastClock, later.lastClock),
+          fingerprint + later.fingerprint);
+    }
+  }
+
+  record Opens(List<Open> items, @Nullable String next) implements Answer, Listing<Open> {}
+
+  /**
+   * An open decision, as little as a verdict needs.
+   *
+   * @param seen a hash of the values that it is about
+   * @param input the replacement, if one was asked for; otherwise empty
+   */
+  record Open(String id, long clock, long seen, String input) {
+    public long fingerprint() {
+      return Hashes.of(seen, id);
+    }
+  }
+
+  record Decisions(List<Decision> items) implements Answer {}
+
+  /**
+   * Where a path goes on: at an action, or at the last repaired write of some cells before a point.
+   *
+   * @param row null for the action at the position
+   */
+  record Clue(int partition, Position position, @Nullable RowRef row, long mask) {
+    public static Clue action(int partition, Position position) {
+      return new Clue(partition, position, null, 0);
+    }
+  }
+
+  /**
+   * Part of a path.
+   *
+   * @param repair the repair in which it goes on or ends; 0 for the last one that touched the clue
+   * @param next null if it ends here
+   * @param ruled whether it ends at a ruling, and not where history has expired
+   */
+  record Trail(List<Why.Step> steps, long repair, @Nullable Clue next, boolean ruled)
+      implements Answer {}
+
+  record Versions(List<Version> items, @Nullable String next) implements Answer, Listing<Version> {}
+
+  record Records(List<ActionRecord> items, @Nullable String next)
+      implements Answer, Listing<ActionRecord> {}
+
+  /** Null if there are none. */
+  record Span(@Nullable TimeRange range) implements Answer {}
+
+  record Histogram(List<Bucket> items, @Nullable String next) implements Answer, Listing<Bucket> {}
+
+  record Bucket(int index, long count) {}
+
+  /**
+   * Principals that were seen.
+   *
+   * @param principals each with its share of the actions that were sampled
+   * @param requestShare the share of the sampled actions that were requests
+   * @param actions how many actions the partition has, to weigh it against others
+   */
+  record Sample(List<PrincipalShare> principals, double requestShare, long actions)
+      implements Answer {}
 }

@@ -20,4 +20,9 @@ public record AffectedAction(
     String note,
     boolean wouldSucceed,
     @Nullable Diff diff)
-    implements AuditLine {}
+    implements AuditLine {
+  /** Its status, or the one that it is planned to get. */
+  public Status outcome() {
+    return planned == null ? status : planned;
+  }
+}

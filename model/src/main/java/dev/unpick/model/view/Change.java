@@ -1,6 +1,7 @@
 package dev.unpick.model.view;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +19,9 @@ public record Change(
     @Nullable JsonNode after,
     boolean delta) {
   public static final String EXISTS = "$exists";
+
+  /** Stands for a value that lies behind too many other writes to be looked up for a listing. */
+  public static JsonNode unknown() {
+    return Json.MAPPER.createObjectNode().put("unknown", true);
+  }
 }

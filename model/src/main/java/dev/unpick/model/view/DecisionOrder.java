@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param choice one of the group's options: {@code keep}, {@code undo} or {@code replace} for
  *     actions
  * @param plan the unapplied plan to decide on; null to apply the choice in a follow-up repair
- * @param input for {@code replace}: a JSON merge patch (RFC 7396) to each action's input
- * @param seen from the group or the one decision as it was shown. The order then leaves out members
- *     that came later, and is refused if those shown have changed
+ * @param input for {@code replace}: the members to set in each input. Objects are merged
+ * @param seen from the group as it was shown, or from each decision, joined by commas. The order
+ *     then leaves out members that came later, and is refused if those shown have changed
  * @param idempotencyKey makes a retry safe; the client fills it in
  */
 public record DecisionOrder(

@@ -20,6 +20,9 @@ public interface Inspector {
   /** The outside effects that a repair affects. The filter's handler names a kind of effect. */
   Page<OutsideEffect> outside(long repair, EffectFilter filter, Paging paging);
 
+  /** How far a repair's outside effects have got, by kind. */
+  List<OutsideCount> outsideCounts(long repair);
+
   /** Everything that awaits a decision, by cause, largest group first. */
   List<DecisionGroup> decisionGroups(DecisionFilter filter);
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An outside effect that a repair affects, or that needs a person.
  *
- * @param id unique in the cluster, for this effect in this repair
+ * @param id as {@code ACTION:NAME}
  * @param repair 0 if no repair is involved
  * @param name the effect's name within its action
  * @param planned for a draft, the status that it is expected to reach

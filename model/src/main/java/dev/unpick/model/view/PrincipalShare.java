@@ -1,6 +1,7 @@
 package dev.unpick.model.view;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A principal that a sample of history found.
@@ -9,4 +10,16 @@ import java.util.List;
  * @param handlers what it was seen to invoke, as {@code service.handler}
  */
 public record PrincipalShare(
-    String principal, double share, List<String> handlers, long lastSeenMicros) {}
+    String principal, double share, List<String> handlers, long lastSeenMicros) {
+  public PrincipalShare times(double weight) {
+    return new PrincipalShare(principal, share * weight, handlers, lastSeenMicros);
+  }
+
+  public PrincipalShare plus(PrincipalShare other) {
+    return new PrincipalShare(
+        principal,
+        share + other.share,
+        Stream.concat(handlers.stream(), other.handlers.stream()).distinct().sorted().toList(),
+        Math.max(lastSeenMicros, other.lastSeenMicros));
+  }
+}

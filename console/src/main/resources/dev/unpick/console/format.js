@@ -1,0 +1,39 @@
+// Numbers, times and names as people read them. The API's times are microseconds since 1970.
+
+import { withQuery } from "./api.js";
+import { h } from "./dom.js";
+
+const NUMBER = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const TIME = { hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23" };
+const MOMENT = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", ...TIME });
+const ZONE = new Intl.DateTimeFormat("en-GB", { timeZoneName: "short" });
+
+export const count = (number) => NUMBER.format(number ?? 0);
+export const plural = (number, noun) => `${count(number)} ${noun}${+number === 1 ? "" : "s"}`;
+export const moment = (micros) => MOMENT.format(micros / 1000);
+export const zone = () => ZONE.formatToParts().find((part) => part.type === "timeZoneName").value;
+export const words = (name) => name.replaceAll("-", " ");
+export const capital = (text) => text[0].toUpperCase() + text.slice(1);
+export const sum = (items, measure) => items.reduce((total, item) => total + measure(item), 0);
+export const time = (micros) => h("time", { title: iso(micros) }, moment(micros));
+export const badge = (name, label = words(name)) => h(`span.badge.${name}`, {}, label);
+export const link = (path, parameters) => `#/${withQuery(path, parameters)}`;
+
+/** With all six digits of the fraction, so that a chosen request is exactly inside a range. */
+export function iso(micros) {
+  return new Date(Math.floor(micros / 1000)).toISOString().replace("Z", `${String(micros % 1000).padStart(3, "0")}Z`);
+}
+
+export function duration(micros) {
+  const units = [[86400e6, "d"], [3600e6, "h"], [60e6, "min"], [1e6, "s"]];
+  const [size, unit] = units.find(([least]) => micros >= least) ?? [1e3, "ms"];
+  return `${Number((micros / size).toPrecision(3))} ${unit}`;
+}
+
+/** What a repair is about. */
+export function repairTitle(repair) {
+  const named = (type) => [...new Set(repair.rulings.filter((each) => each["@type"] === type).map((each) => each.principal))];
+  if (named("Revoke").length > 0) return `Revoke ${named("Revoke").join(", ")}`;
+  if (named("Reinstate").length > 0) return `Reinstate ${named("Reinstate").join(", ")}`;
+  return repair.orders[0]?.principal.startsWith("$") ? "Follow-up to outside effects" : "Decisions";
+}

@@ -1,0 +1,32 @@
+// The list of repairs.
+
+import { get } from "./api.js";
+import { h, pager, table } from "./dom.js";
+import { badge, count, link, repairTitle, sum, time } from "./format.js";
+
+const PAGE = 25;
+
+function row(repair) {
+  const handlers = repair.partitions.flatMap((share) => Object.values(share.tally.actions));
+  const [order] = repair.orders;
+  return h(
+    "tr",
+    {},
+    h("td.number", {}, String(repair.id)),
+    h("td", {}, h("a", { href: link("repair", { id: repair.id }) }, repairTitle(repair))),
+    h("td", {}, badge(repair.state)),
+    h("td.number", {}, count(sum(handlers, (each) => each.undone + each.reExecuted + each.awaitingDecision))),
+    h("td", {}, time(repair.createdMicros)),
+    h("td.wide", {}, order && [order.reason, h("small", {}, ` ${order.principal}`)]),
+  );
+}
+
+export function repairsPage() {
+  const load = async (before) => {
+    const { repairs: items } = await get("repairs", { before, limit: PAGE });
+    return { items, next: items.length === PAGE && items.at(-1).id };
+  };
+  const draw = (items) => table(["#No.", "Repair", "State", "#Actions", "Ordered", "Reason"], items.map(row));
+  const none = ["Nothing has been repaired. To start, ", h("a", { href: link("agents") }, "find the agent"), "."];
+  return [h("h1", {}, "Repairs"), h("section.card", {}, pager(load, draw, none))];
+}

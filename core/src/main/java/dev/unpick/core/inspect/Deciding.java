@@ -1,0 +1,237 @@
+package dev.unpick.core.inspect;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.query.GroupKey;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.Decided;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Paging;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one order into verdicts for the coordinator, or into resolutions for outboxes. */
+final class Deciding {
+  /** All verdicts of an order go into one entry of the coordinator's log. */
+  private static final int MOST_VERDICTS = 25_000;
+
+  private static final int MOST_INPUT_CHARS = 4 * 1024 * 1024;
+  private static final List<String> ON_ACTIONS = List.of("keep", "undo", "replace");
+  private static final List<String> ON_EFFECTS = List.of("happened", "send", "leave", "failed");
+
+  private final Partitions partitions;
+  private final Inbox inbox;
+  private final DecisionOrder order;
+  private final Control.Author author;
+  private final boolean outside;
+
+  Deciding(Partitions partitions, Inbox inbox, DecisionOrder order) {
+    this.partitions = partitions;
+    this.inbox = inbox;
+    this.order = order;
+    String key = Objects.requireNonNullElse(order.idempotencyKey(), "");
+    author = new Control.Author(inbox.viewer.caller().principal(), order.reason(), key);
+    outside = ON_EFFECTS.contains(order.choice());
+  }
+
+  Decided carryOut() {
+    validate();
+    Query.Selection selection = inbox.select(new DecisionFilter(order.plan(), order.group(), null));
+    List<String> ids = order.ids();
+    if (outside && ids != null && order.seen() == null) {
+      // The outbox checks these itself, and also takes word about effects that are not parked.
+      return resolve(ids);
+    }
+    List<Query.Open> chosen = ids == null ? ofGroup(selection) : named(selection, ids);
+    return outside
+        ? resolve(chosen.stream().map(Query.Open::id).toList())
+        : rule(selection, chosen);
+  }
+
+  private void validate() {
+    String choice = order.choice();
+    List<String> ids = order.ids();
+    require(
+        outside || ON_ACTIONS.contains(choice),
+        "choice must be one of %s for actions, or %s for outside effects"
+            .formatted(ON_ACTIONS, ON_EFFECTS));
+    require(!order.reason().isBlank(), "A decision needs a reason");
+    require((order.group() == null) != (ids == null), "Give either a group or ids");
+    require(
+        !choice.equals("replace") || (order.input() != null && !order.input().isEmpty()),
+        "replace needs an input: the members to change");
+    boolean oneAnswer = choice.equals("happened") && ids != null && ids.size() == 1;
+    require(
+        order.input() == null || choice.equals("replace") || oneAnswer,
+        "Only replace takes an input, and happened for one effect: its receiver's answer");
+    require(
+        !outside || order.plan() == null, "Outside effects are resolved after the plan is applied");
+    if (ids != null) {
+      require(
+          !ids.isEmpty() && ids.size() <= OutboxCommand.Resolve.MAX_EFFECTS,
+          "Give from 1 to " + OutboxCommand.Resolve.MAX_EFFECTS + " ids");
+      require(
+          ids.stream().allMatch(id -> id.contains(":") == outside),
+          "%s is only for %s".formatted(choice, outside ? "outside effects" : "actions"));
+    }
+    if (order.group() != null) {
+      List<String> choices =
+          GroupKey.parse(order.group()).cause().options().stream()
+              .map(DecisionGroup.Option::choice)
+              .toList();
+      require(choices.contains(choice), "The choices for this group are " + choices);
+    }
+    if (outside && inbox.viewer.ownOnly()) {
+      throw new InspectionException(Problem.FORBIDDEN, "Only an operator resolves outside effects");
+    }
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+
+  private List<Query.Open> ofGroup(Query.Selection selection) {
+    var members = new TreeMap<Integer, List<Query.Open>>();
+    partitions.readAll(
+        inbox.holders(order.group()),
+        Integer.MAX_VALUE,
+        cursor -> new Query.ListOpen(selection, new Paging(cursor, Paging.MAX_LIMIT)),
+        Query.Opens.class,
+        (partition, open) -> members.computeIfAbsent(partition, _ -> new ArrayList<>()).add(open));
+    if (order.seen() == null) {
+      return members.values().stream().flatMap(List::stream).toList();
+    }
+    return Objects.requireNonNullElse(Shown.parse(order.seen()).among(members), List.of());
+  }
+
+  /** All of them or none: an order is never carried out for only some of the ids that it names. */
+  private List<Query.Open> named(Query.Selection selection, List<String> ids) {
+    List<String> distinct = ids.stream().distinct().toList();
+    List<Query.Open> open = find(selection, distinct, null);
+    Set<String> seen =
+        order.seen() == null ? null : Set.copyOf(List.of(order.seen().split(",", -1)));
+    boolean asShown =
+        seen == null
+            || open.stream().allMatch(each -> seen.contains(Long.toHexString(each.fingerprint())));
+    return open.size() == distinct.size() && asShown ? open : List.of();
+  }
+
+  private List<Query.Open> find(
+      Query.Selection selection, List<String> ids, @Nullable ObjectNode patch) {
+    var asks = new ArrayList<Leaders.Ask>();
+    byPartition(ids)
+        .forEach(
+            (partition, own) -> {
+              for (int from = 0;
+                  from < own.size() && inbox.reaches(partition);
+                  from += Query.MAX_IDS) {
+                List<String> some =
+                    List.copyOf(own.subList(from, Math.min(own.size(), from + Query.MAX_IDS)));
+                asks.add(new Leaders.Ask(partition, new Query.FindOpen(selection, some, patch)));
+              }
+            });
+    return partitions.askInTurns(asks, Query.Opens.class).stream()
+        .flatMap(each -> each.items().stream())
+        .toList();
+  }
+
+  private Map<Integer, List<String>> byPartition(List<String> ids) {
+    return ids.stream()
+        .collect(
+            Collectors.groupingBy(
+                id ->
+                    partitions.holding(outside ? EffectId.parse(id).action() : ActionId.parse(id)),
+                TreeMap::new,
+                Collectors.toList()));
+  }
+
+  private Decided rule(Query.Selection selection, List<Query.Open> chosen) {
+    var choice = Ruling.Choice.valueOf(order.choice().toUpperCase(Locale.ROOT));
+    List<Query.Open> taken = chosen.subList(0, Math.min(chosen.size(), MOST_VERDICTS));
+    if (choice == Ruling.Choice.REPLACE) {
+      taken = find(selection, taken.stream().map(Query.Open::id).toList(), order.input());
+    }
+    var verdicts = new ArrayList<Ruling.Verdict>();
+    long chars = 0;
+    for (Query.Open open : taken) {
+      chars += open.input().length();
+      if (chars <= MOST_INPUT_CHARS) {
+        verdicts.add(
+            new Ruling.Verdict(
+                ActionId.parse(open.id()),
+                choice,
+                open.input(),
+                choice == Ruling.Choice.KEEP ? open.seen() : 0));
+      }
+    }
+    // A retry finds nothing open any more. The coordinator knows its key, and answers as before.
+    var decide =
+        new Leaders.Ask(Catalog.COORDINATOR, new Control.Decide(author, order.plan(), verdicts));
+    return switch (partitions.tryAll(List.of(decide)).getFirst()) {
+      case Reply.Refused refused when verdicts.isEmpty() && !refused.problem().retryable() ->
+          throw notOpen();
+      case Reply.Refused refused ->
+          throw new InspectionException(refused.problem(), refused.detail());
+      case Reply reply ->
+          new Decided(
+              verdicts.size(),
+              ((Reply.Repairs) reply).repairs().getFirst().id(),
+              chosen.size() - verdicts.size());
+    };
+  }
+
+  private Decided resolve(List<String> ids) {
+    if (ids.isEmpty()) {
+      throw notOpen();
+    }
+    var resolution = Resolution.valueOf(order.choice().toUpperCase(Locale.ROOT));
+    String answer = order.input() == null ? "" : Json.write(order.input());
+    var asks = new ArrayList<Leaders.Ask>();
+    int count = 0;
+    for (var own : byPartition(ids).entrySet()) {
+      List<EffectId> effects =
+          own.getValue().stream()
+              .limit(OutboxCommand.Resolve.MAX_EFFECTS)
+              .map(EffectId::parse)
+              .toList();
+      asks.add(
+          new Leaders.Ask(
+              own.getKey(), new OutboxCommand.Resolve(author, effects, resolution, answer)));
+      count += effects.size();
+    }
+    partitions.askAll(asks, Reply.Accepted.class);
+    return new Decided(count, null, ids.size() - count);
+  }
+
+  private InspectionException notOpen() {
+    String what =
+        order.group() != null
+            ? "The group is empty"
+            : "Not every id awaits a decision" + (inbox.viewer.ownOnly() ? " of yours" : "");
+    return new InspectionException(
+        Problem.CONFLICT,
+        what
+            + (order.seen() == null ? "" : ", or has changed since it was shown")
+            + ". This order decided nothing. List the decisions again");
+  }
+}

@@ -1,0 +1,133 @@
+package dev.unpick.core.inspect;
+
+import dev.unpick.core.query.GroupKey;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Paging;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The open decisions that one viewer may see. */
+final class Inbox {
+  /** Each decision in a page is described down to its cells, so a query takes only so many. */
+  private static final int DESCRIBED_AT_ONCE = 64;
+
+  final Viewer viewer;
+  private final Partitions partitions;
+
+  Inbox(Partitions partitions, Viewer viewer) {
+    this.partitions = partitions;
+    this.viewer = viewer;
+  }
+
+  List<DecisionGroup> groups(DecisionFilter filter) {
+    Query.Selection selection = select(filter);
+    var counts = new TreeMap<String, TreeMap<Integer, Query.GroupCount>>();
+    partitions.readAll(
+        holders(filter.group()),
+        Integer.MAX_VALUE,
+        cursor -> new Query.CountDecisions(selection, cursor),
+        Query.Counts.class,
+        (partition, part) ->
+            counts
+                .computeIfAbsent(part.group(), _ -> new TreeMap<>())
+                .merge(partition, part, Query.GroupCount::plus));
+    var asks = new ArrayList<Leaders.Ask>();
+    for (var parts : counts.values()) {
+      List<String> first = List.of(parts.firstEntry().getValue().first());
+      asks.add(new Leaders.Ask(parts.firstKey(), new Query.ShowDecisions(selection, first)));
+    }
+    Iterator<Query.Decisions> examples = partitions.askAll(asks, Query.Decisions.class).iterator();
+    var groups = new ArrayList<DecisionGroup>();
+    counts.forEach(
+        (id, parts) -> groups.add(group(GroupKey.parse(id), parts, examples.next().items())));
+    groups.sort(Comparator.comparingLong(group -> -group.count()));
+    return groups;
+  }
+
+  private static DecisionGroup group(
+      GroupKey key, Map<Integer, Query.GroupCount> parts, List<Decision> example) {
+    return new DecisionGroup(
+        key.toString(),
+        key.cause().toString(),
+        key.service(),
+        key.handler(),
+        key.subject(),
+        key.cause().isOutside(),
+        parts.values().stream().mapToLong(Query.GroupCount::count).sum(),
+        key.question(),
+        key.cause().options(),
+        Shown.of(parts).toString(),
+        example.isEmpty() ? null : example.getFirst());
+  }
+
+  Page<Decision> page(DecisionFilter filter, Paging paging) {
+    Query.Selection selection = select(filter);
+    return partitions.page(
+        holders(filter.group()),
+        paging,
+        (partition, part) -> {
+          var some = new Paging(part.cursor(), Math.min(part.limit(), DESCRIBED_AT_ONCE));
+          Query.Opens open =
+              partitions.ask(partition, new Query.ListOpen(selection, some), Query.Opens.class);
+          var query =
+              new Query.ShowDecisions(
+                  selection, open.items().stream().map(Query.Open::id).toList());
+          return new Partitions.Part<>(
+              open.items().isEmpty()
+                  ? List.of()
+                  : partitions.ask(partition, query, Query.Decisions.class).items(),
+              open.next());
+        });
+  }
+
+  /** The partitions that can hold a group's members, or anything that the viewer may see. */
+  List<Integer> holders(@Nullable String group) {
+    return partitions.of(group == null ? null : GroupKey.parse(group).service()).stream()
+        .filter(this::reaches)
+        .toList();
+  }
+
+  boolean reaches(int partition) {
+    return viewer.services().test(partitions.service(partition));
+  }
+
+  /** A plan's decisions are given only once it is whole, so that no group is shown in part. */
+  Query.Selection select(DecisionFilter filter) {
+    if (viewer.ownOnly()) {
+      if (filter.plan() != null) {
+        throw new InspectionException(Problem.FORBIDDEN, "Only operators and auditors see plans");
+      }
+      Caller caller = viewer.caller();
+      return new Query.Selection(Query.Repair.LATEST, filter.group(), caller.principal(), caller);
+    }
+    Query.Repair plan = filter.plan() == null ? Query.Repair.LATEST : draftOf(filter.plan());
+    return new Query.Selection(plan, filter.group(), filter.principal(), null);
+  }
+
+  private Query.Repair draftOf(long plan) {
+    RepairView view = partitions.repair(plan);
+    return switch (view.state()) {
+      case PLANNED -> Partitions.withDraft(view, 1);
+      case WAITING, DRAFTING ->
+          throw new InspectionException(
+              Problem.UNDER_REPAIR, "Plan " + plan + " is still being drafted");
+      case APPLYING, NEEDS_APPROVAL, DONE, DISCARDED ->
+          throw new InspectionException(
+              Problem.CONFLICT,
+              "Repair %d is no longer a plan: it is %s. Leave the plan out for the decisions that are open now"
+                  .formatted(plan, view.state()));
+    };
+  }
+}

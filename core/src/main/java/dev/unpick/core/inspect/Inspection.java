@@ -1,0 +1,209 @@
+package dev.unpick.core.inspect;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.view.ActionRecord;
+import dev.unpick.model.view.Activity;
+import dev.unpick.model.view.AffectedAction;
+import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Decided;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.OutsideCount;
+import dev.unpick.model.view.OutsideEffect;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.RepairSummary;
+import dev.unpick.model.view.TimeRange;
+import dev.unpick.model.view.Version;
+import dev.unpick.model.view.Why;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Inspector} that asks the partitions. It holds no state, and its calls block. */
+public final class Inspection implements Inspector {
+  private final Partitions partitions;
+  private final Inbox inbox;
+
+  public Inspection(Catalog catalog, Leaders leaders, Viewer viewer) {
+    partitions = new Partitions(catalog, leaders);
+    inbox = new Inbox(partitions, viewer);
+  }
+
+  @Override
+  public RepairSummary summary(long repair) {
+    return Summaries.withExamples(partitions, partitions.repair(repair));
+  }
+
+  /** A summary without examples. It asks only the coordinator, so it is cheap to poll. */
+  public RepairSummary counts(long repair) {
+    return Summaries.of(partitions, partitions.repair(repair), List.of(), List.of());
+  }
+
+  @Override
+  public Page<AffectedAction> effects(long repair, EffectFilter filter, Paging paging) {
+    RepairView view = partitions.repair(repair);
+    String handler = filter.handler();
+    return partitions.page(
+        affected(view, filter, tally -> counts(tally.actions(), handler)),
+        paging,
+        (partition, part) ->
+            partitions.ask(
+                partition,
+                new Query.ListEffects(name(view, filter, partition), filter, part),
+                Query.Effects.class));
+  }
+
+  @Override
+  public Page<OutsideEffect> outside(long repair, EffectFilter filter, Paging paging) {
+    RepairView view = partitions.repair(repair);
+    return partitions.page(
+        affected(view, filter, tally -> tally.actionCount() > 0).stream()
+            .filter(each -> !partitions.catalog.ofPartition(each).service().effects().isEmpty())
+            .toList(),
+        paging,
+        (partition, part) ->
+            partitions.ask(
+                partition,
+                new Query.ListOutside(name(view, filter, partition), filter, part),
+                Query.Outside.class));
+  }
+
+  @Override
+  public List<OutsideCount> outsideCounts(long repair) {
+    List<Integer> senders =
+        partitions.repair(repair).partitions().stream()
+            .filter(share -> !share.tally().outside().isEmpty())
+            .map(RepairView.Share::partition)
+            .toList();
+    var totals = new LinkedHashMap<String, OutsideCount>();
+    for (var answer :
+        partitions.askEach(
+            senders, _ -> new Query.CountOutside(repair), Query.OutsideCounts.class)) {
+      answer
+          .items()
+          .forEach(
+              count ->
+                  totals.merge(count.service() + "." + count.kind(), count, OutsideCount::plus));
+    }
+    return List.copyOf(totals.values());
+  }
+
+  private static boolean counts(Map<String, ?> byName, @Nullable String name) {
+    return name == null ? !byName.isEmpty() : byName.containsKey(name);
+  }
+
+  /** The partitions to ask. Only a finished repair's tallies are recent enough to rule any out. */
+  private List<Integer> affected(RepairView view, EffectFilter filter, Predicate<Tally> wanted) {
+    var candidates = new ArrayList<>(partitions.of(filter.service()));
+    if (view.state() == RepairView.State.DONE) {
+      view.partitions().stream()
+          .filter(share -> !wanted.test(share.tally()))
+          .forEach(share -> candidates.remove(Integer.valueOf(share.partition())));
+    }
+    return candidates;
+  }
+
+  private static Query.Repair name(RepairView view, EffectFilter filter, int partition) {
+    return Objects.requireNonNullElse(filter.drafts(), Partitions.isPlan(view))
+        ? Partitions.withDraft(view, partition)
+        : new Query.Repair(view.id(), 0);
+  }
+
+  @Override
+  public List<DecisionGroup> decisionGroups(DecisionFilter filter) {
+    return inbox.groups(filter);
+  }
+
+  @Override
+  public Page<Decision> decisions(DecisionFilter filter, Paging paging) {
+    return inbox.page(filter, paging);
+  }
+
+  @Override
+  public Decided decide(DecisionOrder order) {
+    return new Deciding(partitions, inbox, order).carryOut();
+  }
+
+  @Override
+  public Why why(ActionId action, @Nullable Long repair) {
+    var clue = Query.Clue.action(partitions.holding(action), action.position());
+    return new Tracing(partitions, repair).from(clue, "action " + action);
+  }
+
+  @Override
+  public Why why(CellName cell, @Nullable Long repair) {
+    Deployment service = partitions.catalog.serviceOrThrow(cell.service());
+    var clue =
+        new Query.Clue(
+            service.partitionOf(cell.key()), Position.END, cell.row(service), cell.mask(service));
+    return new Tracing(partitions, repair).from(clue, cell.toString());
+  }
+
+  @Override
+  public Page<Version> history(CellName cell, Paging paging) {
+    return partitions.page(
+        List.of(partitions.catalog.serviceOrThrow(cell.service()).partitionOf(cell.key())),
+        paging,
+        (partition, part) ->
+            partitions.ask(partition, new Query.ListVersions(cell, part), Query.Versions.class));
+  }
+
+  @Override
+  public ActionRecord action(ActionId action) {
+    var query = new Query.ShowAction(action.position());
+    return partitions
+        .ask(partitions.holding(action), query, Query.Records.class)
+        .items()
+        .getFirst();
+  }
+
+  @Override
+  public List<PrincipalShare> principals(String nameContains, TimeRange range) {
+    return new Principals(partitions).busiest(nameContains, range);
+  }
+
+  @Override
+  public Activity activity(String principal, TimeRange range, int buckets) {
+    return new Principals(partitions).activity(principal, range, buckets);
+  }
+
+  @Override
+  public Page<ActionRecord> requests(String principal, TimeRange range, Paging paging) {
+    return new Principals(partitions).requests(principal, range, paging);
+  }
+
+  @Override
+  public Page<Query.KeyedRow> exportRows(String service, String table, Paging paging) {
+    return partitions.page(
+        partitions.of(service),
+        paging,
+        (partition, part) ->
+            partitions.ask(partition, new Query.ListRows(table, part), Query.Rows.class));
+  }
+
+  @Override
+  public Page<ActionRecord> exportHistory(String service, TimeRange range, Paging paging) {
+    return partitions.page(
+        partitions.of(service),
+        paging,
+        (partition, part) ->
+            partitions.ask(
+                partition, new Query.ListActions(null, range, part), Query.Records.class));
+  }
+}

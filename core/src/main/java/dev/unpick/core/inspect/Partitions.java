@@ -1,0 +1,192 @@
+package dev.unpick.core.inspect;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Query.Listing;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Paging;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Asks partitions, and joins their bounded listings into whole ones. */
+final class Partitions {
+  /** How many queries one page may take. A search that finds little then ends in a short page. */
+  private static final int QUERIES_PER_PAGE = 64;
+
+  final Catalog catalog;
+  private final Leaders leaders;
+
+  Partitions(Catalog catalog, Leaders leaders) {
+    this.catalog = catalog;
+    this.leaders = leaders;
+  }
+
+  List<Integer> all() {
+    return IntStream.rangeClosed(1, catalog.partitionCount()).boxed().toList();
+  }
+
+  /** Null for every service. */
+  List<Integer> of(@Nullable String service) {
+    if (service == null) {
+      return all();
+    }
+    Deployment deployment = catalog.serviceOrThrow(service);
+    int first = deployment.firstPartition();
+    return IntStream.range(first, first + deployment.partitions()).boxed().toList();
+  }
+
+  int holding(ActionId action) {
+    if (action.partition() < 1 || action.partition() > catalog.partitionCount()) {
+      throw new InspectionException(Problem.NOT_FOUND, "There is no action " + action);
+    }
+    return action.partition();
+  }
+
+  String service(int partition) {
+    return catalog.ofPartition(partition).name();
+  }
+
+  RepairView repair(long id) {
+    return ask(Catalog.COORDINATOR, new Control.Show(id), Reply.Repairs.class).repairs().getFirst();
+  }
+
+  <A> A ask(int group, Command command, Class<A> answer) {
+    return askAll(List.of(new Leaders.Ask(group, command)), answer).getFirst();
+  }
+
+  /** Fails if any group refuses: a partial answer would hide something. */
+  <A> List<A> askAll(List<Leaders.Ask> asks, Class<A> answer) {
+    List<Reply> replies = tryAll(asks);
+    for (int i = 0; i < asks.size(); i++) {
+      if (replies.get(i) instanceof Reply.Refused refused) {
+        String who = catalog.groupName(asks.get(i).group()) + " did not answer: ";
+        throw new InspectionException(
+            refused.problem(),
+            (refused.problem() == Problem.UNAVAILABLE ? who : "") + refused.detail());
+      }
+    }
+    return replies.stream().map(answer::cast).toList();
+  }
+
+  <A> List<A> askEach(List<Integer> partitions, IntFunction<Command> command, Class<A> answer) {
+    return askAll(asks(partitions, command), answer);
+  }
+
+  /** Gives a partition one query at a time, so that its live traffic runs between them. */
+  <A> List<A> askInTurns(List<Leaders.Ask> asks, Class<A> answer) {
+    var answers = new ArrayList<A>();
+    var waiting = new ArrayList<>(asks);
+    while (!waiting.isEmpty()) {
+      var turn = new TreeMap<Integer, Leaders.Ask>();
+      waiting.removeIf(ask -> turn.putIfAbsent(ask.group(), ask) == null);
+      answers.addAll(askAll(List.copyOf(turn.values()), answer));
+    }
+    return answers;
+  }
+
+  List<Reply> tryAll(List<Leaders.Ask> asks) {
+    return asks.isEmpty() ? List.of() : leaders.ask(asks);
+  }
+
+  static List<Leaders.Ask> asks(List<Integer> partitions, IntFunction<Command> command) {
+    return partitions.stream().map(each -> new Leaders.Ask(each, command.apply(each))).toList();
+  }
+
+  /**
+   * Reads every partition's listing, side by side.
+   *
+   * @param rounds the most queries to put to each
+   * @return whether every listing came to its end
+   */
+  <T> boolean readAll(
+      List<Integer> partitions,
+      int rounds,
+      Function<@Nullable String, Query> queryAfter,
+      Class<? extends Listing<T>> answer,
+      BiConsumer<Integer, T> visitor) {
+    List<Leaders.Ask> asks = asks(partitions, _ -> queryAfter.apply(null));
+    for (int round = 0; round < rounds && !asks.isEmpty(); round++) {
+      var answers = askAll(asks, answer);
+      var following = new ArrayList<Leaders.Ask>();
+      for (int i = 0; i < asks.size(); i++) {
+        int partition = asks.get(i).group();
+        Listing<T> listing = answers.get(i);
+        listing.items().forEach(item -> visitor.accept(partition, item));
+        if (listing.next() != null) {
+          following.add(new Leaders.Ask(partition, queryAfter.apply(listing.next())));
+        }
+      }
+      asks = following;
+    }
+    return asks.isEmpty();
+  }
+
+  /**
+   * One page of the partitions' listings, one after another. Its cursor is {@code PARTITION~OWN}.
+   */
+  <T> Page<T> page(
+      List<Integer> partitions, Paging paging, BiFunction<Integer, Paging, Listing<T>> listing) {
+    int index = 0;
+    String cursor = null;
+    if (paging.cursor() != null) {
+      String[] parts = paging.cursor().split("~", 2);
+      if (parts.length < 2 || !parts[0].matches("[0-9]{1,5}")) {
+        throw new IllegalArgumentException("The cursor is not one that this listing gave");
+      }
+      int partition = Integer.parseInt(parts[0]);
+      index = (int) partitions.stream().filter(each -> each < partition).count();
+      cursor = parts[1].isEmpty() || !partitions.contains(partition) ? null : parts[1];
+    }
+    var items = new ArrayList<T>();
+    for (int queries = 0; index < partitions.size(); queries++) {
+      if (items.size() >= paging.limit() || queries == QUERIES_PER_PAGE) {
+        return new Page<>(items, partitions.get(index) + "~" + (cursor == null ? "" : cursor));
+      }
+      Listing<T> part =
+          listing.apply(partitions.get(index), new Paging(cursor, paging.limit() - items.size()));
+      items.addAll(part.items());
+      cursor = part.next();
+      index += cursor == null ? 1 : 0;
+    }
+    return new Page<>(items, null);
+  }
+
+  /** A listing that the node has put together itself. */
+  record Part<T>(List<T> items, @Nullable String next) implements Listing<T> {}
+
+  /** Whether nothing of a repair has been approved, so that its drafts are all there is to show. */
+  static boolean isPlan(RepairView repair) {
+    return repair.state() == RepairView.State.DRAFTING
+        || repair.state() == RepairView.State.PLANNED;
+  }
+
+  /** How to name a repair, with its draft if it has one, to a partition. */
+  static Query.Repair withDraft(RepairView repair, int partition) {
+    boolean hasDraft =
+        switch (repair.state()) {
+          case DRAFTING, PLANNED, APPLYING, NEEDS_APPROVAL -> true;
+          case WAITING, DONE, DISCARDED -> false;
+        };
+    long epoch =
+        repair.partitions().stream()
+            .filter(share -> hasDraft && share.partition() == partition)
+            .mapToLong(RepairView.Share::epoch)
+            .findAny()
+            .orElse(0);
+    return new Query.Repair(repair.id(), epoch);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.unpick.core.inspect;
+
+import dev.unpick.model.Deployment;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.AffectedAction;
+import dev.unpick.model.view.RepairSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Adds up the partitions' tallies by service. */
+final class Summaries {
+  private static final int EXAMPLES_PER_SERVICE = 4;
+  private static final Tally.Actions NO_ACTIONS = new Tally.Actions(0, 0, 0);
+
+  private Summaries() {}
+
+  /** A partition that does not answer costs its examples, not the summary. */
+  static RepairSummary withExamples(Partitions partitions, RepairView repair) {
+    List<Integer> affected =
+        repair.partitions().stream()
+            .filter(share -> share.tally().actionCount() > 0)
+            .map(RepairView.Share::partition)
+            .toList();
+    List<Reply> replies =
+        partitions.tryAll(
+            Partitions.asks(
+                affected, each -> new Query.ListExamples(Partitions.withDraft(repair, each))));
+    var examples = new ArrayList<AffectedAction>();
+    var silent = new ArrayList<String>();
+    for (int i = 0; i < replies.size(); i++) {
+      if (replies.get(i) instanceof Query.Effects effects) {
+        examples.addAll(effects.items());
+      } else {
+        silent.add(partitions.catalog.groupName(affected.get(i)));
+      }
+    }
+    return of(partitions, repair, examples, silent);
+  }
+
+  static RepairSummary of(
+      Partitions partitions,
+      RepairView repair,
+      List<AffectedAction> examples,
+      List<String> silent) {
+    var services = new ArrayList<RepairSummary.Impact>();
+    var flows = new ArrayList<RepairSummary.Flow>();
+    for (Deployment deployment : partitions.catalog.services()) {
+      String service = deployment.name();
+      List<Tally> tallies =
+          repair.partitions().stream()
+              .filter(share -> partitions.service(share.partition()).equals(service))
+              .map(RepairView.Share::tally)
+              .toList();
+      RepairSummary.Impact impact = impact(service, tallies, examples);
+      if (impact.actions().total() > 0) {
+        services.add(impact);
+      }
+      var sent = new TreeMap<String, Long>();
+      for (Tally tally : tallies) {
+        tally
+            .messages()
+            .forEach((to, count) -> sent.merge(partitions.service(to), count, Long::sum));
+      }
+      sent.remove(service);
+      sent.forEach((to, count) -> flows.add(new RepairSummary.Flow(service, to, count)));
+    }
+    List<Ruling> rulings =
+        repair.rulings().stream().filter(ruling -> !(ruling instanceof Ruling.Verdict)).toList();
+    return new RepairSummary(
+        withRulings(repair, rulings),
+        repair.rulings().size() - rulings.size(),
+        services.stream().map(RepairSummary.Impact::actions).reduce(NO_ACTIONS, Summaries::plus),
+        services.stream().mapToLong(RepairSummary.Impact::published).sum(),
+        repair.partitions().stream().mapToLong(share -> share.tally().outsideCount()).sum(),
+        repair.partitions().stream().mapToLong(share -> share.tally().wouldSucceed()).sum(),
+        services,
+        flows,
+        silent);
+  }
+
+  private static RepairSummary.Impact impact(
+      String service, List<Tally> tallies, List<AffectedAction> examples) {
+    var handlers = new TreeMap<String, Tally.Actions>();
+    var outside = new TreeMap<String, Tally.Outside>();
+    for (Tally tally : tallies) {
+      tally.actions().forEach((name, counts) -> handlers.merge(name, counts, Summaries::plus));
+      tally.outside().forEach((kind, counts) -> outside.merge(kind, counts, Summaries::plus));
+    }
+    handlers.values().removeIf(counts -> counts.total() == 0);
+    var unlike = new HashSet<String>();
+    return new RepairSummary.Impact(
+        service,
+        handlers.values().stream().reduce(NO_ACTIONS, Summaries::plus),
+        tallies.stream().mapToLong(Tally::published).sum(),
+        handlers,
+        outside,
+        examples.stream()
+            .filter(example -> example.action().service().equals(service))
+            .sorted(Comparator.comparing(example -> example.action().id().position()))
+            .filter(each -> unlike.add(each.action().handler() + " " + each.outcome()))
+            .limit(EXAMPLES_PER_SERVICE)
+            .toList());
+  }
+
+  private static Tally.Actions plus(Tally.Actions one, Tally.Actions other) {
+    return new Tally.Actions(
+        one.undone() + other.undone(),
+        one.reExecuted() + other.reExecuted(),
+        one.awaitingDecision() + other.awaitingDecision());
+  }
+
+  private static Tally.Outside plus(Tally.Outside one, Tally.Outside other) {
+    return new Tally.Outside(
+        one.dropped() + other.dropped(),
+        one.sent() + other.sent(),
+        one.compensated() + other.compensated(),
+        one.awaitingDecision() + other.awaitingDecision());
+  }
+
+  private static RepairView withRulings(RepairView view, List<Ruling> rulings) {
+    return new RepairView(
+        view.id(),
+        view.state(),
+        rulings,
+        view.orders(),
+        view.order(),
+        view.outsideLimit(),
+        view.createdMicros(),
+        view.blockedMicros(),
+        view.doneMicros(),
+        view.expiredBeforeMicros(),
+        view.frontierMicros(),
+        view.notBlocked(),
+        view.holdingUp(),
+        view.fences(),
+        view.settled(),
+        view.partitions());
+  }
+}

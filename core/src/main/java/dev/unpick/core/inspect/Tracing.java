@@ -1,0 +1,97 @@
+package dev.unpick.core.inspect;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.ActionLabel;
+import dev.unpick.model.view.Why;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One walk from an effect back to a ruling, through as many partitions as it crosses. */
+final class Tracing {
+  private static final int MOST_STEPS = 100;
+
+  /** Finding one step can take several queries, behind a counter with many sound adds. */
+  private static final int MOST_QUERIES = 400;
+
+  private final Partitions partitions;
+  private final List<Why.Step> steps = new ArrayList<>();
+  private @Nullable RepairView repair;
+
+  Tracing(Partitions partitions, @Nullable Long repair) {
+    this.partitions = partitions;
+    this.repair = repair == null ? null : partitions.repair(repair);
+  }
+
+  Why from(Query.Clue start, String subject) {
+    Query.Clue clue = start;
+    for (int queries = 0; queries < MOST_QUERIES && steps.size() < MOST_STEPS; queries++) {
+      Query.Repair name =
+          repair == null ? Query.Repair.LATEST : Partitions.withDraft(repair, clue.partition());
+      Query.Trail trail =
+          partitions.ask(clue.partition(), new Query.Trace(name, clue), Query.Trail.class);
+      steps.addAll(trail.steps());
+      if (trail.repair() != name.id()) {
+        repair = trail.repair() == 0 ? null : partitions.repair(trail.repair());
+      }
+      clue = trail.next();
+      if (clue == null && steps.isEmpty()) {
+        String which =
+            repair == null ? "No published repair has" : "Repair " + repair.id() + " has not";
+        throw new InspectionException(Problem.NOT_FOUND, which + " changed " + subject);
+      }
+      if (clue == null) {
+        return end(
+            trail.ruled() ? ruling() : "The earlier steps have expired, or are being redrafted.",
+            null);
+      }
+    }
+    if (steps.isEmpty()) {
+      throw new InspectionException(
+          Problem.NOT_FOUND, "No repair has changed any recent write of " + subject);
+    }
+    return end("The path goes further back.", steps.getLast().affected().action().id());
+  }
+
+  private Why end(String sentence, @Nullable ActionId next) {
+    return new Why(repair == null ? 0 : repair.id(), steps, sentence, next);
+  }
+
+  private String ruling() {
+    RepairView view = Objects.requireNonNull(repair);
+    ActionLabel action = steps.getLast().affected().action();
+    for (Ruling ruling : view.rulings().reversed()) {
+      if (ruling instanceof Ruling.Verdict verdict && verdict.action().equals(action.id())) {
+        List<RepairView.Order> orders =
+            view.orders().stream().filter(order -> order.command().equals("decide")).toList();
+        String choice = verdict.choice().name().toLowerCase(Locale.ROOT);
+        return orders.size() == 1
+            ? sentence(orders.getFirst(), "decided to " + choice + " it")
+            : "A decision on plan %d was to %s it.".formatted(view.id(), choice);
+      }
+    }
+    List<String> deeds =
+        view.rulings().stream()
+            .<String>mapMulti(
+                (ruling, sink) -> {
+                  switch (ruling) {
+                    case Ruling.Revoke revoke -> sink.accept("revoked " + revoke.principal());
+                    case Ruling.Reinstate back -> sink.accept("reinstated " + back.principal());
+                    case Ruling.Verdict _ -> {}
+                  }
+                })
+            .distinct()
+            .toList();
+    return sentence(view.orders().getFirst(), String.join(" and ", deeds));
+  }
+
+  private static String sentence(RepairView.Order order, String deed) {
+    return "%s %s: %s".formatted(order.principal(), deed, order.reason());
+  }
+}

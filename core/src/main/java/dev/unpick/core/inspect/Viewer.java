@@ -1,0 +1,20 @@
+package dev.unpick.core.inspect;
+
+import dev.unpick.model.api.Caller;
+import java.util.function.Predicate;
+
+/**
+ * Who is looking at decisions, or making them.
+ *
+ * @param ownOnly whether it is limited to the decisions about its own requests
+ * @param services the services in which it may do so
+ */
+public record Viewer(Caller caller, boolean ownOnly, Predicate<String> services) {
+  public static Viewer operator(String principal) {
+    return new Viewer(Caller.of(principal), false, _ -> true);
+  }
+
+  public static Viewer agent(Caller caller) {
+    return new Viewer(caller, true, _ -> true);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.unpick.core.query;
+
+import dev.unpick.core.outbox.Cause;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.view.DecisionGroup.Option;
+import java.util.List;
+
+/** Every reason for which a person is asked, with the question and the choices. */
+public enum DecisionCause {
+  CITED_READ_CHANGED("Made after reading %s, which was wrong"),
+  FACT_CHANGED("Records something that really happened, and %s was wrong"),
+  NOW_REJECTED("Succeeded, but would be rejected with the right values"),
+  NOW_THROWS("Succeeded, but its handler fails with the right values"),
+  HANDLER_MISSING("Cannot be replayed: its handler's version is not loaded"),
+  ROW_MISSING("Edits a row that no longer exists"),
+  TOO_DEEP("Ends a chain of calls that a replay made too deep"),
+  LATE("Should have gone out, but it is now late"),
+  NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
+  COMPENSATION_THREW("Went out wrong, and the service failed to make the compensation"),
+  REFUSED("Refused by the receiver"),
+  OUTCOME_UNKNOWN("May or may not have reached the receiver"),
+  UNREACHABLE("Could not be delivered"),
+  FAILED_LATER("Was compensated, but the compensation has since failed"),
+  KIND_MISSING("Is of a kind that the service no longer declares");
+
+  private static final Option KEEP =
+      new Option(
+          "keep",
+          "Its recorded results stand. You are asked again if another repair changes what it"
+              + " read.");
+  private static final Option KEEP_WITHOUT_ROW =
+      new Option("keep", "The edit stays on record without effect. The row stays absent.");
+  private static final Option UNDO =
+      new Option(
+          "undo",
+          "Its writes are taken back, its outside effects are compensated, and what depends on it"
+              + " is repaired.");
+  private static final Option REPLACE =
+      new Option(
+          "replace",
+          "It runs again at its own time with the input that you give, and what depends on it is"
+              + " repaired.");
+  private static final Option HAPPENED =
+      new Option(
+          "happened",
+          "You have checked that it was carried out, or did it by hand. Nothing is sent for this"
+              + " step.");
+  private static final Option SEND = new Option("send", "It is sent now, or tried again.");
+  private static final Option SEND_IN_DOUBT =
+      new Option(
+          "send", "It is sent again. If the first one did arrive, the receiver has it twice.");
+  private static final Option LEAVE =
+      new Option("leave", "Nothing more is sent. The receiver keeps what it has.");
+
+  private final String question;
+
+  DecisionCause(String question) {
+    this.question = question;
+  }
+
+  static DecisionCause of(Doubt.Cause cause) {
+    return valueOf(cause.name());
+  }
+
+  static DecisionCause of(Cause cause) {
+    return valueOf(cause.name());
+  }
+
+  public boolean isOutside() {
+    return compareTo(LATE) >= 0;
+  }
+
+  String question(String subject) {
+    return question.formatted(subject.isEmpty() ? "a value" : subject);
+  }
+
+  public List<Option> options() {
+    return switch (this) {
+      case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, NOW_THROWS ->
+          List.of(KEEP, UNDO, REPLACE);
+      case HANDLER_MISSING, TOO_DEEP -> List.of(KEEP, UNDO);
+      case ROW_MISSING -> List.of(KEEP_WITHOUT_ROW, UNDO);
+      case NO_COMPENSATION, KIND_MISSING -> List.of(HAPPENED, LEAVE);
+      case OUTCOME_UNKNOWN -> List.of(HAPPENED, SEND_IN_DOUBT, LEAVE);
+      case LATE, COMPENSATION_THREW, REFUSED, UNREACHABLE, FAILED_LATER ->
+          List.of(HAPPENED, SEND, LEAVE);
+    };
+  }
+
+  @Override
+  public String toString() {
+    return Words.lower(this);
+  }
+}

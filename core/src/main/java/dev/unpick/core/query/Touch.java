@@ -1,0 +1,49 @@
+package dev.unpick.core.query;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import java.util.List;
+
+/**
+ * What one repair does to one action.
+ *
+ * @param index the place of that repair's revision among the action's
+ * @param epoch the draft that the revision is in, or 0 if it is published
+ */
+record Touch(Revised revised, int index, long epoch) {
+  Action action() {
+    return revised.action();
+  }
+
+  Position position() {
+    return action().position();
+  }
+
+  Revision revision() {
+    return revised.revisions().get(index);
+  }
+
+  boolean isDraft() {
+    return epoch != 0;
+  }
+
+  Run before() {
+    return index == 0 ? action().run() : revised.revisions().get(index - 1).run();
+  }
+
+  Run after() {
+    return revision().run();
+  }
+
+  /** Its own revision, or else the first later one that no longer awaits a decision. */
+  Revision resolution() {
+    List<Revision> revisions = revised.revisions();
+    return revisions.subList(index, revisions.size()).stream()
+        .filter(revision -> !revision.awaitsDecision())
+        .findFirst()
+        .orElse(revision());
+  }
+}

@@ -1,0 +1,120 @@
+package dev.unpick.core.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
+import dev.unpick.model.JsonValues;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.view.ActionLabel;
+import dev.unpick.model.view.Change;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the record's numbers into names, and its cells into JSON. */
+final class Words {
+  private final Catalog catalog;
+  private final int partition;
+
+  Words(Catalog catalog, int partition) {
+    this.catalog = catalog;
+    this.partition = partition;
+  }
+
+  ActionLabel label(Action action) {
+    return new ActionLabel(
+        new ActionId(partition, action.position()),
+        catalog.ofPartition(partition).name(),
+        action.handler(),
+        action.key(),
+        action.wallMicros(),
+        action.origin() instanceof Origin.Request request ? request.principal() : null);
+  }
+
+  Table table(int owner, RowRef row) {
+    return catalog.ofPartition(owner).table(row.table());
+  }
+
+  /** A cell of this partition. Null stands for a value that would take too long to find. */
+  Change change(RowRef row, int cell, @Nullable Value before, @Nullable Value after) {
+    return change(partition, row, cell, before, after, false);
+  }
+
+  Change delta(RowRef row, int cell, Value before, Value after) {
+    return change(partition, row, cell, before, after, true);
+  }
+
+  Change change(
+      int owner,
+      RowRef row,
+      int cell,
+      @Nullable Value before,
+      @Nullable Value after,
+      boolean delta) {
+    Table table = table(owner, row);
+    Field<?> field = cell == 0 ? null : table.fields().get(cell - 1);
+    return new Change(
+        table.toString(),
+        row.key(),
+        field == null ? Change.EXISTS : field.name(),
+        json(field, before),
+        json(field, after),
+        delta);
+  }
+
+  private static @Nullable JsonNode json(@Nullable Field<?> field, @Nullable Value value) {
+    if (value == null) {
+      return Change.unknown();
+    }
+    if (!value.equals(Value.Missing.ABSENT)) {
+      return JsonValues.toJson(value);
+    }
+    if (field == null) {
+      return JsonValues.toJson(new Value.Flag(false));
+    }
+    return field.type() == Field.Type.COUNTER ? JsonValues.toJson(new Value.Whole(0)) : null;
+  }
+
+  /** Every cell that a row of this partition has. */
+  long cells(RowRef row) {
+    return Cells.below(table(partition, row).fields().size() + 1);
+  }
+
+  /** What a write does to some cells, each beside the value that it replaces. */
+  List<Change> written(@Nullable Write write, long mask) {
+    if (write == null || write.dormant()) {
+      return List.of();
+    }
+    long touched =
+        write.isWholeRow()
+            ? write.values().differences(write.before())
+            : write.setMask() | write.addMask();
+    var changes = new ArrayList<Change>();
+    for (long rest = touched & mask & cells(write.row()); rest != 0; rest &= rest - 1) {
+      int cell = Cells.first(rest);
+      Value value = write.values().get(cell);
+      changes.add(
+          write.sets(cell)
+              ? change(write.row(), cell, write.before().get(cell), value)
+              : delta(write.row(), cell, Value.Missing.ABSENT, value));
+    }
+    return changes;
+  }
+
+  static JsonNode parse(String json) {
+    return Json.read(json, JsonNode.class);
+  }
+
+  static String lower(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

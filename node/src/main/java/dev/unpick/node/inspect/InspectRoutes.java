@@ -1,0 +1,138 @@
+package dev.unpick.node.inspect;
+
+import static dev.unpick.node.auth.Permission.DECIDE_OWN;
+import static dev.unpick.node.auth.Permission.HISTORY;
+import static dev.unpick.node.auth.Permission.INSPECT;
+import static dev.unpick.node.auth.Permission.SIGN_IN;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.InspectionException;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.Catalog;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.node.http.Routes;
+import dev.unpick.node.replica.Groups;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+
+/** Offers an {@link Inspection} over HTTP. */
+public final class InspectRoutes {
+  private final Routes routes;
+  private final Catalog catalog;
+  private final Groups groups;
+
+  private InspectRoutes(Routes routes, Catalog catalog, Groups groups) {
+    this.routes = routes;
+    this.catalog = catalog;
+    this.groups = groups;
+  }
+
+  public static void mount(Routes routes, Catalog catalog, Groups groups) {
+    var inspect = new InspectRoutes(routes, catalog, groups);
+    inspect.mountRepairs();
+    inspect.mountDecisions();
+    inspect.mountHistory();
+    ConsoleRoutes.mount(routes);
+  }
+
+  /**
+   * The cluster as an identity may see its decisions. Its calls block. For anything but decisions,
+   * the caller checks the permission.
+   */
+  public static Inspection inspection(Catalog catalog, Groups groups, Identity identity) {
+    boolean seesAll = identity.may(INSPECT);
+    return new Inspection(
+        catalog,
+        asks -> {
+          var answers =
+              asks.stream()
+                  .map(ask -> groups.execute(ask.group(), List.of(ask.command())))
+                  .toList();
+          return answers.stream().map(answer -> answer.join().getFirst()).toList();
+        },
+        new Viewer(
+            identity.caller(), !seesAll, service -> seesAll || identity.may(DECIDE_OWN, service)));
+  }
+
+  private void mountRepairs() {
+    get(
+        "/v1/repairs/:id/summary",
+        INSPECT,
+        (cluster, in) ->
+            Boolean.FALSE.equals(in.flag("examples"))
+                ? cluster.counts(in.repair())
+                : cluster.summary(in.repair()));
+    get(
+        "/v1/repairs/:id/effects",
+        INSPECT,
+        (cluster, in) -> cluster.effects(in.repair(), in.effects(), in.paging()));
+    get(
+        "/v1/repairs/:id/outside",
+        INSPECT,
+        (cluster, in) -> cluster.outside(in.repair(), in.effects(), in.paging()));
+    get(
+        "/v1/repairs/:id/outside/counts",
+        INSPECT,
+        (cluster, in) -> cluster.outsideCounts(in.repair()));
+    get(
+        "/v1/actions/:id/why",
+        INSPECT,
+        (cluster, in) -> cluster.why(in.action(), in.number("repair")));
+    get("/v1/cells/why", INSPECT, (cluster, in) -> cluster.why(in.cell(), in.number("repair")));
+  }
+
+  /** Every role sees decisions: operators and auditors all of them, and the others their own. */
+  private void mountDecisions() {
+    get("/v1/decisions/groups", SIGN_IN, (cluster, in) -> cluster.decisionGroups(in.decisions()));
+    get("/v1/decisions", SIGN_IN, (cluster, in) -> cluster.decisions(in.decisions(), in.paging()));
+    routes.post("/v1/decisions", DECIDE_OWN, endpoint((cluster, in) -> cluster.decide(in.order())));
+  }
+
+  /** An action's record shows what it read in other services, so a scoped token cannot have it. */
+  private void mountHistory() {
+    get("/v1/cells/history", HISTORY, (cluster, in) -> cluster.history(in.cell(), in.paging()));
+    get(
+        "/v1/export/rows",
+        HISTORY,
+        (cluster, in) -> cluster.exportRows(in.service(), in.required("table"), in.paging()));
+    get(
+        "/v1/export/history",
+        INSPECT,
+        (cluster, in) -> cluster.exportHistory(in.service(), in.range(), in.paging()));
+    get("/v1/actions/:id", INSPECT, (cluster, in) -> cluster.action(in.action()));
+    get(
+        "/v1/principals",
+        INSPECT,
+        (cluster, in) ->
+            cluster.principals(
+                Objects.requireNonNullElse(in.optional("contains"), ""), in.range()));
+    get(
+        "/v1/principals/activity",
+        INSPECT,
+        (cluster, in) ->
+            cluster.activity(in.required("principal"), in.range(), in.count("buckets", 60)));
+    get(
+        "/v1/principals/requests",
+        INSPECT,
+        (cluster, in) -> cluster.requests(in.required("principal"), in.range(), in.paging()));
+  }
+
+  private void get(
+      String path, Permission permission, BiFunction<Inspection, Parameters, Object> answer) {
+    routes.get(path, permission, endpoint(answer));
+  }
+
+  private Routes.Endpoint endpoint(BiFunction<Inspection, Parameters, Object> answer) {
+    return exchange -> {
+      try {
+        return answer.apply(
+            inspection(catalog, groups, exchange.identity()), new Parameters(exchange));
+      } catch (InspectionException e) {
+        throw new RefusedException(e.problem(), String.valueOf(e.getMessage()));
+      }
+    };
+  }
+}
