@@ -15,6 +15,7 @@ import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TlsFiles;
 import dev.unpick.node.http.HttpApi;
 import dev.unpick.node.http.Routes;
+import dev.unpick.node.inspect.InspectRoutes;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.node.replica.Placement;
@@ -55,6 +56,7 @@ public final class Node implements AutoCloseable {
     this.credentials = credentials;
     this.groups = groups;
     api = new HttpApi(() -> this.cluster, self, catalog, groups, credentials);
+    InspectRoutes.mount(api.routes(), catalog, groups);
   }
 
   /**

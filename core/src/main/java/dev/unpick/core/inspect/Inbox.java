@@ -119,7 +119,7 @@ final class Inbox {
   private Query.Repair draftOf(long plan) {
     RepairView view = partitions.repair(plan);
     return switch (view.state()) {
-      case PLANNED -> Partitions.withDraft(view, 1);
+      case PLANNED -> new Query.Repair(plan, true);
       case WAITING, DRAFTING ->
           throw new InspectionException(
               Problem.UNDER_REPAIR, "Plan " + plan + " is still being drafted");

@@ -65,7 +65,7 @@ public final class Inspection implements Inspector {
         (partition, part) ->
             partitions.ask(
                 partition,
-                new Query.ListEffects(name(view, filter, partition), filter, part),
+                new Query.ListEffects(name(view, filter), filter, part),
                 Query.Effects.class));
   }
 
@@ -80,7 +80,7 @@ public final class Inspection implements Inspector {
         (partition, part) ->
             partitions.ask(
                 partition,
-                new Query.ListOutside(name(view, filter, partition), filter, part),
+                new Query.ListOutside(name(view, filter), filter, part),
                 Query.Outside.class));
   }
 
@@ -119,10 +119,11 @@ public final class Inspection implements Inspector {
     return candidates;
   }
 
-  private static Query.Repair name(RepairView view, EffectFilter filter, int partition) {
-    return Objects.requireNonNullElse(filter.drafts(), Partitions.isPlan(view))
-        ? Partitions.withDraft(view, partition)
-        : new Query.Repair(view.id(), 0);
+  /** Until a repair is approved, its drafts are all there is to show. */
+  private static Query.Repair name(RepairView view, EffectFilter filter) {
+    boolean isPlan =
+        view.state() == RepairView.State.DRAFTING || view.state() == RepairView.State.PLANNED;
+    return new Query.Repair(view.id(), Objects.requireNonNullElse(filter.drafts(), isPlan));
   }
 
   @Override

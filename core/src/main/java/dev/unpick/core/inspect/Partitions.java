@@ -167,26 +167,4 @@ final class Partitions {
 
   /** A listing that the node has put together itself. */
   record Part<T>(List<T> items, @Nullable String next) implements Listing<T> {}
-
-  /** Whether nothing of a repair has been approved, so that its drafts are all there is to show. */
-  static boolean isPlan(RepairView repair) {
-    return repair.state() == RepairView.State.DRAFTING
-        || repair.state() == RepairView.State.PLANNED;
-  }
-
-  /** How to name a repair, with its draft if it has one, to a partition. */
-  static Query.Repair withDraft(RepairView repair, int partition) {
-    boolean hasDraft =
-        switch (repair.state()) {
-          case DRAFTING, PLANNED, APPLYING, NEEDS_APPROVAL -> true;
-          case WAITING, DONE, DISCARDED -> false;
-        };
-    long epoch =
-        repair.partitions().stream()
-            .filter(share -> hasDraft && share.partition() == partition)
-            .mapToLong(RepairView.Share::epoch)
-            .findAny()
-            .orElse(0);
-    return new Query.Repair(repair.id(), epoch);
-  }
 }

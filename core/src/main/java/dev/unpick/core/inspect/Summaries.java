@@ -31,7 +31,7 @@ final class Summaries {
     List<Reply> replies =
         partitions.tryAll(
             Partitions.asks(
-                affected, each -> new Query.ListExamples(Partitions.withDraft(repair, each))));
+                affected, _ -> new Query.ListExamples(new Query.Repair(repair.id(), true))));
     var examples = new ArrayList<AffectedAction>();
     var silent = new ArrayList<String>();
     for (int i = 0; i < replies.size(); i++) {

@@ -33,7 +33,7 @@ final class Tracing {
     Query.Clue clue = start;
     for (int queries = 0; queries < MOST_QUERIES && steps.size() < MOST_STEPS; queries++) {
       Query.Repair name =
-          repair == null ? Query.Repair.LATEST : Partitions.withDraft(repair, clue.partition());
+          repair == null ? Query.Repair.LATEST : new Query.Repair(repair.id(), true);
       Query.Trail trail =
           partitions.ask(clue.partition(), new Query.Trace(name, clue), Query.Trail.class);
       steps.addAll(trail.steps());

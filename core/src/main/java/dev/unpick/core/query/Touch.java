@@ -11,9 +11,9 @@ import java.util.List;
  * What one repair does to one action.
  *
  * @param index the place of that repair's revision among the action's
- * @param epoch the draft that the revision is in, or 0 if it is published
+ * @param isDraft whether that revision is not published yet
  */
-record Touch(Revised revised, int index, long epoch) {
+record Touch(Revised revised, int index, boolean isDraft) {
   Action action() {
     return revised.action();
   }
@@ -24,10 +24,6 @@ record Touch(Revised revised, int index, long epoch) {
 
   Revision revision() {
     return revised.revisions().get(index);
-  }
-
-  boolean isDraft() {
-    return epoch != 0;
   }
 
   Run before() {

@@ -32,10 +32,10 @@ public sealed interface Query extends Command {
    * A repair as a partition knows it.
    *
    * @param id 0 for whichever repair last touched an action
-   * @param epoch the draft to include, or 0 for only what is published
+   * @param drafts whether to include what it has drafted and not published
    */
-  record Repair(long id, long epoch) {
-    public static final Repair LATEST = new Repair(0, 0);
+  record Repair(long id, boolean drafts) {
+    public static final Repair LATEST = new Repair(0, false);
   }
 
   /** The existing rows of a table, in key order. Answered with {@link Rows}. */
