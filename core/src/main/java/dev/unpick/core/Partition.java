@@ -50,7 +50,7 @@ final class Partition implements Machine, Outbox.Host {
     inbox = new Inbox(parts, repairs, lookups, runner, outbox);
     liaison = new Liaison(parts, repairs, outbox);
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
-    queries = new Queries(parts, repairs, outbox);
+    queries = new Queries(parts, repairs, outbox, liaison::isBlocked);
   }
 
   @Override

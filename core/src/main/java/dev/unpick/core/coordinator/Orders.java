@@ -60,7 +60,9 @@ final class Orders {
     }
     String key = "key " + Json.write(List.of(author.principal(), author.idempotencyKey()));
     String keyAndContent = key + Hashes.of(0, Json.write(command));
-    Long first = known.get(keyAndContent);
+    // A node expands a group into verdicts, and a retry's expansion differs. With none, it asks.
+    boolean asks = command instanceof Control.Decide decide && decide.verdicts().isEmpty();
+    Long first = known.get(asks ? key : keyAndContent);
     if (first != null) {
       return findOrThrow(first);
     }

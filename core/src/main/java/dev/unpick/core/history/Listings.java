@@ -2,8 +2,10 @@ package dev.unpick.core.history;
 
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
@@ -16,6 +18,8 @@ public final class Listings {
 
   /** In a listing's mask: a refused request that would now succeed. */
   public static final long WOULD_SUCCEED = 1 << 9;
+
+  private static final int FIRST_HANDLER_BIT = 16;
 
   private final Timelines<Long, Boolean> published;
   private final Timelines<Boolean, Boolean> undecided;
@@ -30,15 +34,23 @@ public final class Listings {
     return 1L << status.ordinal();
   }
 
-  public static long mask(Revision revision, boolean outside) {
+  /** The bit of a handler's actions. Handlers may share one. */
+  public static long bit(String handler) {
+    return 1L
+        << (FIRST_HANDLER_BIT
+            + Math.floorMod(Hashes.of(0, handler), Long.SIZE - FIRST_HANDLER_BIT));
+  }
+
+  public static long mask(Action action, Revision revision, boolean outside) {
     return bit(revision.status())
+        | bit(action.handler())
         | (outside ? OUTSIDE : 0)
         | (revision.wouldSucceed() ? WOULD_SUCCEED : 0);
   }
 
-  public void add(
-      Position position, @Nullable Revision earlier, Revision revision, boolean outside) {
-    published.put(revision.repair(), position, mask(revision, outside), true);
+  public void add(Action action, @Nullable Revision earlier, Revision revision, boolean outside) {
+    Position position = action.position();
+    published.put(revision.repair(), position, mask(action, revision, outside), true);
     if (revision.awaitsDecision()) {
       undecided.put(true, position, 1, true);
     } else if (earlier != null && earlier.awaitsDecision()) {

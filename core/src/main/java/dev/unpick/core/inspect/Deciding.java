@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.query.GroupKey;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
@@ -47,7 +48,10 @@ final class Deciding {
     this.partitions = partitions;
     this.inbox = inbox;
     this.order = order;
-    String key = Objects.requireNonNullElse(order.idempotencyKey(), "");
+    // What an order expands to changes between tries, so its key is tied to the order as given.
+    String given = Objects.requireNonNullElse(order.idempotencyKey(), "");
+    String key =
+        given.isEmpty() ? "" : given + "#" + Long.toHexString(Hashes.of(0, Json.write(order)));
     author = new Control.Author(inbox.viewer.caller().principal(), order.reason(), key);
     outside = ON_EFFECTS.contains(order.choice());
   }
@@ -184,19 +188,23 @@ final class Deciding {
                 choice == Ruling.Choice.KEEP ? open.seen() : 0));
       }
     }
-    // A retry finds nothing open any more. The coordinator knows its key, and answers as before.
+    return submit(verdicts, chosen.size() - verdicts.size());
+  }
+
+  /** With no verdicts, this asks which repair took an earlier try of the same order. */
+  private Decided submit(List<Ruling.Verdict> verdicts, long remaining) {
     var decide =
         new Leaders.Ask(Catalog.COORDINATOR, new Control.Decide(author, order.plan(), verdicts));
     return switch (partitions.tryAll(List.of(decide)).getFirst()) {
       case Reply.Refused refused when verdicts.isEmpty() && !refused.problem().retryable() ->
           throw notOpen();
+      case Reply.Refused refused when refused.problem() == Problem.KEY_REUSED ->
+          submit(List.of(), verdicts.size() + remaining);
       case Reply.Refused refused ->
           throw new InspectionException(refused.problem(), refused.detail());
       case Reply reply ->
           new Decided(
-              verdicts.size(),
-              ((Reply.Repairs) reply).repairs().getFirst().id(),
-              chosen.size() - verdicts.size());
+              verdicts.size(), ((Reply.Repairs) reply).repairs().getFirst().id(), remaining);
     };
   }
 

@@ -3,16 +3,61 @@ package dev.unpick.core.query;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
-/** Routes each query. */
+/** Answers a partition's queries. */
 public final class Queries {
-  public Queries(Parts parts, Repairs repairs, Outbox outbox) {}
+  private final Parts parts;
+  private final Repairs repairs;
+  private final Outbox outbox;
+  private final Predicate<String> blocked;
+
+  public Queries(Parts parts, Repairs repairs, Outbox outbox, Predicate<String> blocked) {
+    this.parts = parts;
+    this.repairs = repairs;
+    this.outbox = outbox;
+    this.blocked = blocked;
+  }
 
   /** Throws an {@link IllegalArgumentException} that names what is wrong with the query. */
   public Reply answer(Query query, long now) {
-    return Reply.refuse(Problem.NOT_FOUND, "Unknown query");
+    var evidence = new Evidence(parts, repairs, outbox, now);
+    return switch (query) {
+      case Query.ListEffects list -> new Affected(evidence).actions(list);
+      case Query.ListExamples list -> new Affected(evidence).examples(list.repair());
+      case Query.ListOutside list -> new Affected(evidence).outside(list);
+      case Query.CountOutside count -> new Affected(evidence).outsideCounts(count.repair());
+      case Query.CountDecisions count ->
+          decisions(evidence, count.selection(), open -> open.count(count.cursor()));
+      case Query.ListOpen list ->
+          decisions(evidence, list.selection(), open -> open.list(list.paging()));
+      case Query.FindOpen find ->
+          decisions(evidence, find.selection(), open -> open.find(find.ids(), find.patch()));
+      case Query.ShowDecisions show ->
+          decisions(evidence, show.selection(), open -> open.show(show.ids()));
+      case Query.Trace trace -> new Trails(evidence, trace.repair()).follow(trace.clue());
+      case Query.ListRows list -> new Provenance(evidence).rows(list);
+      case Query.ListVersions list -> new Provenance(evidence).versions(list);
+      case Query.ShowAction show -> new Provenance(evidence).action(show.position());
+      case Query.ListActions list -> new Provenance(evidence).actions(list);
+      case Query.FindSpan find -> new Requests(parts).span(find.principal(), find.range());
+      case Query.CountRequests count -> new Requests(parts).histogram(count);
+      case Query.SampleRequests sample -> new Requests(parts).sample(sample, evidence.now);
+    };
+  }
+
+  /** Replacing an input is a write, so an agent that is revoked has no say in its decisions. */
+  private Reply decisions(
+      Evidence evidence, Query.Selection selection, Function<OpenDecisions, Reply> question) {
+    Caller asker = selection.asker();
+    return asker != null
+            && (blocked.test(asker.principal()) || asker.via().stream().anyMatch(blocked))
+        ? Reply.refuse(Problem.REVOKED, asker.principal() + " is revoked")
+        : question.apply(new OpenDecisions(evidence, selection));
   }
 }

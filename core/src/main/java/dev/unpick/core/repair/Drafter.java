@@ -134,7 +134,7 @@ final class Drafter {
     Run published = stored.current();
     Run before = old == null || old.revision() == null ? published : old.revision().run();
     Run after = draft == null || draft.revision() == null ? published : draft.revision().run();
-    desk.drafts().put(action.position(), draft);
+    desk.drafts().put(action, draft);
     desk.tallies().count(action.handler(), old, -1);
     desk.tallies().count(action.handler(), draft, 1);
     desk.parts().history().index(action, after);

@@ -13,6 +13,7 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Write;
 import org.jspecify.annotations.Nullable;
@@ -60,11 +61,15 @@ public final class Drafts {
     return item == null ? null : item.position();
   }
 
-  void put(Position position, @Nullable Draft draft) {
+  void put(Action action, @Nullable Draft draft) {
+    Position position = action.position();
     drafts.put(position, draft);
     if (draft != null && draft.revision() != null) {
       listing.put(
-          true, position, Listings.mask(draft.revision(), !draft.forecasts().isEmpty()), true);
+          true,
+          position,
+          Listings.mask(action, draft.revision(), !draft.forecasts().isEmpty()),
+          true);
     } else {
       listing.remove(true, position);
     }

@@ -55,7 +55,7 @@ final class Publisher {
     Run after = revision.run().withWrites(writes);
     Differences.forEachRow(before, after, (row, old, write) -> carry(row, old, write, position));
     parts.history().revise(stored.plus(revision.with(after)));
-    parts.listings().add(position, stored.latest(), revision, !draft.forecasts().isEmpty());
+    parts.listings().add(stored.action(), stored.latest(), revision, !draft.forecasts().isEmpty());
     if (!before.effects().equals(after.effects())) {
       outbox.revised(
           stored.action(), before.effects(), after.effects(), revision.repair(), desk.epoch(), now);

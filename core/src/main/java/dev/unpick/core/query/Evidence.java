@@ -1,0 +1,148 @@
+package dev.unpick.core.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.core.history.Listings;
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.repair.Draft;
+import dev.unpick.core.repair.Drafts;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.repair.Workspace;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.view.OutsideEffect;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Published history with a draft laid over it, as one query reads them. */
+final class Evidence {
+  /** How many writes of a cell to pass in search of a value, before giving up on showing it. */
+  private static final int VALUE_STEPS = 64;
+
+  final Parts parts;
+  final Outbox outbox;
+  final long now;
+  final Words words;
+  final Budget budget = new Budget();
+  private final Repairs repairs;
+
+  Evidence(Parts parts, Repairs repairs, Outbox outbox, long now) {
+    this.parts = parts;
+    this.repairs = repairs;
+    this.outbox = outbox;
+    this.now = now;
+    words = new Words(parts.catalog(), parts.id());
+  }
+
+  private @Nullable Drafts drafts(Query.Repair repair) {
+    Workspace workspace = repair.drafts() ? repairs.of(repair.id()) : null;
+    return workspace == null ? null : workspace.drafts();
+  }
+
+  /** What a repair does to the action at a position, or null if nothing. */
+  @Nullable Touch touch(Query.Repair repair, Position position) {
+    Revised published = parts.history().get(position);
+    Drafts drafts = drafts(repair);
+    Draft draft = drafts == null ? null : drafts.get(position);
+    if (draft != null && draft.revision() != null) {
+      Revised base =
+          published == null ? Revised.never(Objects.requireNonNull(draft.created())) : published;
+      return new Touch(base.plus(draft.revision()), base.revisions().size(), true);
+    }
+    if (published != null) {
+      for (int index = published.revisions().size() - 1; index >= 0; index--) {
+        if (repair.id() == 0 || published.revisions().get(index).repair() == repair.id()) {
+          return new Touch(published, index, false);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A repair's next action with any bit of a {@link Listings} mask. */
+  @Nullable Position next(Query.Repair repair, Position after, long mask) {
+    Position published = parts.listings().next(repair.id(), after, mask);
+    return published != null ? published : nextDrafted(repair, after, mask);
+  }
+
+  @Nullable Position nextDrafted(Query.Repair repair, Position after, long mask) {
+    Drafts drafts = drafts(repair);
+    return drafts == null ? null : drafts.next(after, mask);
+  }
+
+  /** The next action that awaits a decision in a plan, or else in history. */
+  @Nullable Position nextUndecided(Query.Repair plan, Position after) {
+    return plan.drafts()
+        ? nextDrafted(plan, after, Listings.bit(Status.AWAITING_DECISION))
+        : parts.listings().nextUndecided(after);
+  }
+
+  /** The last action before a position that a repair may have made write some cells differently. */
+  @Nullable Position previousChange(Query.Repair repair, RowRef row, long cells, Position before) {
+    Drafts drafts = drafts(repair);
+    Position drafted = drafts == null ? null : drafts.lastChange(row, cells, before);
+    return drafted != null ? drafted : previousWriter(row, cells, before);
+  }
+
+  /** Drafts are indexed as they are made, so this finds their writes too. */
+  @Nullable Position previousWriter(RowRef row, long cells, Position before) {
+    return parts.history().previous(Terms.row(row), Terms.writes(cells), before);
+  }
+
+  /** A cell's right value just before an action, or null if it lies behind too many writes. */
+  @Nullable Value valueBefore(Touch touch, RowRef row, int cell) {
+    Drafts drafts = drafts(new Query.Repair(touch.revision().repair(), touch.isDraft()));
+    long added = 0;
+    Position at = touch.position();
+    for (int step = 0; step < VALUE_STEPS; step++) {
+      budget.spend(1);
+      Position earlier = previousWriter(row, Cells.bit(cell), at);
+      if (earlier == null) {
+        // No draft changes what no retained action wrote.
+        Value oldest = parts.past().new Walk(row, cell, at).resume(VALUE_STEPS, null);
+        return oldest == null ? null : oldest.plus(added);
+      }
+      at = earlier;
+      Write write = drafts == null ? parts.history().write(at, row) : drafts.write(at, row);
+      if (write != null && write.sets(cell)) {
+        return write.values().get(cell).plus(added);
+      }
+      added += write == null ? 0 : write.values().get(cell).count();
+    }
+    return null;
+  }
+
+  OutsideEffect show(EffectView view) {
+    return new OutsideEffect(
+        view.id().toString(),
+        view.repair(),
+        view.id().action(),
+        view.id().name(),
+        parts.service().name(),
+        view.kind(),
+        view.reference(),
+        view.status(),
+        null,
+        view.sent() == null ? null : parse(view.sent()),
+        view.right() == null ? null : parse(view.right()),
+        view.decisions().stream()
+            .map(
+                word ->
+                    "%s said %s: %s"
+                        .formatted(word.principal(), Words.lower(word.resolution()), word.reason()))
+            .reduce(view.note(), (note, word) -> note.isEmpty() ? word : note + ". " + word));
+  }
+
+  JsonNode parse(String json) {
+    budget.spendOn(json);
+    return Words.parse(json);
+  }
+}

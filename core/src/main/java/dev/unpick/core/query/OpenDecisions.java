@@ -1,0 +1,232 @@
+package dev.unpick.core.query;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.outbox.EffectView;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.Paging;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A selection of what awaits a decision in this partition: actions first, then outside effects. */
+final class OpenDecisions {
+  private static final String OUTSIDE = "outside ";
+  private static final int OUTSIDE_AT_ONCE = 256;
+
+  private final Evidence evidence;
+  private final Query.Selection selection;
+  private final @Nullable GroupKey group;
+  private final String service;
+
+  private record Member(GroupKey group, Query.Open open) {}
+
+  OpenDecisions(Evidence evidence, Query.Selection selection) {
+    this.evidence = evidence;
+    this.selection = selection;
+    group = selection.group() == null ? null : GroupKey.parse(selection.group());
+    service = evidence.parts.service().name();
+  }
+
+  Query.Counts count(@Nullable String cursor) {
+    var members = new ArrayList<Member>();
+    String next = walk(cursor, Integer.MAX_VALUE, members);
+    var counts = new LinkedHashMap<GroupKey, Query.GroupCount>();
+    for (Member member : members) {
+      Query.Open open = member.open;
+      counts.merge(
+          member.group,
+          new Query.GroupCount(
+              member.group.toString(), 1, open.id(), open.clock(), open.fingerprint()),
+          Query.GroupCount::plus);
+    }
+    return new Query.Counts(List.copyOf(counts.values()), next);
+  }
+
+  Query.Opens list(Paging paging) {
+    var members = new ArrayList<Member>();
+    String next = walk(paging.cursor(), paging.limit(), members);
+    return new Query.Opens(members.stream().map(Member::open).toList(), next);
+  }
+
+  private @Nullable String walk(@Nullable String cursor, int limit, List<Member> members) {
+    if (cursor != null && cursor.startsWith(OUTSIDE)) {
+      String after = cursor.substring(OUTSIDE.length());
+      return walkOutside(after.isEmpty() ? null : EffectId.parse(after), limit, members);
+    }
+    if (group == null || !group.cause().isOutside()) {
+      String next =
+          evidence.budget.walk(
+              Budget.position(cursor, Position.START),
+              at -> evidence.nextUndecided(selection.plan(), at),
+              members,
+              limit,
+              at -> {
+                Touch touch = open(at);
+                if (touch != null) {
+                  members.add(new Member(groupOf(touch), brief(touch, "")));
+                }
+              });
+      if (next != null) {
+        return next;
+      }
+    }
+    if (!coversOutside() || evidence.outbox.awaitingDecisionCount() == 0) {
+      return null;
+    }
+    return members.isEmpty() ? walkOutside(null, limit, members) : OUTSIDE;
+  }
+
+  /** Outside effects belong to no principal, and a plan's are asked about once it is applied. */
+  private boolean coversOutside() {
+    return selection.principal() == null
+        && selection.plan().id() == 0
+        && (group == null || group.cause().isOutside());
+  }
+
+  private @Nullable String walkOutside(@Nullable EffectId after, int limit, List<Member> members) {
+    int size = Math.min(limit, OUTSIDE_AT_ONCE);
+    List<EffectView> page =
+        coversOutside() ? evidence.outbox.awaitingDecision(after, size) : List.of();
+    for (EffectView view : page) {
+      if (group == null || group.equals(groupOf(view))) {
+        members.add(new Member(groupOf(view), brief(view)));
+      }
+    }
+    return page.size() < size ? null : OUTSIDE + page.getLast().id();
+  }
+
+  Query.Opens find(List<String> ids, @Nullable ObjectNode patch) {
+    var replacements = new Replacements(evidence.parts);
+    return new Query.Opens(
+        each(
+            ids,
+            touch -> brief(touch, patch == null ? "" : replacements.patched(touch, patch)),
+            OpenDecisions::brief),
+        null);
+  }
+
+  Query.Decisions show(List<String> ids) {
+    return new Query.Decisions(each(ids, this::describe, this::describe));
+  }
+
+  private <T> List<T> each(
+      List<String> ids, Function<Touch, T> ofAction, Function<EffectView, T> ofEffect) {
+    if (ids.size() > Query.MAX_IDS) {
+      throw new IllegalArgumentException("A query names at most " + Query.MAX_IDS + " decisions");
+    }
+    var found = new ArrayList<T>();
+    for (String id : ids) {
+      if (id.contains(":")) {
+        EffectView view = coversOutside() ? awaiting(EffectId.parse(id)) : null;
+        if (view != null) {
+          found.add(ofEffect.apply(view));
+        }
+      } else {
+        Touch touch = open(ActionId.parse(id).position());
+        if (touch != null) {
+          found.add(ofAction.apply(touch));
+        }
+      }
+    }
+    return found;
+  }
+
+  private @Nullable EffectView awaiting(EffectId id) {
+    var after = new EffectId(id.action(), "");
+    while (true) {
+      List<EffectView> next = evidence.outbox.awaitingDecision(after, 1);
+      if (next.isEmpty() || !next.getFirst().id().action().equals(id.action())) {
+        return null;
+      }
+      after = next.getFirst().id();
+      if (after.equals(id)) {
+        return next.getFirst();
+      }
+    }
+  }
+
+  /** The action at a position, if it awaits a decision and is in the selection. */
+  private @Nullable Touch open(Position position) {
+    Touch touch = evidence.touch(selection.plan(), position);
+    String principal = selection.principal();
+    return touch != null
+            && touch.revision().awaitsDecision()
+            && (selection.plan().id() == 0 || touch.isDraft())
+            && (principal == null || Requests.isBy(touch.action(), principal))
+            && (group == null || group.equals(groupOf(touch)))
+        ? touch
+        : null;
+  }
+
+  private static Doubt doubt(Touch touch) {
+    return Objects.requireNonNull(touch.revision().doubt());
+  }
+
+  private GroupKey groupOf(Touch touch) {
+    Doubt doubt = doubt(touch);
+    return new GroupKey(
+        DecisionCause.of(doubt.cause()), service, touch.action().handler(), doubt.subject());
+  }
+
+  private GroupKey groupOf(EffectView view) {
+    return new GroupKey(
+        DecisionCause.of(Objects.requireNonNull(view.cause())), service, view.kind(), "");
+  }
+
+  private Query.Open brief(Touch touch, String input) {
+    var id = new ActionId(evidence.parts.id(), touch.position());
+    return new Query.Open(id.toString(), touch.position().clock(), doubt(touch).seen(), input);
+  }
+
+  private static Query.Open brief(EffectView view) {
+    long seen =
+        Hashes.of(view.decisions().size(), view.cause() + " " + view.sent() + " " + view.right());
+    return new Query.Open(view.id().toString(), view.id().action().position().clock(), seen, "");
+  }
+
+  private Decision describe(Touch touch) {
+    var comparison = new Comparison(evidence);
+    Run saw = touch.revised().lastExecuted();
+    Run now = touch.after();
+    Query.Open open = brief(touch, "");
+    return new Decision(
+        open.id(),
+        groupOf(touch).toString(),
+        touch.revision().repair(),
+        evidence.words.label(touch.action()),
+        doubt(touch).detail(),
+        comparison.reads(saw.reads(), now.reads()),
+        saw.isCancelled() ? List.of() : comparison.members(saw.input(), now.input()),
+        now.input().isEmpty() ? null : evidence.parse(now.input()),
+        comparison.diff(touch, now, Run.CANCELLED),
+        null,
+        groupOf(touch).cause().options(),
+        Long.toHexString(open.fingerprint()));
+  }
+
+  private Decision describe(EffectView view) {
+    return new Decision(
+        view.id().toString(),
+        groupOf(view).toString(),
+        view.repair(),
+        null,
+        view.note(),
+        List.of(),
+        List.of(),
+        null,
+        null,
+        evidence.show(view),
+        groupOf(view).cause().options(),
+        Long.toHexString(brief(view).fingerprint()));
+  }
+}

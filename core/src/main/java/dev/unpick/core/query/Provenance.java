@@ -1,0 +1,252 @@
+package dev.unpick.core.query;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
+import dev.unpick.model.JsonValues;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.view.ActionRecord;
+import dev.unpick.model.view.TimeRange;
+import dev.unpick.model.view.Version;
+import dev.unpick.sdk.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** History as it is recorded: actions, the versions of a row, and the rows themselves. */
+final class Provenance {
+  private static final int ROWS_PER_QUERY = 512;
+  private static final int RECORDS_AT_ONCE = 64;
+
+  private final Evidence evidence;
+  private final Parts parts;
+  private final Words words;
+
+  Provenance(Evidence evidence) {
+    this.evidence = evidence;
+    parts = evidence.parts;
+    words = evidence.words;
+  }
+
+  Query.Rows rows(Query.ListRows query) {
+    int table = parts.service().tableNumberOrThrow(query.table());
+    String cursor = query.paging().cursor();
+    int limit = Math.min(query.paging().limit(), ROWS_PER_QUERY);
+    List<String> keys =
+        parts
+            .rows()
+            .keys(
+                table,
+                cursor == null ? "" : cursor + "\0",
+                "\uffff".repeat(Limits.KEY_CHARS + 1),
+                limit + 1);
+    var rows = new ArrayList<Query.KeyedRow>();
+    for (String key : keys) {
+      if (rows.size() == limit || evidence.budget.isSpent()) {
+        return new Query.Rows(rows, rows.getLast().key());
+      }
+      Cells cells = parts.rows().get(new RowRef(table, key));
+      ObjectNode fields = JsonValues.fields(parts.service().table(table), cells, Cells.ALL);
+      fields.forEach(value -> evidence.budget.spendOn(value.asText()));
+      rows.add(new Query.KeyedRow(key, fields));
+    }
+    return new Query.Rows(rows, null);
+  }
+
+  Query.Versions versions(Query.ListVersions query) {
+    RowRef row = query.cell().row(parts.service());
+    long mask = query.cell().mask(parts.service());
+    var versions = new ArrayList<Version>();
+    String next =
+        evidence.budget.walk(
+            Budget.position(query.paging().cursor(), Position.END),
+            at -> evidence.previousWriter(row, mask, at),
+            versions,
+            query.paging().limit(),
+            at -> {
+              Revised action = parts.history().get(at);
+              if (action != null && everWrote(action, row, mask)) {
+                versions.add(version(action, row, mask));
+              }
+            });
+    return new Query.Versions(versions, next);
+  }
+
+  private boolean everWrote(Revised action, RowRef row, long mask) {
+    return Stream.concat(
+            Stream.of(action.action().run()), action.revisions().stream().map(Revision::run))
+        .anyMatch(run -> !words.written(run.write(row), mask).isEmpty());
+  }
+
+  private Version version(Revised action, RowRef row, long mask) {
+    evidence.budget.spendOn(action.current().input());
+    return new Version(
+        words.label(action.action()),
+        words.written(action.current().write(row), mask),
+        action.revisions().isEmpty() ? null : words.written(action.action().run().write(row), mask),
+        action.revisions().stream()
+            .map(each -> new Version.Mark(each.repair(), each.status()))
+            .toList());
+  }
+
+  Reply action(Position position) {
+    Revised action = parts.history().get(position);
+    return action == null
+        ? Reply.refuse(
+            Problem.NOT_FOUND,
+            "There is no action %s in retained history. One that only a plan has is not there yet"
+                .formatted(new ActionId(parts.id(), position)))
+        : new Query.Records(List.of(record(action)), null);
+  }
+
+  Query.Records actions(Query.ListActions query) {
+    String principal = query.principal();
+    TimeRange range = query.range();
+    var log = new ArrayDeque<Position>();
+    var records = new ArrayList<ActionRecord>();
+    String next =
+        evidence.budget.walk(
+            Budget.position(query.paging().cursor(), Position.before(range.sinceMicros())),
+            at -> {
+              Position found =
+                  principal == null
+                      ? nextOfAll(at, log)
+                      : parts.history().next(Terms.principal(principal), Terms.PRESENT, at);
+              return found == null || Requests.isPast(found, range) ? null : found;
+            },
+            records,
+            query.paging().limit(),
+            at -> {
+              Revised action = parts.history().get(at);
+              if (action != null
+                  && range.contains(action.action().wallMicros())
+                  && (principal == null || Requests.isBy(action.action(), principal))) {
+                records.add(record(action));
+              }
+            });
+    return new Query.Records(records, next);
+  }
+
+  /**
+   * Live actions come from the log, read ahead into {@code log}, and replay-only ones from
+   * revisions.
+   */
+  private @Nullable Position nextOfAll(Position after, ArrayDeque<Position> log) {
+    while (!log.isEmpty() && !after.isBefore(log.getFirst())) {
+      log.removeFirst();
+    }
+    if (log.isEmpty()) {
+      Store store = parts.staging().store();
+      List<Position> live =
+          new Archive(store)
+              .actions(after.clock() - 1, RECORDS_AT_ONCE).stream().map(Action::position).toList();
+      byte[] from = Keys.of(after);
+      List<Position> revised =
+          store.scan(Spaces.REVISED, from, null, RECORDS_AT_ONCE).stream()
+              .map(entry -> Keys.position(entry.key()))
+              .toList();
+      // Past the end of a full list, the other may have gaps.
+      Position end =
+          Stream.of(live, revised)
+              .filter(list -> list.size() == RECORDS_AT_ONCE)
+              .map(List::getLast)
+              .reduce(Position.END, Position::min);
+      Stream.concat(live.stream(), revised.stream())
+          .filter(at -> after.isBefore(at) && !end.isBefore(at))
+          .distinct()
+          .sorted()
+          .forEach(log::add);
+    }
+    return log.peekFirst();
+  }
+
+  private ActionRecord record(Revised revised) {
+    Action action = revised.action();
+    ActionId parent =
+        switch (action.origin()) {
+          case Origin.Request _ -> null;
+          case Origin.Called call -> new ActionId(call.source(), call.parent());
+          case Origin.Result result -> new ActionId(parts.id(), result.action());
+        };
+    var repairs = new ArrayList<ActionRecord.Repaired>();
+    for (Revision revision : revised.revisions()) {
+      Ruling.Verdict verdict = revision.verdict();
+      repairs.add(
+          new ActionRecord.Repaired(
+              revision.repair(),
+              revision.status(),
+              verdict == null ? null : Words.lower(verdict.choice()),
+              execution(revision.run())));
+    }
+    return new ActionRecord(
+        words.label(action),
+        action.version(),
+        action.origin() instanceof Origin.Request request ? request.via() : List.of(),
+        parent,
+        action.run().isCancelled() ? null : execution(action.run()),
+        repairs);
+  }
+
+  private ActionRecord.Execution execution(Run run) {
+    var reads = new ArrayList<ActionRecord.Read>();
+    for (Reads.Local read : run.reads().rows()) {
+      reads.add(read(parts.id(), read.row(), read.mask(), read.values(), false));
+    }
+    for (Reads.Remote read : run.reads().remotes()) {
+      reads.add(read(read.partition(), read.row(), read.mask(), read.values(), read.cited()));
+    }
+    evidence.budget.spend(1 + (reads.size() + run.writes().size()) / 4);
+    evidence.budget.spendOn(run.input());
+    return new ActionRecord.Execution(
+        Words.lower(run.status()),
+        run.input().isEmpty() ? null : Words.parse(run.input()),
+        run.answer(),
+        reads,
+        run.writes().stream().flatMap(write -> words.written(write, Cells.ALL).stream()).toList(),
+        run.calls().stream()
+            .map(call -> sent(call.service() + "." + call.handler(), call.key(), call.input()))
+            .toList(),
+        run.effects().stream()
+            .map(effect -> sent(effect.kind(), effect.reference(), effect.payload()))
+            .toList());
+  }
+
+  private ActionRecord.Sent sent(String name, String reference, String payload) {
+    evidence.budget.spendOn(payload);
+    return new ActionRecord.Sent(name, reference, Words.parse(payload));
+  }
+
+  private ActionRecord.Read read(int owner, RowRef row, long mask, Cells values, boolean cited) {
+    if (row.table() == RowRef.ANSWERS) {
+      String service = parts.catalog().ofPartition(owner).name();
+      String action = new ActionId(owner, Position.parse(row.key())).toString();
+      return new ActionRecord.Read(
+          service + ".$answer", action, Json.MAPPER.createObjectNode(), cited);
+    }
+    Table table = words.table(owner, row);
+    boolean absent = Cells.has(mask, 0) && !values.exists();
+    return new ActionRecord.Read(
+        table.toString(), row.key(), absent ? null : JsonValues.fields(table, values, mask), cited);
+  }
+}

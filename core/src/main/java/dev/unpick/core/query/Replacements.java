@@ -1,0 +1,67 @@
+package dev.unpick.core.query;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.exec.Program;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.history.Action;
+import java.util.Set;
+
+/** Makes the inputs of decisions to replace. A bad one is refused here, before any is on record. */
+final class Replacements {
+  private final Parts parts;
+
+  Replacements(Parts parts) {
+    this.parts = parts;
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless the action could run with the result. */
+  String patched(Touch touch, ObjectNode patch) {
+    Action action = touch.action();
+    String original = touch.after().input();
+    if (original.isEmpty() || !(Words.parse(original) instanceof ObjectNode input)) {
+      throw refusal(action, "It has no input");
+    }
+    String patched = Json.write(merge(input, patch));
+    if (patched.length() > Limits.INPUT_CHARS) {
+      throw refusal(action, "An input has at most " + Limits.INPUT_CHARS + " characters");
+    }
+    switch (parts.executor().load(action.handler(), action.version(), patched)) {
+      case null -> throw refusal(action, "Its handler's version is not loaded. Keep it or undo it");
+      case Program.Broken broken -> throw refusal(action, broken.reason());
+      case Program.Edit _ -> {
+        if (!patch
+            .propertyStream()
+            .allMatch(member -> Set.of("fields", "clear").contains(member.getKey()))) {
+          throw refusal(action, "Only an edit's \"fields\" and \"clear\" can be replaced");
+        }
+      }
+      case Program.Handled<?> handled -> {
+        if (!parts.executor().keyOf(handled).equals(action.key())) {
+          throw refusal(action, "Its key must stay " + action.key());
+        }
+      }
+    }
+    return patched;
+  }
+
+  private static ObjectNode merge(ObjectNode target, ObjectNode patch) {
+    for (var member : patch.properties()) {
+      if (member.getValue() instanceof ObjectNode inner
+          && target.get(member.getKey()) instanceof ObjectNode old) {
+        merge(old, inner);
+      } else {
+        target.set(member.getKey(), member.getValue());
+      }
+    }
+    return target;
+  }
+
+  private IllegalArgumentException refusal(Action action, String reason) {
+    return new IllegalArgumentException(
+        "The input of %s cannot be replaced so. %s"
+            .formatted(new ActionId(parts.id(), action.position()), reason));
+  }
+}

@@ -1,0 +1,129 @@
+package dev.unpick.core.query;
+
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.TimeRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+
+/** Who sent requests to this partition, and when. Counts go by the clock, from the index alone. */
+final class Requests {
+  /** How far past a range's end to look, since a clock can be ahead of the recorded wall time. */
+  private static final long DRIFT_MICROS = Duration.ofMinutes(1).toNanos() / 1000;
+
+  private static final int POSTINGS_PER_QUERY = 4096;
+  private static final int SAMPLE_POINTS = 32;
+  private static final int SAMPLE_RUN = 16;
+  private static final int MOST_PRINCIPALS = 100;
+
+  private final Parts parts;
+  private final Store store;
+
+  Requests(Parts parts) {
+    this.parts = parts;
+    store = parts.staging().store();
+  }
+
+  static boolean isPast(Position position, TimeRange range) {
+    return position.clock() - DRIFT_MICROS >= range.untilMicros();
+  }
+
+  static boolean isBy(Action action, String principal) {
+    return action.origin() instanceof Origin.Request request && request.isBy(principal);
+  }
+
+  Query.Span span(String principal, TimeRange range) {
+    long term = Terms.principal(principal);
+    long first = store.next(term, Terms.PRESENT, range.sinceMicros() - 1);
+    if (first == Store.NONE || first >= range.untilMicros()) {
+      return new Query.Span(null);
+    }
+    long last = store.previous(term, Terms.PRESENT, range.untilMicros());
+    return new Query.Span(new TimeRange(first, last + 1));
+  }
+
+  Query.Histogram histogram(Query.CountRequests query) {
+    TimeRange range = query.range();
+    long term = Terms.principal(query.principal());
+    long clock = query.cursor() == null ? range.sinceMicros() - 1 : Long.parseLong(query.cursor());
+    var counts = new TreeMap<Integer, Long>();
+    int counted = 0;
+    for (; counted < POSTINGS_PER_QUERY; counted++) {
+      clock = store.next(term, Terms.PRESENT, clock);
+      if (clock == Store.NONE || !range.contains(clock)) {
+        break;
+      }
+      counts.merge((int) ((clock - range.sinceMicros()) / query.bucketMicros()), 1L, Long::sum);
+    }
+    return new Query.Histogram(
+        counts.entrySet().stream()
+            .map(each -> new Query.Bucket(each.getKey(), each.getValue()))
+            .toList(),
+        counted == POSTINGS_PER_QUERY ? Long.toString(clock) : null);
+  }
+
+  /** Reads short runs of the log at even steps of time, and looks the text up as a whole name. */
+  Query.Sample sample(Query.SampleRequests query, long now) {
+    List<Action> actions = runs(query.range(), now);
+    String wanted = query.nameContains().toLowerCase(Locale.ROOT);
+    var byName = new TreeMap<String, PrincipalShare>();
+    int requests = 0;
+    for (Action action : actions) {
+      if (action.origin() instanceof Origin.Request request
+          && !request.principal().startsWith("$")) {
+        requests++;
+        if (request.principal().toLowerCase(Locale.ROOT).contains(wanted)) {
+          byName.merge(
+              request.principal(),
+              share(request.principal(), action, 1.0 / actions.size()),
+              PrincipalShare::plus);
+        }
+      }
+    }
+    var principals = new ArrayList<>(byName.values());
+    principals.sort(Comparator.comparingDouble(each -> -each.share()));
+    principals.subList(Math.min(principals.size(), MOST_PRINCIPALS), principals.size()).clear();
+    TimeRange named = span(query.nameContains(), query.range()).range();
+    Revised last =
+        named == null
+            ? null
+            : parts.history().get(Position.live(named.untilMicros() - 1, parts.id()));
+    if (last != null && isBy(last.action(), query.nameContains())) {
+      principals.add(share(query.nameContains(), last.action(), 0));
+    }
+    return new Query.Sample(
+        principals, (double) requests / Math.max(actions.size(), 1), store.recordCount());
+  }
+
+  private List<Action> runs(TimeRange range, long now) {
+    var archive = new Archive(store);
+    var actions = new ArrayList<>(archive.actions(range.sinceMicros() - 1, SAMPLE_RUN));
+    if (!actions.isEmpty()) {
+      long start = actions.getFirst().position().clock();
+      long step = Math.max(0, Math.min(range.untilMicros(), now) - start) / SAMPLE_POINTS;
+      for (int point = 1; point < SAMPLE_POINTS; point++) {
+        long after = Math.max(start + point * step, actions.getLast().position().clock());
+        actions.addAll(archive.actions(after, SAMPLE_RUN));
+      }
+    }
+    actions.removeIf(action -> !range.contains(action.wallMicros()));
+    return actions;
+  }
+
+  private PrincipalShare share(String principal, Action action, double share) {
+    List<String> handlers = List.of(parts.service().name() + "." + action.handler());
+    return new PrincipalShare(principal, share, handlers, action.wallMicros());
+  }
+}

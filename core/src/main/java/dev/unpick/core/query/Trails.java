@@ -1,0 +1,137 @@
+package dev.unpick.core.query;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Trigger;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.view.Change;
+import dev.unpick.model.view.Why;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Follows each revision's trigger back towards a ruling, for as long as the path stays here. */
+final class Trails {
+  /** A step is described in full, and that costs about as much as this many visits. */
+  private static final int UNITS_PER_STEP = 8;
+
+  private final Evidence evidence;
+  private final Comparison comparison;
+  private final int partition;
+  private final List<Why.Step> steps = new ArrayList<>();
+  private Query.Repair repair;
+
+  Trails(Evidence evidence, Query.Repair repair) {
+    this.evidence = evidence;
+    this.repair = repair;
+    comparison = new Comparison(evidence);
+    partition = evidence.parts.id();
+  }
+
+  Query.Trail follow(Query.Clue start) {
+    Query.Clue clue = start;
+    while (clue.partition() == partition && !evidence.budget.isSpent()) {
+      RowRef row = clue.row();
+      Position at =
+          row == null
+              ? clue.position()
+              : evidence.previousChange(repair, row, clue.mask(), clue.position());
+      Touch touch = at == null ? null : evidence.touch(repair, at);
+      evidence.budget.spend(1);
+      if (at != null && row != null && (touch == null || !changes(touch, row, clue.mask()))) {
+        clue = new Query.Clue(partition, at, row, clue.mask());
+        continue;
+      }
+      if (touch == null) {
+        return new Query.Trail(steps, repair.id(), null, false);
+      }
+      repair = new Query.Repair(touch.revision().repair(), repair.drafts());
+      clue = step(touch);
+      if (clue == null) {
+        return new Query.Trail(steps, repair.id(), null, true);
+      }
+    }
+    return new Query.Trail(steps, repair.id(), clue, false);
+  }
+
+  private static boolean changes(Touch touch, RowRef row, long mask) {
+    return (Write.differences(touch.before().write(row), touch.after().write(row)) & mask) != 0;
+  }
+
+  /** Adds an action to the path, and returns what led to it, or null for a ruling. */
+  private Query.@Nullable Clue step(Touch touch) {
+    evidence.budget.spend(UNITS_PER_STEP);
+    if (touch.revision().trigger() instanceof Trigger.Read read) {
+      return read(touch, read);
+    }
+    boolean amended = touch.revision().trigger() instanceof Trigger.Amended;
+    if (amended && touch.action().origin() instanceof Origin.Called call) {
+      String fate =
+          touch.revision().offered() == null
+              ? "no longer makes this call"
+              : touch.before().isCancelled()
+                  ? "now makes this call"
+                  : "now calls with another input";
+      add(touch, "The action above " + fate + ".", null);
+      return Query.Clue.action(call.source(), call.parent());
+    }
+    if (touch.action().origin() instanceof Origin.Result result) {
+      add(
+          touch,
+          "An outside effect of the action above was compensated, so its receiver's answer"
+              + " changed.",
+          null);
+      repair = Query.Repair.LATEST;
+      return Query.Clue.action(partition, result.action());
+    }
+    add(touch, "The ruling covers this action.", null);
+    return null;
+  }
+
+  private Query.Clue read(Touch touch, Trigger.Read read) {
+    if (read.row().table() == RowRef.ANSWERS) {
+      add(
+          touch,
+          "Its author relied on the answer of the action above, which is now different.",
+          null);
+      return Query.Clue.action(read.partition(), Position.parse(read.row().key()));
+    }
+    Change cell =
+        evidence.words.change(read.partition(), read.row(), read.cell(), null, null, false);
+    Change seen =
+        comparison.reads(touch.before().reads(), touch.after().reads()).stream()
+            .filter(each -> each.table().equals(cell.table()) && each.key().equals(cell.key()))
+            .filter(each -> each.field().equals(cell.field()))
+            .findFirst()
+            .orElse(null);
+    String name =
+        "%s %s%s".formatted(cell.table(), cell.key(), read.cell() == 0 ? "" : " " + cell.field());
+    add(
+        touch,
+        seen != null
+            ? "This one read a value that the action above had made wrong."
+            : unseen(touch, read, name),
+        seen);
+    return new Query.Clue(read.partition(), read.point(), read.row(), Cells.bit(read.cell()));
+  }
+
+  /** Guards and scans record no value, only what came of it. */
+  private static String unseen(Touch touch, Trigger.Read read, String name) {
+    for (Reads.Guard guard : touch.before().reads().guards()) {
+      if (guard.row().equals(read.row()) && guard.cell() == read.cell()) {
+        return "This one checked that %s was at least %d, and was told %s. With that counter repaired, the answer is %s."
+            .formatted(
+                name, guard.floor(), guard.held() ? "yes" : "no", guard.held() ? "no" : "yes");
+      }
+    }
+    return "This one depended on %s, which the action above had changed.".formatted(name);
+  }
+
+  private void add(Touch touch, String because, @Nullable Change read) {
+    steps.add(new Why.Step(comparison.affected(touch, true), because, read));
+  }
+}
