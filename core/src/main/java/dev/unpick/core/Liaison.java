@@ -92,7 +92,7 @@ final class Liaison {
   void obey(Directive directive, long now) {
     Directive.Standing before = repairs.standing();
     Directive.Standing standing = directive.standing();
-    if (!directive.version().isAfter(obeyed.get())) {
+    if (!directive.version().isAfter(obeyed.get()) || directive.leaderTerm() > parts.term()) {
       return;
     }
     obeyed.setLazily(directive.version());

@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that the coordinator wants of one partition. Each replaces the last, so any may be lost.
  *
+ * @param leaderTerm of the partition's latest report. An older leader has been replaced, and must
+ *     not take a frontier that rests on its successor's work
  * @param blocked left out if the partition has reported this version of it
  * @param followUpsTaken how many of the partition's verdicts are in a repair
  * @param drafts the open epochs
  */
 public record Directive(
     Version version,
+    long leaderTerm,
     Standing standing,
     @Nullable List<String> blocked,
     long followUpsTaken,

@@ -47,6 +47,7 @@ final class Director {
       var directive =
           new Directive(
               new Version(term, count + 1),
+              report == null ? 0 : report.version().term(),
               standing,
               blocks ? null : List.copyOf(books.blocked.keySet()),
               books.followUpsTaken.getOrDefault(partition, 0L),

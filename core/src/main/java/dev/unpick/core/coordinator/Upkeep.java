@@ -70,7 +70,10 @@ final class Upkeep {
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
       long taken = docket.books().followUpsTaken.getOrDefault(partition, 0L);
-      if (report != null && report.firstFollowUp() + report.followUps().size() > taken) {
+      // A report that starts past what was taken answers a later coordinator than this one.
+      if (report != null
+          && report.firstFollowUp() <= taken
+          && report.firstFollowUp() + report.followUps().size() > taken) {
         verdicts.addAll(
             report
                 .followUps()

@@ -80,9 +80,27 @@ final class Judge {
         && source.firstChange(drafted.run().reads()) == null) {
       return drafted;
     }
-    return verdict != null && !verdict.input().isEmpty()
-        ? replay(verdict.input(), true)
-        : replay(offered, false);
+    boolean replaced = verdict != null && !verdict.input().isEmpty();
+    String input = verdict != null && replaced ? verdict.input() : offered;
+    Revision kept = keptAsShown(input);
+    return kept != null ? kept : replay(input, replaced);
+  }
+
+  /** A replay could raise another doubt than the one that was answered, and so ask again. */
+  private @Nullable Revision keptAsShown(String input) {
+    Doubt shown = published.doubt();
+    if (shown == null
+        || verdict == null
+        || verdict.choice() != Ruling.Choice.KEEP
+        || verdict.seen() != shown.seen()
+        || !published.run().input().equals(input)
+        || source.firstChange(published.run().reads()) != null) {
+      return null;
+    }
+    return revision(
+        published.run(),
+        new Doubt(shown.cause(), shown.subject(), shown.detail(), shown.seen(), true),
+        false);
   }
 
   private boolean hasSameOrders(Revision revision) {
