@@ -51,6 +51,11 @@ final class Judge {
       return stayRefused(subject);
     }
     Run last = subject.earlier().lastExecuted();
+    Revision previous = subject.earlier().latest();
+    if (previous != null && previous.doubt() != null && isKept(subject, previous, input)) {
+      return new Judgement(
+          keep(subject, last, input), previous.doubt().cause(), true, false, false);
+    }
     boolean citationsHold = replaced || world.stillShows(first.reads().citations());
     if (citationsHold && stands(subject, last, input)) {
       boolean again = thorough && presence(subject) == Presence.LOADED;
@@ -65,7 +70,7 @@ final class Judge {
       }
     }
     return new Judgement(
-        keep(subject, last, input), cause, isKept(subject, verdict, input), false, false);
+        keep(subject, last, input), cause, isKeptAgain(subject, cause, input), false, false);
   }
 
   private static boolean chose(Ruling.@Nullable Verdict verdict, Choice choice) {
@@ -147,19 +152,26 @@ final class Judge {
   }
 
   /** The hash only finds what the decider was shown. Whether that is still so is checked here. */
-  private boolean isKept(Subject subject, Ruling.@Nullable Verdict verdict, String input) {
-    if (verdict == null || verdict.choice() != Choice.KEEP) {
-      return false;
-    }
-    for (Revision revision : subject.recorded().revisions()) {
-      if (revision.doubt() != null && revision.doubt().seen() == verdict.seen()) {
-        Run shown = revision.run();
-        return shown.input().equals(input)
-            && world.stillShows(subject.partition(), shown.reads())
-            && world.stillShows(shown.reads().citations());
-      }
-    }
-    return false;
+  private boolean isKept(Subject subject, Revision shown, String input) {
+    Ruling.Verdict verdict = rulings.verdict(subject.id());
+    Doubt doubt = shown.doubt();
+    return verdict != null
+        && chose(verdict, Choice.KEEP)
+        && doubt != null
+        && doubt.seen() == verdict.seen()
+        && shown.run().input().equals(input)
+        && world.stillShows(subject.partition(), shown.run().reads())
+        && world.stillShows(shown.run().reads().citations());
+  }
+
+  /** Whether a keep that was given on a plan, or before other repairs, answers this doubt. */
+  private boolean isKeptAgain(Subject subject, Cause cause, String input) {
+    return subject.recorded().revisions().stream()
+        .anyMatch(
+            shown ->
+                shown.doubt() != null
+                    && shown.doubt().cause() == cause
+                    && isKept(subject, shown, input));
   }
 
   private static boolean isEdit(Subject subject) {

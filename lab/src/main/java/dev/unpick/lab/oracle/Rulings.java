@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The rulings in force after the repairs that are done. */
 final class Rulings {
+  /** It holds for clock values in a range, since no ruling reaches into expired history. */
+  private record Revocation(Ruling.Revoke revoke, long fromClock, long untilClock) {}
+
   private record Replacement(long repair, ActionId action) {}
 
   private final Set<Replacement> replacements = new HashSet<>();
-  private final List<Ruling.Revoke> revocations = new ArrayList<>();
+  private final List<Revocation> revocations = new ArrayList<>();
   private final Map<ActionId, Ruling.Verdict> verdicts = new HashMap<>();
   private final Map<Long, Long> orders = new HashMap<>();
 
@@ -30,18 +33,26 @@ final class Rulings {
         .forEach(
             repair -> {
               orders.put(repair.id(), repair.order());
-              repair.rulings().forEach(ruling -> add(repair.id(), ruling));
+              repair.rulings().forEach(ruling -> add(repair, ruling));
             });
   }
 
-  private void add(long repair, Ruling ruling) {
+  private void add(RepairView repair, Ruling ruling) {
     switch (ruling) {
-      case Ruling.Revoke revoke -> revocations.add(revoke);
+      case Ruling.Revoke revoke ->
+          revocations.add(new Revocation(revoke, repair.expiredBeforeMicros(), Long.MAX_VALUE));
       case Ruling.Reinstate(String principal) ->
-          revocations.removeIf(revoke -> revoke.principal().equals(principal));
+          revocations.replaceAll(
+              old ->
+                  old.revoke.principal().equals(principal)
+                      ? new Revocation(
+                          old.revoke,
+                          old.fromClock,
+                          Math.min(old.untilClock, repair.expiredBeforeMicros()))
+                      : old);
       case Ruling.Verdict verdict -> {
         verdicts.merge(verdict.action(), verdict, Rulings::supersede);
-        var replacement = new Replacement(repair, verdict.action());
+        var replacement = new Replacement(repair.id(), verdict.action());
         if (verdict.choice() == Ruling.Choice.REPLACE) {
           replacements.add(replacement);
         } else if (verdict.choice() == Ruling.Choice.UNDO) {
@@ -60,12 +71,18 @@ final class Rulings {
 
   boolean isRevoked(Action action) {
     if (action.origin() instanceof Origin.Request request) {
-      for (Ruling.Revoke revoke : revocations) {
+      long clock = action.position().clock();
+      for (Revocation revocation : revocations) {
+        Ruling.Revoke revoke = revocation.revoke;
         boolean named =
             request.principal().equals(revoke.principal())
                 || request.via().contains(revoke.principal());
         long time = action.wallMicros();
-        if (named && time >= revoke.sinceMicros() && time < revoke.untilMicros()) {
+        if (named
+            && clock >= revocation.fromClock
+            && clock < revocation.untilClock
+            && time >= revoke.sinceMicros()
+            && time < revoke.untilMicros()) {
           return true;
         }
       }

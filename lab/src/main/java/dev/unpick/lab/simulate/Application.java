@@ -1,0 +1,122 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.lab.simulate.Blueprint.Booked;
+import dev.unpick.lab.simulate.Blueprint.Job;
+import dev.unpick.lab.simulate.Blueprint.Note;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** A generated set of services. Some handlers have two versions, which do unrelated things. */
+final class Application {
+  private final List<Blueprint> blueprints = new ArrayList<>();
+  private final Catalog everything = new Catalog();
+  private final int keys;
+
+  Application(Dice dice, Set<Feature> features) {
+    keys = dice.oneOf(1, 2, 3, 3, 5, 8);
+    for (int i = dice.between(1, 4); i > 0; i--) {
+      blueprints.add(new Blueprint("s" + blueprints.size(), dice.between(2, 4), dice));
+    }
+    for (Blueprint blueprint : blueprints) {
+      var scripts = new Scripts(dice, features, blueprints, blueprint, keys);
+      everything.add(generate(blueprint, scripts, dice, features), dice.oneOf(1, 1, 2, 3));
+    }
+  }
+
+  private Service generate(Blueprint own, Scripts scripts, Dice dice, Set<Feature> features) {
+    Service.Builder service = Service.named(own.name).tables(own.item.table(), own.line.table());
+    for (Endpoint<Job> job : own.jobs) {
+      int versions = features.contains(Feature.DEPLOYMENTS) && dice.percent(50) ? 2 : 1;
+      for (int version = 1; version <= versions; version++) {
+        Handler<Job> handler = Handler.answering(job, version, scripts.next());
+        service.handler(
+            features.contains(Feature.FACTS) && dice.percent(25) ? handler.fact() : handler);
+      }
+    }
+    own.kinds.forEach(service::effect);
+    if (dice.percent(50)) {
+      service.independent(own.item.plain().getFirst(), own.item.plain().getLast());
+    }
+    Endpoint<Job> next = dice.pick(blueprints).retry;
+    return service
+        .handler(Handler.of(own.seed, 1, (context, job) -> seed(own, context, job)))
+        .handler(Handler.of(own.retry, 1, (context, job) -> retry(own, next, context, job)))
+        .handler(Handler.of(own.booked, 1, (context, in) -> booked(own, context, in)).internal())
+        .handler(Handler.of(own.post, 1, (context, in) -> post(own, context, in)).internal())
+        .build();
+  }
+
+  private static void seed(Blueprint own, Context context, Job job) {
+    Row item = context.row(own.item.table(), job.key()).insert();
+    own.item.plain().forEach(field -> item.set(field, (long) job.value()));
+    context.row(own.line.table(), Blueprint.lineKey(job.key(), job.value() % 2)).insert();
+  }
+
+  /** Calls on until a field changes, which in a replay it never does. */
+  private static void retry(Blueprint own, Endpoint<Job> next, Context context, Job job) {
+    long seen =
+        context.row(own.item.table(), job.key()).find(own.item.plain().getFirst()).orElse(0L);
+    if (seen < 2 && job.fuel() > 0) {
+      context.call("again", next, new Job(job.key(), job.value(), job.fuel() - 1));
+    }
+  }
+
+  private static void booked(Blueprint own, Context context, Booked result) {
+    Row item = context.row(own.item.table(), result.key());
+    if (item.exists()) {
+      item.set(own.item.plain().getLast(), (long) result.tracking());
+    }
+  }
+
+  /** A ledger's entry: a row of its own, which no script touches. */
+  private static void post(Blueprint own, Context context, Note note) {
+    context
+        .row(own.item.table(), note.key() + "/" + context.id("entry"))
+        .insert()
+        .add(own.item.counter(), note.amount());
+  }
+
+  List<Blueprint> blueprints() {
+    return blueprints;
+  }
+
+  int keys() {
+    return keys;
+  }
+
+  /** With every version of every handler. */
+  Catalog catalog() {
+    return everything;
+  }
+
+  /** With only some of the handlers. */
+  Catalog catalog(Predicate<Handler<?>> loaded) {
+    var catalog = new Catalog();
+    for (Deployment deployment : everything.services()) {
+      Service all = deployment.service();
+      List<Handler<?>> handlers = all.handlers().stream().filter(loaded).toList();
+      catalog.add(
+          new Service(all.name(), all.tables(), handlers, all.effects(), all.independent()),
+          deployment.partitions());
+    }
+    return catalog;
+  }
+
+  /** Whether there is a later version of a handler. */
+  boolean isSuperseded(Handler<?> handler) {
+    Endpoint<?> endpoint = handler.endpoint();
+    return everything
+            .serviceOrThrow(endpoint.service())
+            .handler(endpoint.name(), handler.version() + 1)
+        != null;
+  }
+}

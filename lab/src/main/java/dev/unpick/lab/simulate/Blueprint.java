@@ -1,0 +1,86 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The names that every generated service has. What its handlers do is up to {@link Scripts}. */
+final class Blueprint {
+  /** Values are few, so that a changed cell often comes right again by itself. */
+  static final int VALUES = 5;
+
+  static final int LINES = 4;
+
+  /**
+   * The input of every generated handler.
+   *
+   * @param fuel how much deeper its calls may go
+   */
+  record Job(String key, int value, int fuel) {}
+
+  /** The payload of every effect. */
+  record Note(String key, int amount) {}
+
+  /** What a booking's receiver answered. */
+  record Booked(String key, String reference, int tracking) {}
+
+  /** A table with two plain fields and a counter. */
+  record Shape(Table table, List<Field<Long>> plain, Field<Long> counter) {
+    static Shape of(Table table) {
+      return new Shape(table, List.of(table.integer("a"), table.integer("b")), table.counter("n"));
+    }
+
+    Field<Long> anyField(Dice dice) {
+      return dice.percent(20) ? counter : dice.pick(plain);
+    }
+  }
+
+  final String name;
+  final Shape item;
+  final Shape line;
+  final List<Endpoint<Job>> jobs;
+  final Endpoint<Job> seed;
+  final Endpoint<Job> retry;
+  final Endpoint<Booked> booked;
+  final Endpoint<Note> post;
+  final List<EffectKind<Note>> kinds;
+
+  Blueprint(String name, int jobCount, Dice dice) {
+    this.name = name;
+    item = Shape.of(Table.of(name, "item"));
+    line = Shape.of(Table.scannable(name, "line"));
+    jobs = IntStream.range(0, jobCount).mapToObj(i -> endpoint("job" + i, Job.class)).toList();
+    seed = endpoint("seed", Job.class);
+    retry = endpoint("retry", Job.class);
+    booked = endpoint("booked", Booked.class);
+    post = endpoint("post", Note.class);
+    Duration day = Duration.ofDays(1);
+    kinds =
+        List.of(
+            outside("booking").voidable().deduplicatedFor(day).onResult(booked),
+            outside("hold").voidable().searchable().limitedTo(dice.oneOf(200, 100_000)),
+            outside("mail").correctedBy(changes -> new Note("correction", changes.size())),
+            outside("payment").deduplicatedFor(day),
+            EffectKind.into(post, "posting").reversedBy(note -> new Note(note.key, -note.amount)));
+  }
+
+  private <I extends Record> Endpoint<I> endpoint(String handler, Class<I> input) {
+    return new Endpoint<>(name, handler, input, "key");
+  }
+
+  private static EffectKind<Note> outside(String kind) {
+    return EffectKind.through("world", kind, Note.class);
+  }
+
+  static String key(int number) {
+    return "k" + number;
+  }
+
+  static String lineKey(String key, int number) {
+    return key + "/" + number;
+  }
+}

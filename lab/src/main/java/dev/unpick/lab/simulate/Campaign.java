@@ -1,0 +1,102 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.lab.simulate.Simulation.Coverage;
+import dev.unpick.terminal.TerminalCommand;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Runs a range of seeds, each on a thread of its own. */
+final class Campaign {
+  private static final int FAILURES_KEPT = 100;
+
+  /**
+   * A seed that failed.
+   *
+   * @param checker the broken promise, or the exception that stopped a machine
+   */
+  record Failure(long seed, String checker, String detail, String repeat) {}
+
+  /**
+   * What the seeds came to.
+   *
+   * @param failed the first few failures
+   */
+  record Result(long seeds, long failures, long firstSeed, Coverage covered, List<Failure> failed)
+      implements TerminalCommand.Judged {
+    @Override
+    public int exitCode() {
+      return failures == 0 ? 0 : 1;
+    }
+  }
+
+  private final long firstSeed;
+  private final long count;
+  private final long maxFailures;
+  private final AtomicLong taken = new AtomicLong();
+  private final Map<Long, Failure> failed = new TreeMap<>();
+  private Coverage covered = Coverage.NONE;
+  private long finished;
+  private long failures;
+
+  /** No more seeds are started once {@code maxFailures} have failed. */
+  Campaign(long firstSeed, long count, long maxFailures) {
+    this.firstSeed = firstSeed;
+    this.count = count;
+    this.maxFailures = maxFailures;
+  }
+
+  Result run(int threads, Consumer<String> progress) {
+    try (var pool = Executors.newFixedThreadPool(threads)) {
+      Stream.generate(() -> CompletableFuture.runAsync(() -> work(progress), pool))
+          .limit(threads)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    return new Result(finished, failures, firstSeed, covered, List.copyOf(failed.values()));
+  }
+
+  private void work(Consumer<String> progress) {
+    for (long next = taken.getAndIncrement(); next < count; next = taken.getAndIncrement()) {
+      long seed = firstSeed + next;
+      try {
+        passed(new Simulation(seed).run());
+      } catch (Violation e) {
+        failed(seed, e.checker(), String.valueOf(e.getMessage()));
+      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+        var trace = new StringWriter();
+        e.printStackTrace(new PrintWriter(trace));
+        failed(seed, e.getClass().getSimpleName(), trace.toString());
+      }
+      progress.accept(status());
+    }
+  }
+
+  private synchronized void passed(Coverage coverage) {
+    finished++;
+    covered = covered.plus(coverage);
+  }
+
+  private synchronized void failed(long seed, String checker, String detail) {
+    finished++;
+    if (++failures >= maxFailures) {
+      taken.set(count);
+    }
+    if (failed.size() < FAILURES_KEPT) {
+      String repeat = "./unpick lab simulate --seeds 1 --seed " + seed;
+      String features = "\n  features: " + Simulation.featuresOf(seed);
+      failed.put(seed, new Failure(seed, checker, detail + features, repeat));
+    }
+  }
+
+  private synchronized String status() {
+    return "%,d of %,d seeds, %,d failures".formatted(finished, count, failures);
+  }
+}

@@ -1,0 +1,33 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.store.Batch;
+import java.util.function.Supplier;
+
+/** Watches one promise, and throws a {@link Violation} as soon as it is broken. */
+interface Checker {
+  /**
+   * One try of a client's command.
+   *
+   * @param sentAt the true time, which is no machine's
+   */
+  record Exchange(int partition, Command command, long sentAt, Reply reply) {}
+
+  default void answered(Exchange exchange) {}
+
+  /** A batch has just been applied to a group's store. */
+  default void committed(int group, Batch batch) {}
+
+  /** A repair has just become done, and the next one cannot have begun to publish. */
+  default void repairDone() {}
+
+  /** Everything has healed and come to rest. */
+  default void ended() {}
+
+  default void require(boolean promise, Supplier<String> detail) {
+    if (!promise) {
+      throw new Violation(getClass(), detail.get());
+    }
+  }
+}

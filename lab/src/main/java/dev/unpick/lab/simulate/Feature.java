@@ -1,0 +1,58 @@
+package dev.unpick.lab.simulate;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * Something that a run may have. Each seed leaves some out: with everything on, one feature often
+ * hides another's bugs, and a failing seed with few features is easier to read.
+ */
+enum Feature {
+  CALLS(85),
+  LOOK_UPS(70),
+  COUNTERS(75),
+  SCANS(60),
+  DELETES(60),
+  SERIALS(40),
+  EFFECTS(50),
+  REJECTIONS(60),
+  FAILURES(30),
+  FACTS(40),
+  RETRY_LOOPS(15),
+  RECEIPTS(70),
+  PLANS(50),
+  DECISIONS(70),
+  REINSTATEMENT(50),
+  TIME_RANGES(50),
+  DEPLOYMENTS(25),
+  /** Weeks pass, so that history expires. */
+  RETENTION(12),
+  /** Traffic goes on until the repairs are done, and they must still end. */
+  ENDLESS_TRAFFIC(12),
+  TINY_CACHES(50),
+  SLOW_LINKS(60),
+  LOSS(50),
+  CRASHES(55),
+  DEPOSED_LEADERS(35),
+  OUTAGES(35),
+  CUTS(45),
+  STALLS(45),
+  CLOCK_SKEW(60),
+  FLAKY_RECEIVERS(50);
+
+  private final int percent;
+
+  Feature(int percent) {
+    this.percent = percent;
+  }
+
+  static Set<Feature> draw(Dice dice) {
+    Set<Feature> drawn = EnumSet.noneOf(Feature.class);
+    for (Feature feature : values()) {
+      if (dice.percent(feature.percent)) {
+        drawn.add(feature);
+      }
+    }
+    return drawn;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Promise 5. A sound request is refused only for a reason that holds: a repair is being applied,
+ * its principal is revoked, or what it cites may be stale.
+ */
+final class LiveWritesContinue implements Checker {
+  /** How long a partition may take to hear that a repair is over, faults included. */
+  private static final long HEARSAY_MICROS = 10_000_000;
+
+  private final Repairs repairs;
+
+  LiveWritesContinue(Repairs repairs) {
+    this.repairs = repairs;
+  }
+
+  @Override
+  public void answered(Exchange exchange) {
+    if (exchange.reply() instanceof Reply.Refused refusal) {
+      require(isJustified(refusal, exchange), () -> "Refused for no reason: " + exchange);
+    }
+  }
+
+  private boolean isJustified(Reply.Refused refusal, Exchange exchange) {
+    if (!(exchange.command() instanceof Command.Write write)) {
+      return refusal.problem() == Problem.UNAVAILABLE;
+    }
+    return switch (refusal.problem()) {
+      case UNAVAILABLE -> true;
+      case REJECTED, HANDLER_FAILED -> refusal.action() != null;
+      case UNDER_REPAIR -> wasApplyingSince(exchange.sentAt() - HEARSAY_MICROS);
+      case STALE_RECEIPT ->
+          !write.receipts().isEmpty() && (wasApplyingSince(0) || citesOld(write, exchange));
+      case REVOKED ->
+          repairs.views().stream()
+              .anyMatch(view -> RevokedAgentsAreBlocked.names(view, write.caller()));
+      default -> false;
+    };
+  }
+
+  private boolean wasApplyingSince(long time) {
+    return repairs.all().stream()
+        .anyMatch(repair -> repair.appliedAt != Repairs.NEVER && repair.doneAt >= time);
+  }
+
+  private static boolean citesOld(Command.Write write, Exchange exchange) {
+    long oldest = exchange.sentAt() - TimeUnit.MICROSECONDS.convert(Limits.RECEIPT_LIFETIME);
+    return write.receipts().stream().anyMatch(receipt -> receipt.clock() < oldest);
+  }
+}

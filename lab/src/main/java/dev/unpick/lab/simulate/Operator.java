@@ -1,0 +1,207 @@
+package dev.unpick.lab.simulate;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.lab.simulate.Blueprint.Job;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.MemoryCluster;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Revokes, plans, decides and reinstates at random moments, without waiting for earlier orders. */
+final class Operator {
+  private final Dice dice;
+  private final Set<Feature> features;
+  private final MemoryCluster cluster;
+  private final Repairs repairs;
+  private final Clients clients;
+  private final Set<String> revoked = new LinkedHashSet<>();
+  private final Set<Long> triedToApply = new HashSet<>();
+
+  private int orders;
+  private int waiting;
+
+  Operator(
+      Dice dice, Set<Feature> features, MemoryCluster cluster, Repairs repairs, Clients clients) {
+    this.dice = dice;
+    this.features = features;
+    this.cluster = cluster;
+    this.repairs = repairs;
+    this.clients = clients;
+  }
+
+  /** Gives a few orders in the coming time. */
+  void start(long withinMicros) {
+    int first = dice.between((int) withinMicros / 4, (int) withinMicros * 2 / 3);
+    later(first, this::revoke);
+    for (int i = dice.oneOf(0, 1, 2, 4, 7); i > 0; i--) {
+      later(dice.between(first, (int) withinMicros), this::giveAnyOrder);
+    }
+  }
+
+  /** How many orders are yet to be given or answered. */
+  int waiting() {
+    return waiting;
+  }
+
+  private void later(long delayMicros, Runnable task) {
+    waiting++;
+    cluster
+        .timeline()
+        .after(
+            delayMicros,
+            () -> {
+              waiting--;
+              task.run();
+            });
+  }
+
+  void giveAnyOrder() {
+    int kind = dice.below(4);
+    if (kind < 2 && features.contains(Feature.DECISIONS)) {
+      decide(null);
+    } else if (kind == 2 && features.contains(Feature.REINSTATEMENT) && !revoked.isEmpty()) {
+      String principal = dice.pick(List.copyOf(revoked));
+      boolean apply = appliesAtOnce();
+      order(new Control.Reinstate(author(), principal, apply), repair -> follow(repair, apply));
+    } else {
+      revoke();
+    }
+  }
+
+  private boolean appliesAtOnce() {
+    return !features.contains(Feature.PLANS) || dice.percent(40);
+  }
+
+  private void revoke() {
+    var revocations = new ArrayList<Ruling.Revoke>();
+    for (int i = dice.oneOf(1, 1, 2); i > 0; i--) {
+      String principal = Clients.SUSPECTS.get(dice.skewed(Clients.SUSPECTS.size()));
+      long since = 0;
+      long until = Long.MAX_VALUE;
+      if (features.contains(Feature.TIME_RANGES) && dice.percent(70)) {
+        since = cluster.timeline().now() - dice.around(300_000);
+        until = dice.percent(50) ? since + dice.around(200_000) : until;
+      }
+      revoked.add(principal);
+      revocations.add(new Ruling.Revoke(principal, since, until));
+    }
+    boolean apply = appliesAtOnce();
+    order(new Control.Revoke(author(), revocations, apply), repair -> follow(repair, apply));
+  }
+
+  /** Sees a plan through: perhaps adds verdicts, and then applies or discards it. */
+  private void follow(RepairView repair, boolean applied) {
+    if (applied) {
+      return;
+    }
+    if (features.contains(Feature.DECISIONS) && dice.percent(40)) {
+      later(dice.around(50_000), () -> decide(repair.id()));
+    }
+    Long limit = dice.percent(25) ? Long.valueOf(dice.below(4)) : null;
+    Control verdict =
+        dice.percent(20)
+            ? new Control.Discard(author(), repair.id())
+            : new Control.Apply(author(), repair.id(), limit);
+    later(dice.around(120_000), () -> order(verdict, _ -> {}));
+  }
+
+  /** Once all other orders are through, applies what is left without a limit, or else drops it. */
+  void approveEverything() {
+    for (Repairs.Life repair : waiting == 0 ? repairs.all() : List.<Repairs.Life>of()) {
+      long id = repair.view.id();
+      if (repair.isOpen()
+          && (repair.appliedAt == Repairs.NEVER || repair.view.outsideLimit() != null)) {
+        boolean outdated = !triedToApply.add(id) && repair.view.outsideLimit() == null;
+        order(
+            outdated ? new Control.Discard(author(), id) : new Control.Apply(author(), id, null),
+            _ -> {});
+      }
+    }
+  }
+
+  private void decide(@Nullable Long plan) {
+    var verdicts = new LinkedHashMap<ActionId, Ruling.Verdict>();
+    int eagerness = dice.oneOf(10, 50, 100);
+    for (Group partition : cluster.partitions()) {
+      new Archive(partition.store())
+          .forEachRevised(
+              revised -> {
+                Revision latest = revised.latest();
+                boolean open = latest != null && latest.awaitsDecision();
+                if (dice.percent(open ? eagerness : 1)) {
+                  Ruling.Verdict verdict = verdict(partition.number(), revised);
+                  verdicts.put(verdict.action(), verdict);
+                }
+              });
+    }
+    if (!clients.saved().isEmpty() && dice.percent(30)) {
+      ActionId any = dice.pick(clients.saved()).action();
+      verdicts.put(any, new Ruling.Verdict(any, Ruling.Choice.UNDO, "", 0));
+    }
+    if (!verdicts.isEmpty()) {
+      order(new Control.Decide(author(), plan, List.copyOf(verdicts.values())), _ -> {});
+    }
+  }
+
+  private Ruling.Verdict verdict(int partition, Revised revised) {
+    Action action = revised.action();
+    var id = new ActionId(partition, action.position());
+    Revision latest = revised.latest();
+    if (latest != null && latest.doubt() != null && dice.percent(50)) {
+      return new Ruling.Verdict(id, Ruling.Choice.KEEP, "", latest.doubt().seen());
+    }
+    String input = replacement(action);
+    return input == null || dice.percent(40)
+        ? new Ruling.Verdict(id, Ruling.Choice.UNDO, "", 0)
+        : new Ruling.Verdict(id, Ruling.Choice.REPLACE, input, 0);
+  }
+
+  private @Nullable String replacement(Action action) {
+    int value = dice.below(Blueprint.VALUES);
+    if (action.handler().equals(Action.EDIT)) {
+      EditInput edit = Json.read(action.run().input(), EditInput.class);
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("a", value);
+      return Json.write(new EditInput(EditInput.Kind.SET, edit.table(), edit.key(), fields, null));
+    }
+    boolean takesJob = !action.handler().equals("booked") && !action.handler().equals("post");
+    return takesJob ? Json.write(new Job(action.key(), value, dice.below(3))) : null;
+  }
+
+  private Control.Author author() {
+    return new Control.Author("operator", "simulation", "order" + orders++);
+  }
+
+  /** An order may be refused because others have overtaken it. That is the operator's problem. */
+  private void order(Control command, Consumer<RepairView> then) {
+    waiting++;
+    cluster
+        .coordinator()
+        .submit(
+            command,
+            reply -> {
+              waiting--;
+              if (reply instanceof Reply.Repairs(List<RepairView> views)) {
+                then.accept(views.getFirst());
+              } else if (reply instanceof Reply.Refused refusal && refusal.problem().retryable()) {
+                later(dice.around(20_000), () -> order(command, then));
+              }
+            });
+  }
+}

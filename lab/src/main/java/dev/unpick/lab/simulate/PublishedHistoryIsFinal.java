@@ -1,0 +1,53 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Promises 3 and 4. A revision is published once and never changes, and only by the one repair that
+ * is being applied: a plan publishes nothing, and nor does a repair that is done.
+ */
+final class PublishedHistoryIsFinal implements Checker {
+  private final Repairs repairs;
+  private final Map<ActionId, List<Revision>> published = new HashMap<>();
+
+  PublishedHistoryIsFinal(Repairs repairs) {
+    this.repairs = repairs;
+  }
+
+  @Override
+  public void committed(int group, Batch batch) {
+    for (Batch.Put put : batch.puts()) {
+      byte[] value = put.value();
+      if (put.space() == Spaces.REVISED && value != null) {
+        check(group, HistoryCodec.REVISED.decode(value));
+      }
+    }
+  }
+
+  private void check(int partition, Revised revised) {
+    var id = new ActionId(partition, revised.action().position());
+    List<Revision> now = revised.revisions();
+    List<Revision> before = Objects.requireNonNullElse(published.put(id, now), List.of());
+    require(
+        now.size() >= before.size() && now.subList(0, before.size()).equals(before),
+        () -> "The revisions of " + id + " were " + before + " and are now " + now);
+    for (Revision added : now.subList(before.size(), now.size())) {
+      Repairs.Life repair = repairs.of(added.repair());
+      require(
+          repair.appliedAt != Repairs.NEVER && repair.isOpen(),
+          () -> id + " was revised by " + repair.view);
+      require(
+          before.isEmpty() || before.getLast().repair() != added.repair(),
+          () -> id + " was revised twice by one repair: " + now);
+    }
+  }
+}

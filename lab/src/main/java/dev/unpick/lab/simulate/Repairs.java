@@ -1,0 +1,94 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.MemoryCluster;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The repairs as the coordinator has committed them, with the true time of each step. */
+final class Repairs {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** One repair. */
+  static final class Life {
+    RepairView view;
+    final long createdAt;
+    long appliedAt = NEVER;
+    long blockedAt = NEVER;
+    long doneAt = NEVER;
+
+    private Life(RepairView view, long now) {
+      this.view = view;
+      createdAt = now;
+    }
+
+    boolean isOpen() {
+      return doneAt == NEVER && view.state() != RepairView.State.DISCARDED;
+    }
+  }
+
+  private final MemoryCluster cluster;
+  private final Map<Long, Life> lives = new TreeMap<>();
+
+  Repairs(MemoryCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  List<Life> all() {
+    return List.copyOf(lives.values());
+  }
+
+  List<RepairView> views() {
+    return lives.values().stream().map(life -> life.view).toList();
+  }
+
+  Life of(long repair) {
+    return Objects.requireNonNull(lives.get(repair), () -> "There is no repair " + repair);
+  }
+
+  /** Takes in a batch of the coordinator, and returns whether it completed a repair. */
+  boolean committed(Batch batch) {
+    List<Long> changed =
+        batch.puts().stream()
+            .filter(put -> put.space() == Spaces.REPAIRS)
+            .map(put -> ByteBuffer.wrap(put.key()).getLong())
+            .toList();
+    boolean completed = false;
+    for (Output output : changed.isEmpty() ? List.<Output>of() : show(changed)) {
+      if (output instanceof Output.Respond respond) {
+        completed |= update(((Reply.Repairs) respond.reply()).repairs().getFirst());
+      }
+    }
+    return completed;
+  }
+
+  /** A machine that never commits can be asked about the store without disturbing the run. */
+  private List<Output> show(List<Long> ids) {
+    Group group = cluster.coordinator();
+    long now = group.wallClock();
+    Machine reader =
+        Machine.open(group.number(), cluster.catalog(), cluster.settings(), group.store(), 0, now);
+    ids.forEach(id -> reader.submit(id, new Control.Show(id), now));
+    return reader.drain(now).outputs();
+  }
+
+  private boolean update(RepairView view) {
+    long now = cluster.timeline().now();
+    Life life = lives.computeIfAbsent(view.id(), _ -> new Life(view, now));
+    life.view = view;
+    life.appliedAt = view.order() > 0 ? Math.min(life.appliedAt, now) : NEVER;
+    life.blockedAt = view.blockedMicros() > 0 ? Math.min(life.blockedAt, now) : NEVER;
+    life.doneAt = view.state() == RepairView.State.DONE ? now : NEVER;
+    return life.doneAt != NEVER;
+  }
+}

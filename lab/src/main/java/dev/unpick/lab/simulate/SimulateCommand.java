@@ -1,0 +1,65 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TerminalCommand;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code unpick lab simulate}. */
+@Command(
+    name = "simulate",
+    description = "Run the engine over generated applications and faults, and check each promise.")
+public final class SimulateCommand extends TerminalCommand {
+  private static final int FAILURES_IN_FULL = 3;
+
+  @Option(names = "--seeds", paramLabel = "N", description = "How many seeds. Default: 1000.")
+  private long seeds = 1000;
+
+  @Option(names = "--seed", paramLabel = "FIRST", description = "The first seed. Default: random.")
+  private long firstSeed = ThreadLocalRandom.current().nextLong(1_000_000_000_000L);
+
+  @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--max-failures",
+      paramLabel = "N",
+      description = "Stop once this many seeds have failed. Default: 100.")
+  private long maxFailures = 100;
+
+  @Override
+  protected Object run(Terminal terminal) {
+    if (seeds < 1 || threads < 1 || maxFailures < 1) {
+      throw new CommandFailure("--seeds, --threads and --max-failures must be 1 or more");
+    }
+    Campaign.Result result =
+        new Campaign(firstSeed, seeds, maxFailures).run(threads, terminal::progress);
+    int shown = 0;
+    for (Campaign.Failure failure : result.failed()) {
+      String detail = failure.detail();
+      terminal.say(
+          "Seed %d failed %s: %s\n  Repeat it with: %s"
+              .formatted(
+                  failure.seed(),
+                  failure.checker(),
+                  shown++ < FAILURES_IN_FULL
+                      ? detail
+                      : "%.160s".formatted(detail.lines().findFirst().orElse("")),
+                  failure.repeat()));
+    }
+    Simulation.Coverage covered = result.covered();
+    terminal.say(
+        "%,d seeds from %d, %,d failures.".formatted(result.seeds(), firstSeed, result.failures()));
+    terminal.say(
+        "Those that passed ran %,d actions, %,d faults and %,d repairs, which changed %,d actions and left %,d decisions."
+            .formatted(
+                covered.actions(),
+                covered.faults(),
+                covered.repairs(),
+                covered.changedActions(),
+                covered.decisions()));
+    return result;
+  }
+}

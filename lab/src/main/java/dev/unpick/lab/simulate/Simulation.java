@@ -1,0 +1,182 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.core.Settings;
+import dev.unpick.lab.oracle.Report;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.store.Batch;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.MemoryCluster;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One seed: traffic, orders and faults for a while, then healing, and then it must all end. */
+final class Simulation {
+  /** How long after healing every repair must be done and every client answered. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final int MAX_RECORDS = 200_000;
+
+  /** What a run did, to show that it tested something. */
+  record Coverage(long actions, long changedActions, long decisions, long repairs, long faults) {
+    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0);
+
+    Coverage plus(Coverage other) {
+      return new Coverage(
+          actions + other.actions,
+          changedActions + other.changedActions,
+          decisions + other.decisions,
+          repairs + other.repairs,
+          faults + other.faults);
+    }
+  }
+
+  private final Dice dice;
+  private final Set<Feature> features;
+  private final MemoryCluster cluster;
+  private final Weather weather;
+  private final FlakyReceivers receivers;
+  private final Faults faults;
+  private final Rollout rollout;
+  private final Repairs repairs;
+  private final Clients clients;
+  private final Operator operator;
+  private final StateEqualsSerialReplay replay;
+  private final List<Checker> checkers;
+  private long records;
+
+  Simulation(long seed) {
+    dice = new Dice(seed, "run");
+    features = featuresOf(seed);
+    var application = new Application(new Dice(seed, "application"), features);
+    cluster = MemoryCluster.start(Rollout.firstRelease(application), settings());
+    weather = new Weather(new Dice(seed, "weather"), features, cluster.groups().size());
+    receivers =
+        new FlakyReceivers(new Dice(seed, "world"), features, application, cluster.receivers());
+    faults = new Faults(new Dice(seed, "faults"), features, cluster);
+    rollout = new Rollout(new Dice(seed, "rollout"), application, cluster);
+    repairs = new Repairs(cluster);
+    replay = new StateEqualsSerialReplay(application, repairs, rollout);
+    checkers =
+        List.of(
+            new NoSavedWriteIsLost(cluster),
+            new PublishedHistoryIsFinal(repairs),
+            new RevokedAgentsAreBlocked(repairs),
+            new LiveWritesContinue(repairs),
+            replay,
+            new EffectsHappenOnce(cluster.receivers()));
+    Consumer<Checker.Exchange> observer =
+        exchange -> checkers.forEach(checker -> checker.answered(exchange));
+    clients = new Clients(new Dice(seed, "clients"), features, application, cluster, observer);
+    operator = new Operator(new Dice(seed, "operator"), features, cluster, repairs, clients);
+    cluster.setConditions(weather);
+    cluster.setReceiver(receivers);
+    cluster.onCommit(this::committed);
+  }
+
+  static Set<Feature> featuresOf(long seed) {
+    return Feature.draw(new Dice(seed, "features"));
+  }
+
+  private Settings settings() {
+    Settings usual = Settings.defaults("simulation");
+    boolean tiny = features.contains(Feature.TINY_CACHES);
+    return new Settings(
+        usual.cluster(),
+        usual.retention(),
+        tiny ? dice.oneOf(1, 2, 8) : usual.cacheEntries(),
+        dice.oneOf(1, 2, 8, usual.sliceSteps()),
+        usual.beforeHandler());
+  }
+
+  private void committed(int group, Batch batch) {
+    records += batch.records().size();
+    if (records > MAX_RECORDS) {
+      throw new Violation(EverythingEnds.class, "More than " + MAX_RECORDS + " actions ran");
+    }
+    checkers.forEach(checker -> checker.committed(group, batch));
+    if (group == Catalog.COORDINATOR && repairs.committed(batch)) {
+      checkers.forEach(Checker::repairDone);
+    }
+  }
+
+  /** Throws a {@link Violation}, or whatever the engine throws. */
+  Coverage run() {
+    long stormMicros = dice.oneOf(200_000, 400_000, 800_000);
+    if (features.contains(Feature.DEPLOYMENTS)) {
+      rollout.start(stormMicros);
+    }
+    clients.seed();
+
+    if (features.contains(Feature.RETENTION)) {
+      storm(stormMicros / 2);
+      letWeeksPass();
+    }
+    storm(stormMicros);
+    for (int i = dice.oneOf(0, 0, 1, 3); i > 0; i--) {
+      operator.giveAnyOrder();
+      comeToRest();
+    }
+    checkers.forEach(Checker::ended);
+    Report report = replay.report();
+    return new Coverage(
+        report.actions(),
+        report.changedActions(),
+        report.decisions(),
+        repairs.all().size(),
+        faults.count());
+  }
+
+  private void storm(long micros) {
+    weather.worsen();
+    clients.start();
+    faults.start();
+    operator.start(micros);
+    cluster.timeline().runFor(Duration.of(micros, ChronoUnit.MICROS));
+    faults.stop();
+    weather.heal();
+    receivers.heal();
+    if (features.contains(Feature.ENDLESS_TRAFFIC)) {
+      List<Repairs.Life> open = repairs.all();
+      await(() -> open.stream().noneMatch(Repairs.Life::isOpen));
+    }
+    clients.stop();
+    comeToRest();
+  }
+
+  /** Afterwards the history so far is only old, or past repair, or gone. */
+  private void letWeeksPass() {
+    cluster.timeline().jump(cluster.settings().retention().plusHours(dice.oneOf(-24, 2, 48)));
+    comeToRest();
+  }
+
+  /** Waits until a whole quiet spell has passed with nothing open before or after it. */
+  private void comeToRest() {
+    BooleanSupplier nothingOpen =
+        () ->
+            clients.waiting() + operator.waiting() == 0
+                && cluster.groups().stream().allMatch(Group::isUp)
+                && repairs.all().stream().noneMatch(Repairs.Life::isOpen);
+    long deadline = cluster.timeline().now() + TimeUnit.MICROSECONDS.convert(PATIENCE);
+    long known;
+    do {
+      await(nothingOpen);
+      known = repairs.all().size();
+      cluster.settle();
+    } while (repairs.all().size() > known && cluster.timeline().now() < deadline);
+    EverythingEnds.require(repairs.all().size() == known, cluster, repairs, clients);
+  }
+
+  private void await(BooleanSupplier condition) {
+    for (long polls = PATIENCE.dividedBy(POLL); polls > 0 && !condition.getAsBoolean(); polls--) {
+      operator.approveEverything();
+      cluster.timeline().runFor(POLL);
+    }
+    EverythingEnds.require(condition.getAsBoolean(), cluster, repairs, clients);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.testkit.Conditions;
+import java.util.Arrays;
+import java.util.Set;
+
+/** Random delays, losses and duplicates. Some links and some disks are much slower than others. */
+final class Weather implements Conditions {
+  private final Dice dice;
+  private final long[][] linkMicros;
+  private final long[] commitMicros;
+  private final long[] turnMicros;
+  private final int lossPercent;
+  private boolean healed;
+
+  Weather(Dice dice, Set<Feature> features, int groups) {
+    this.dice = dice;
+    boolean slow = features.contains(Feature.SLOW_LINKS);
+    linkMicros = new long[groups][groups];
+    commitMicros = new long[groups];
+    turnMicros = new long[groups];
+    for (int from = 0; from < groups; from++) {
+      Arrays.setAll(linkMicros[from], _ -> slow ? dice.oneOf(100, 300, 2000, 15_000) : 300);
+      commitMicros[from] = slow ? dice.oneOf(200, 1000, 6000) : 1000;
+      turnMicros[from] = slow ? dice.oneOf(50, 200, 1500) : 100;
+    }
+    lossPercent = features.contains(Feature.LOSS) ? dice.oneOf(2, 10, 25) : 0;
+  }
+
+  void worsen() {
+    healed = false;
+  }
+
+  /** Delays go on, but nothing more is lost. */
+  void heal() {
+    healed = true;
+  }
+
+  @Override
+  public long[] messageDelays(int from, int to) {
+    long delay = dice.around(linkMicros[from][to]);
+    if (!healed && dice.percent(lossPercent)) {
+      // A duplicate is most dangerous when it comes long after the original.
+      return dice.percent(60) ? new long[0] : new long[] {delay, dice.around(150_000)};
+    }
+    return new long[] {delay};
+  }
+
+  @Override
+  public long commitDelay(int group) {
+    return dice.around(commitMicros[group]);
+  }
+
+  @Override
+  public long turnDelay(int group) {
+    return dice.around(turnMicros[group]);
+  }
+
+  @Override
+  public long tickDelay(int group) {
+    return dice.between(5000, 25_000);
+  }
+
+  @Override
+  public long receiverDelay(int group) {
+    return dice.around(dice.percent(10) ? 40_000 : 2000);
+  }
+}
