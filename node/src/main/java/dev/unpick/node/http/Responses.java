@@ -15,14 +15,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Writes whole responses. */
-final class Responses {
+public final class Responses {
   static final String JSON = "application/json";
 
   private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
 
   private Responses() {}
 
-  static void json(HttpServerResponse response, int status, String body) {
+  public static void json(HttpServerResponse response, int status, String body) {
     response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, JSON).end(body);
   }
 
@@ -45,7 +45,7 @@ final class Responses {
   }
 
   /** What a client is told of a failure. A fault of the node's own is logged and not described. */
-  static Reply.Refused explain(Throwable failure) {
+  public static Reply.Refused explain(Throwable failure) {
     boolean wraps = failure instanceof CompletionException || failure instanceof ExecutionException;
     Throwable cause = failure.getCause();
     return switch (wraps && cause != null ? cause : failure) {

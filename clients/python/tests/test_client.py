@@ -1,0 +1,93 @@
+"""Runs against the node that the Java test OtherClientsTest starts and names in the environment."""
+
+import http.server
+import json
+import os
+import threading
+import unittest
+import urllib.request
+from decimal import Decimal
+
+from unpick import Client, Refused
+
+URL = os.environ["UNPICK_URL"]
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def send(token, path, body=None):
+    request = urllib.request.Request(URL + path, body, {"Authorization": f"Bearer {token}"})
+    with DIRECT.open(request) as response:
+        return json.load(response)
+
+
+def await_repair(repair):
+    while send(os.environ["UNPICK_OPERATOR"], f"/v1/repairs/{repair}")["state"] != "done":
+        pass
+
+
+class LosesAnswers(http.server.BaseHTTPRequestHandler):
+    """Passes each request on to the node, and hangs up on its sender."""
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        send(os.environ["UNPICK_AGENT"], self.path, body)
+
+
+class ClientTest(unittest.TestCase):
+    def connect(self, urls=(URL,), token="UNPICK_AGENT", **options):
+        client = Client(urls, os.environ[token], **options)
+        self.addCleanup(client.close)
+        return client
+
+    def lossy_url(self):
+        server = http.server.HTTPServer(("127.0.0.1", 0), LosesAnswers)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def test_values_stay_exact(self):
+        session = self.connect().session()
+        self.assertIsNone(session.get("shop", "items", "py/é"))
+        session.insert("shop", "items", "py/é", {"price": Decimal("1.10"), "note": "😀\n"})
+        row = session.get("shop", "items", "py/é")
+        self.assertEqual((str(row["price"]), row["note"]), ("1.10", "😀\n"))
+
+        session.save("shop", "items", "py/é", {**row, "note": None})
+        self.assertEqual(session.get("shop", "items", "py/é", "note"), {"note": None})
+
+    def test_a_write_whose_answer_is_lost_runs_once(self):
+        session = self.connect([self.lossy_url(), URL]).session()
+        session.invoke("shop", "sell", {"item": "py-once", "count": 3})
+        self.assertEqual(session.get("shop", "items", "py-once")["sold"], 3)
+
+    def test_an_unknown_outcome_names_the_key_to_repeat(self):
+        sale = {"item": "py-unknown", "count": 1}
+        with self.assertRaises(Refused) as caught:
+            self.connect([self.lossy_url()], deadline=0.2).session().invoke("shop", "sell", sale)
+        self.assertEqual(caught.exception.problem, "unavailable")
+
+        session = self.connect().session()
+        session.invoke("shop", "sell", sale, idempotency_key=caught.exception.idempotency_key)
+        self.assertEqual(session.get("shop", "items", "py-unknown")["sold"], 1)
+
+    def test_a_rejection_says_why(self):
+        with self.assertRaises(Refused) as caught:
+            self.connect().session().invoke("shop", "sell", {"item": "py", "count": 0})
+        self.assertEqual((caught.exception.problem, caught.exception.retryable), ("rejected", False))
+        self.assertIn("Sell one or more", caught.exception.detail)
+
+    def test_a_write_based_on_a_repaired_value_comes_back_as_a_decision(self):
+        client = self.connect()
+        client.session().insert("shop", "items", "py-tea", {"price": 1})
+        self.connect(token="UNPICK_ROGUE").session().set("shop", "items", "py-tea", {"price": 99})
+        session = client.session()
+        price = session.get("shop", "items", "py-tea", "price")["price"]
+        quote = session.insert("sales", "quotes", "py-quote", {"amount": 2 * price})
+        order = {"targets": [{"principal": "python-rogue"}], "reason": "a test", "apply": True}
+        await_repair(send(os.environ["UNPICK_OPERATOR"], "/v1/revocations", json.dumps(order).encode())["id"])
+
+        [decision] = client.decisions()
+        self.assertEqual(decision["id"], quote.action)
+        await_repair(client.decide(decision, "undo", "the price was wrong"))
+        self.assertIsNone(client.session().get("sales", "quotes", "py-quote"))

@@ -1,0 +1,6 @@
+"""A client for Unpick that retries under one idempotency key and cites receipts."""
+
+from ._connection import Refused
+from ._client import Client, Saved, Session
+
+__all__ = ["Client", "Refused", "Saved", "Session"]

@@ -1,0 +1,146 @@
+"""The client and its sessions."""
+
+import secrets
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal
+from urllib.parse import urlencode
+
+from ._connection import Connection
+
+
+@dataclass(frozen=True)
+class Saved:
+    """An acknowledged action, and its handler's answer if it gave one."""
+
+    action: str
+    answer: Any = None
+
+
+class Client:
+    """One principal's way into a cluster. Threads may share it. Set `token` to renew it.
+
+    Retryable refusals and failed nodes are retried for `deadline` seconds, then raise `Refused`.
+    """
+
+    def __init__(
+        self, urls: Sequence[str], token: str, *, ca_file: str | None = None, deadline: float = 30
+    ):
+        self.token = token
+        self._connection = Connection([urls] if isinstance(urls, str) else urls, ca_file, deadline)
+
+    def session(self) -> "Session":
+        """Starts one piece of work, whose writes cite all that it has read."""
+        return Session(self)
+
+    def schema(self) -> dict[str, Any]:
+        schema: dict[str, Any] = self._read("/v1/schema")
+        return schema
+
+    def decisions(self) -> Iterator[dict[str, Any]]:
+        """This principal's actions that await a decision."""
+        query = {"principal": self._read("/v1/whoami")["principal"]}
+        while True:
+            page = self._read("/v1/decisions?" + urlencode(query))
+            yield from page["items"]
+            if "next" not in page:
+                return
+            query["cursor"] = page["next"]
+
+    def decide(
+        self,
+        decision: Mapping[str, Any],
+        choice: Literal["keep", "undo", "replace"],
+        reason: str,
+        input: Mapping[str, Any] | None = None,
+    ) -> int | None:
+        """Answers a decision as it was listed. Returns the repair that applies the answer."""
+        order = {"choice": choice, "reason": reason, "ids": [decision["id"]], "input": input}
+        decided = self._write("/v1/decisions", {**order, "seen": decision["seen"]}, None)
+        repair: int | None = decided.get("repair")
+        return repair
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _read(self, path: str, body: object = None) -> Any:
+        return self._connection.request(self.token, path, body)
+
+    def _write(self, path: str, body: Mapping[str, Any], key: str | None) -> Any:
+        key = key or secrets.token_urlsafe(12)
+        return self._connection.request(self.token, path, {**body, "idempotencyKey": key}, key)
+
+
+class Session:
+    """One piece of work, for one thread. Each write cites every row and answer seen so far.
+
+    Reading the same fields again replaces the earlier read. After a "stale-receipt" refusal,
+    start a new session, read again and reconsider.
+    """
+
+    def __init__(self, client: Client):
+        self._client = client
+        self._receipts: dict[Hashable, str] = {}
+
+    @property
+    def receipts(self) -> list[str]:
+        return list(self._receipts.values())
+
+    def get(self, service: str, table: str, key: str, *select: str) -> dict[str, Any] | None:
+        """The named fields, or all of them. None if the row does not exist."""
+        request = {"service": service, "table": table, "key": key, "select": select}
+        found = self._client._read("/v1/get", request)
+        self._remember((service, table, key, select), found["receipt"])
+        fields: dict[str, Any] | None = found["fields"]
+        return fields
+
+    def invoke(
+        self, service: str, handler: str, input: Mapping[str, Any], *, idempotency_key: str = ""
+    ) -> Saved:
+        return self._write("invoke", idempotency_key, service=service, handler=handler, input=input)
+
+    def set(
+        self,
+        service: str,
+        table: str,
+        key: str,
+        fields: Mapping[str, Any],
+        *,
+        clear: Sequence[str] = (),
+        idempotency_key: str = "",
+    ) -> Saved:
+        """Writes the named fields of a row that exists, and makes those in `clear` absent."""
+        return self._write(
+            "set", idempotency_key, service=service, table=table, key=key, fields=fields, clear=clear
+        )
+
+    def insert(
+        self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
+    ) -> Saved:
+        return self._write("insert", idempotency_key, service=service, table=table, key=key, fields=row)
+
+    def save(
+        self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
+    ) -> Saved:
+        """Writes what differs from the whole row as this session last read it."""
+        return self._write("save", idempotency_key, service=service, table=table, key=key, fields=row)
+
+    def delete(self, service: str, table: str, key: str, *, idempotency_key: str = "") -> Saved:
+        return self._write("delete", idempotency_key, service=service, table=table, key=key)
+
+    def _write(self, op: str, idempotency_key: str, **request: object) -> Saved:
+        body = {**request, "receipts": self.receipts}
+        saved = self._client._write(f"/v1/{op}", body, idempotency_key)
+        if "receipt" in saved:
+            self._remember(saved["action"], saved["receipt"])
+        return Saved(saved["action"], saved.get("answer"))
+
+    def _remember(self, source: Hashable, receipt: str) -> None:
+        self._receipts.pop(source, None)
+        self._receipts[source] = receipt

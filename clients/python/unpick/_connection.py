@@ -1,0 +1,106 @@
+"""Sends one request to whichever node answers, until it has a final answer."""
+
+import http.client
+import random
+import ssl
+import threading
+import time
+from collections.abc import Sequence
+from typing import Any
+from urllib.parse import SplitResult, urlsplit
+
+from . import _json
+
+_PROBLEM = "urn:unpick:problem:"
+_ATTEMPT_SECONDS = 5.0
+_FIRST_PAUSE_SECONDS = 0.01
+_LONGEST_PAUSE_SECONDS = 0.5
+
+
+class Refused(Exception):
+    """A refusal. After "unavailable" a write may have been saved: repeat it under its key."""
+
+    def __init__(self, problem: str, detail: str, retryable: bool, action: str | None = None):
+        super().__init__(f"{problem}: {detail}")
+        self.problem = problem
+        self.detail = detail
+        self.retryable = retryable
+        self.action = action
+        self.idempotency_key: str | None = None
+
+
+class Connection:
+    """Stays with one node until that one fails. Each thread has its own socket."""
+
+    def __init__(self, urls: Sequence[str], ca_file: str | None, deadline: float):
+        self._nodes = [urlsplit(url) for url in urls]
+        if not urls or any(n.scheme not in ("http", "https") or not n.hostname for n in self._nodes):
+            raise ValueError(f"Give one or more addresses such as https://host:7100, not {urls}")
+        self._tls = ssl.create_default_context(cafile=ca_file)
+        self._deadline = deadline
+        self._local = threading.local()
+        self._turn = 0
+
+    def request(self, token: str, path: str, body: object = None, key: str | None = None) -> Any:
+        """GETs, or POSTs if there is a body. A request that changes anything needs a key."""
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        text = None if body is None else _json.dumps(body)
+        give_up = time.monotonic() + self._deadline
+        pause = _FIRST_PAUSE_SECONDS
+        may_have_run = False
+        while True:
+            try:
+                return self._attempt(path, text, headers)
+            except Refused as refusal:
+                if refusal.problem == "unavailable":
+                    may_have_run = True
+                    self.close()
+                    self._turn += 1
+                if not refusal.retryable or time.monotonic() + pause > give_up:
+                    # These come before the key is looked up, so say nothing of an earlier attempt.
+                    inconclusive = refusal.retryable or refusal.problem == "unauthenticated"
+                    unknown = key is not None and may_have_run and inconclusive
+                    final = Refused("unavailable", refusal.detail, True) if unknown else refusal
+                    final.idempotency_key = key
+                    raise final from None
+            time.sleep(random.uniform(pause / 2, pause))
+            pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
+
+    def _attempt(self, path: str, text: str | None, headers: dict[str, str]) -> Any:
+        node = self._nodes[self._turn % len(self._nodes)]
+        try:
+            socket = self._socket(node)
+            socket.request("GET" if text is None else "POST", path, text, headers)
+            response = socket.getresponse()
+            payload = response.read()
+        except ssl.SSLCertVerificationError:
+            self.close()
+            raise
+        except (OSError, http.client.HTTPException) as error:
+            raise Refused("unavailable", f"{node.netloc} did not answer: {error}", True) from error
+        if response.status == 200:
+            return _json.loads(payload)
+        if response.getheader("Content-Type") != "application/problem+json":
+            retryable = response.status >= 500 or response.status == 429
+            detail = f"{node.netloc} answered with HTTP {response.status}"
+            raise Refused("unavailable" if retryable else "bad-request", detail, retryable)
+        problem = _json.loads(payload)
+        name = problem["type"].removeprefix(_PROBLEM)
+        raise Refused(name, problem["detail"], problem["retryable"], problem.get("action"))
+
+    def _socket(self, node: SplitResult) -> http.client.HTTPConnection:
+        if getattr(self._local, "socket", None) is None:
+            timeout = min(_ATTEMPT_SECONDS, self._deadline)
+            self._local.socket = (
+                http.client.HTTPSConnection(node.netloc, timeout=timeout, context=self._tls)
+                if node.scheme == "https"
+                else http.client.HTTPConnection(node.netloc, timeout=timeout)
+            )
+        socket: http.client.HTTPConnection = self._local.socket
+        return socket
+
+    def close(self) -> None:
+        """Closes this thread's socket."""
+        if getattr(self._local, "socket", None) is not None:
+            self._local.socket.close()
+            self._local.socket = None

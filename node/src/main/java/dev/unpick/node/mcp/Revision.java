@@ -1,0 +1,44 @@
+package dev.unpick.node.mcp;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.unpick.client.wire.Batches;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.http.Exchange;
+import io.modelcontextprotocol.common.McpTransportContext;
+import io.modelcontextprotocol.json.McpJsonMapper;
+import io.modelcontextprotocol.json.jackson2.JacksonMcpJsonMapper;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One generation of the protocol, on the SDK's server for it. */
+interface Revision {
+  String SERVER_NAME = "unpick";
+  String SERVER_VERSION = "1";
+
+  /** Keeps decimals exact. */
+  McpJsonMapper MAPPER =
+      new JacksonMcpJsonMapper(
+          new ObjectMapper(Batches.JSON.copy())
+              .enable(
+                  DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
+                  DeserializationFeature.FAIL_ON_TRAILING_TOKENS));
+
+  /** An HTTP status, and the JSON-RPC message if there is one. */
+  record Answer(int status, @Nullable Object message) {
+    static final Answer ACCEPTED = new Answer(202, null);
+  }
+
+  /** Blocks. */
+  Answer answer(Exchange exchange) throws IOException;
+
+  static McpTransportContext context(Identity identity) {
+    return McpTransportContext.create(Map.of(Identity.class.getName(), identity));
+  }
+
+  static Identity identity(McpTransportContext context) {
+    return (Identity) Objects.requireNonNull(context.get(Identity.class.getName()));
+  }
+}

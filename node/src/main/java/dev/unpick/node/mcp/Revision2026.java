@@ -1,0 +1,149 @@
+package dev.unpick.node.mcp;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.node.http.Exchange;
+import io.modelcontextprotocol.json.McpJsonDefaults;
+import io.modelcontextprotocol.modern.JsonRpc;
+import io.modelcontextprotocol.modern.McpHttp;
+import io.modelcontextprotocol.modern.McpSchema;
+import io.modelcontextprotocol.modern.McpSchema.ErrorCodes;
+import io.modelcontextprotocol.modern.server.McpHeaders;
+import io.modelcontextprotocol.modern.server.McpRequestContext;
+import io.modelcontextprotocol.modern.server.McpServer;
+import io.modelcontextprotocol.modern.server.McpSyncResponse;
+import io.modelcontextprotocol.modern.server.McpTransportResponse;
+import io.modelcontextprotocol.modern.server.feature.McpSyncTool;
+import io.modelcontextprotocol.modern.server.feature.McpSyncToolRepository;
+import io.modelcontextprotocol.modern.server.feature.ToolsFeature;
+import io.modelcontextprotocol.modern.server.feature.ToolsPage;
+import io.modelcontextprotocol.modern.server.transport.McpHeaderDecoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** 2026-07-28, where each request stands alone and names its own version. */
+final class Revision2026 implements Revision {
+  private static final String VERSION = "/params/_meta/io.modelcontextprotocol~1protocolVersion";
+  private static final long LIST_LIFETIME_MILLIS = 60_000;
+
+  private final McpServer server;
+
+  Revision2026(Map<String, Tool> tools) {
+    server =
+        McpServer.builder()
+            .serverInfo(McpSchema.Implementation.builder(SERVER_NAME, SERVER_VERSION).build())
+            .instructions(Tools.INSTRUCTIONS)
+            .jsonMapper(MAPPER)
+            .feature(
+                ToolsFeature.ofSync(
+                    new Repository(tools),
+                    MAPPER,
+                    McpJsonDefaults.getSchemaValidator(),
+                    LIST_LIFETIME_MILLIS,
+                    McpSchema.CacheScope.PRIVATE))
+            .build();
+  }
+
+  static boolean isSpokenBy(JsonNode message) {
+    return !message.at(VERSION).isMissingNode();
+  }
+
+  @Override
+  public Answer answer(Exchange exchange) throws IOException {
+    if (!(JsonRpc.deserializeMessage(MAPPER, exchange.body())
+        instanceof JsonRpc.JSONRPCRequest request)) {
+      return Answer.ACCEPTED;
+    }
+    Optional<String> mismatch = mismatchedHeader(exchange);
+    if (mismatch.isPresent()) {
+      var error =
+          new JsonRpc.JSONRPCResponse.JSONRPCError(
+              ErrorCodes.HEADER_MISMATCH, mismatch.get() + " is missing, or differs from the body");
+      return failure(JsonRpc.JSONRPCResponse.error(request.id(), error));
+    }
+    // No tool mirrors an argument in a header.
+    var context =
+        Revision.context(exchange.identity())
+            .putAll(Map.of(McpHeaders.TRANSPORT_CONTEXT_KEY, McpHeaders.NOT_MIRRORED));
+    return switch (Objects.requireNonNull(server.handleBlocking(context, request).block())) {
+      case McpTransportResponse.Result result -> new Answer(200, result.response());
+      case McpTransportResponse.Error error -> failure(error.response());
+      default -> throw new IllegalStateException("No tool streams its answer");
+    };
+  }
+
+  private static Optional<String> mismatchedHeader(Exchange exchange) {
+    JsonNode message = exchange.body(JsonNode.class);
+    String method = message.path("method").asText();
+    if (!has(exchange, McpHttp.Headers.MCP_PROTOCOL_VERSION, message.at(VERSION).asText())) {
+      return Optional.of(McpHttp.Headers.MCP_PROTOCOL_VERSION);
+    }
+    if (!has(exchange, McpHttp.Headers.MCP_METHOD, method)) {
+      return Optional.of(McpHttp.Headers.MCP_METHOD);
+    }
+    boolean named =
+        !method.equals(McpSchema.METHOD_TOOLS_CALL)
+            || has(exchange, McpHttp.Headers.MCP_NAME, message.at("/params/name").asText());
+    return named ? Optional.empty() : Optional.of(McpHttp.Headers.MCP_NAME);
+  }
+
+  private static boolean has(Exchange exchange, String header, String expected) {
+    List<String> values = exchange.request().headers().getAll(header);
+    return values.size() == 1 && expected.equals(McpHeaderDecoder.decodeValue(values.getFirst()));
+  }
+
+  private static Answer failure(JsonRpc.JSONRPCResponse response) {
+    int status =
+        switch (Objects.requireNonNull(response.error()).code()) {
+          case ErrorCodes.METHOD_NOT_FOUND -> 404;
+          case ErrorCodes.INTERNAL_ERROR -> 500;
+          default -> 400;
+        };
+    return new Answer(status, response);
+  }
+
+  private record Repository(Map<String, Tool> tools) implements McpSyncToolRepository {
+    @Override
+    public ToolsPage list(McpRequestContext context, @Nullable String cursor) {
+      var identity = Revision.identity(context.transportContext());
+      return ToolsPage.of(
+          tools.values().stream()
+              .filter(tool -> tool.offeredTo().test(identity))
+              .map(Repository::define)
+              .toList());
+    }
+
+    @Override
+    public @Nullable McpSyncTool find(McpRequestContext context, String name) {
+      Tool tool = tools.get(name);
+      if (tool == null) {
+        return null;
+      }
+      return McpSyncTool.of(
+          define(tool),
+          (_, request) -> {
+            Tool.Outcome outcome =
+                tool.call(Revision.identity(context.transportContext()), request.arguments());
+            return McpSyncResponse.result(
+                McpSchema.CallToolResult.builder()
+                    .addContent(McpSchema.TextContent.builder(outcome.text()).build())
+                    .isError(outcome.failed())
+                    .build());
+          });
+    }
+
+    private static McpSchema.Tool define(Tool tool) {
+      return McpSchema.Tool.builder(tool.name(), tool.inputSchema())
+          .description(tool.description())
+          .annotations(
+              McpSchema.ToolAnnotations.builder()
+                  .readOnlyHint(tool.readOnly())
+                  .idempotentHint(true)
+                  .build())
+          .build();
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.unpick.node.mcp;
+
+import static dev.unpick.node.mcp.Arguments.oneOf;
+import static dev.unpick.node.mcp.Arguments.texts;
+import static dev.unpick.node.mcp.Arguments.typed;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.wire.Op;
+import dev.unpick.client.wire.Schema;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Paging;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.node.http.DataRoutes;
+import dev.unpick.node.http.Schemas;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** The tools of a cluster. Each runs the same code as its HTTP endpoint. */
+final class Tools {
+  static final String INSTRUCTIONS =
+      "Reads and handlers' answers come with a receipt. With every write, pass the receipts of all"
+          + " that you read to decide on it, so that the write is looked at again if that data"
+          + " turns out to be wrong. If an error is retryable, call again with the same"
+          + " idempotencyKey. After a stale receipt, read again and reconsider.";
+
+  private static final int DECISIONS_PER_PAGE = 20;
+
+  private final DataRoutes data;
+  private final Function<Identity, Inspector> inspectors;
+
+  Tools(DataRoutes data, Function<Identity, Inspector> inspectors) {
+    this.data = data;
+    this.inspectors = inspectors;
+  }
+
+  List<Tool> offer(Catalog catalog) {
+    var tools = new ArrayList<Tool>();
+    for (Schema.Service service : catalog.services().stream().map(Schemas::describe).toList()) {
+      if (!service.tables().isEmpty()) {
+        tools.add(get(service));
+        tools.add(edit(service));
+      }
+      service.handlers().forEach(handler -> tools.add(call(service.name(), handler)));
+    }
+    tools.add(listDecisions());
+    tools.add(decide());
+    return tools;
+  }
+
+  private Tool get(Schema.Service service) {
+    return new Tool(
+        service.name() + "-get",
+        "Reads a row of %s, with a receipt. Its fields are null if it does not exist. %s"
+            .formatted(service.name(), tables(service)),
+        row(service)
+            .optional(
+                "select", texts("The fields that you need. Your writes then depend only on those."))
+            .schema(),
+        true,
+        identity -> identity.may(Permission.READ, service.name()),
+        (identity, given) -> run(identity, Op.GET, service.name(), given));
+  }
+
+  /** Whole-row saves are left out: a model that retypes a row changes more than it means to. */
+  private Tool edit(Schema.Service service) {
+    Arguments arguments =
+        row(service)
+            .required(
+                "op", oneOf(List.of("set", "insert", "delete"), "set changes a row that exists."))
+            .optional(
+                "fields",
+                typed("object", "The values to write, by field. Name only those that change."))
+            .optional("clear", texts("For set: fields to make absent."));
+    return new Tool(
+        service.name() + "-edit",
+        "Changes, creates or removes a row of %s directly. Prefer a handler where one fits. %s"
+            .formatted(service.name(), tables(service)),
+        writing(arguments),
+        false,
+        identity -> identity.may(Permission.WRITE, service.name()),
+        (identity, given) ->
+            run(
+                identity,
+                Op.parse(given.path("op").asText()),
+                service.name(),
+                given.without("op")));
+  }
+
+  private Tool call(String service, Schema.Handler handler) {
+    return new Tool(
+        service + "-call-" + handler.name(),
+        "Runs the handler %s of %s. %s"
+            .formatted(handler.name(), service, handler.description())
+            .strip(),
+        writing(new Arguments().required("input", handler.input())),
+        false,
+        identity -> identity.may(Permission.WRITE, service),
+        (identity, given) ->
+            run(identity, Op.INVOKE, service, given.put("handler", handler.name())));
+  }
+
+  private String run(Identity identity, Op op, String service, ObjectNode request) {
+    return data.execute(identity, op, Json.write(request.put("service", service)));
+  }
+
+  private Tool listDecisions() {
+    return new Tool(
+        "decisions_list",
+        "Lists your own actions that await a decision, since something that they were based on has"
+            + " been repaired. Each shows what you saw, what is right, and your options.",
+        new Arguments()
+            .optional("cursor", typed("string", "The next of an earlier page."))
+            .schema(),
+        true,
+        identity -> identity.may(Permission.DECIDE_OWN),
+        (identity, given) ->
+            Json.write(
+                inspectors
+                    .apply(identity)
+                    .decisions(
+                        new DecisionFilter(null, null, identity.principal()),
+                        new Paging(given.path("cursor").textValue(), DECISIONS_PER_PAGE))));
+  }
+
+  private Tool decide() {
+    Arguments arguments =
+        new Arguments()
+            .required("id", typed("string", "From decisions_list."))
+            .required(
+                "seen",
+                typed(
+                    "string",
+                    "From the same item. The answer is refused if the facts have changed since."))
+            .required(
+                "choice", oneOf(List.of("keep", "undo", "replace"), "One of the item's options."))
+            .required("reason", typed("string", "Why. It goes on record."))
+            .optional(
+                "input",
+                typed("object", "For replace: the members of the action's input to change."))
+            .keyed();
+    return new Tool(
+        "decisions_answer",
+        "Keeps, undoes or replaces one action that awaits a decision.",
+        arguments.schema(),
+        false,
+        identity -> identity.may(Permission.DECIDE_OWN),
+        (identity, given) -> {
+          identity.require(Permission.DECIDE_OWN);
+          given.putArray("ids").add(given.remove("id"));
+          return Json.write(
+              inspectors.apply(identity).decide(Json.read(Json.write(given), DecisionOrder.class)));
+        });
+  }
+
+  private static Arguments row(Schema.Service service) {
+    return new Arguments()
+        .required(
+            "table",
+            oneOf(service.tables().stream().map(Schema.Table::name).toList(), "The table."))
+        .required("key", typed("string", "The row's key."));
+  }
+
+  /** Receipts are required, though they may be none, so that leaving them out is a choice. */
+  private static ObjectNode writing(Arguments arguments) {
+    return arguments
+        .required("receipts", texts("The receipts of everything that this write is based on."))
+        .keyed()
+        .schema();
+  }
+
+  private static String tables(Schema.Service service) {
+    return service.tables().stream()
+        .map(
+            table ->
+                table.name()
+                    + table.fields().stream()
+                        .map(field -> field.name() + ": " + field.type())
+                        .collect(joining(", ", " (", ")")))
+        .collect(joining("; ", "Tables: ", "."));
+  }
+}

@@ -1,0 +1,218 @@
+package dev.unpick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.wire.Batches;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.auth.Scope;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The HTTP API as curl sees it. Bodies are written with ' for ". */
+@SuppressWarnings("NullAway.Init")
+class ApiTest {
+  private static ShopCluster shop;
+  private static String agent;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    shop = new ShopCluster(folder, 1, "").start();
+    agent = shop.token("agent", Role.AGENT);
+  }
+
+  @AfterAll
+  static void stop() {
+    shop.close();
+  }
+
+  private static HttpResponse<String> post(String token, String op, String body, String... headers)
+      throws Exception {
+    return shop.send(token, "POST", "/v1/" + op, body.replace('\'', '"'), headers);
+  }
+
+  private static JsonNode ok(HttpResponse<String> response) {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return Json.read(response.body(), JsonNode.class);
+  }
+
+  private static JsonNode item(String key) throws Exception {
+    return ok(post(agent, "get", "{'service':'shop','table':'items','key':'%s'}".formatted(key)));
+  }
+
+  private static void assertProblem(HttpResponse<String> response, String type, String detail) {
+    JsonNode problem = Json.read(response.body(), JsonNode.class);
+    assertThat(problem.path("type").asText())
+        .as(response.body())
+        .isEqualTo("urn:unpick:problem:" + type);
+    assertThat(problem.path("detail").asText()).contains(detail);
+    assertThat(problem.path("status").asInt()).isEqualTo(response.statusCode());
+    assertThat(response.headers().firstValue("Content-Type")).hasValue("application/problem+json");
+    assertThat(response.headers().firstValue("Retry-After").isPresent())
+        .isEqualTo(problem.path("retryable").asBoolean());
+  }
+
+  @Test
+  void editsKeepValuesExactly() throws Exception {
+    String row = "'service':'shop','table':'items','key':'tëa/😀'";
+    assertThat(item("tëa/😀").get("fields").isNull()).isTrue();
+
+    ok(
+        post(
+            agent,
+            "insert",
+            "\uFEFF{%s,\r\n'fields':{'price':1.10,'note':'a\\nb'}}".formatted(row)));
+    JsonNode read = item("tëa/😀");
+    assertThat(read.get("fields")).hasToString("{\"price\":1.10,\"note\":\"a\\nb\",\"sold\":0}");
+
+    ok(post(agent, "set", "{%s,'fields':{'price':2.500}}".formatted(row)));
+    ok(
+        post(
+            agent,
+            "save",
+            "{%s,'fields':{'price':1.10,'note':null,'sold':0},'receipts':[%s]}"
+                .formatted(row, read.get("receipt"))));
+    assertThat(item("tëa/😀").get("fields"))
+        .hasToString("{\"price\":2.500,\"note\":null,\"sold\":0}");
+
+    ok(post(agent, "delete", "{%s}".formatted(row)));
+    assertThat(item("tëa/😀").get("fields").isNull()).isTrue();
+  }
+
+  @Test
+  void aRepeatedKeyGetsTheFirstAnswer() throws Exception {
+    String sell = "{'input':{'count':2,'item':'once'},'service':'shop','handler':'sell'}";
+    JsonNode first = ok(post(agent, "invoke", sell, "Idempotency-Key", "k"));
+
+    assertThat(ok(post(agent, "invoke", sell, "Idempotency-Key", "k"))).isEqualTo(first);
+    assertProblem(
+        post(agent, "invoke", sell.replace('2', '3'), "Idempotency-Key", "k"), "key-reused", "");
+    assertThat(item("once").at("/fields/sold").asInt()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          invoke | [] | bad-request | must be a JSON object
+          invoke | {'service':'shop' | bad-request | end-of-input
+          invoke | {'service':'shop','service':'sales'} | bad-request | Duplicate field
+          invoke | {'service':'shop','principal':'root'} | bad-request | no member "principal"
+          invoke | {'service':'shops'} | not-found | no service shops
+          invoke | {'service':'shop','handler':'buy','input':{}} | not-found | It has: [sell]
+          invoke | {'service':'shop','handler':'audit','input':{'item':'x','count':1}} | forbidden | internal
+          invoke | {'service':'shop','handler':'sell','input':{'count':1}} | bad-request | needs its key, item
+          invoke | {'service':'shop','handler':'sell','input':{'item':'x','count':'1'}} | bad-request | count
+          invoke | {'service':'shop','handler':'sell','input':{'item':'x','count':0}} | rejected | Sell one or more
+          invoke | {'service':'shop','handler':'sell','input':{'item':'x','count':1},'receipts':['?']} | bad-request | not a receipt
+          insert | {'service':'shop','table':'things','key':'x'} | not-found | It has: [items]
+          insert | {'service':'shop','table':'items','key':7} | bad-request | key must be a string
+          insert | {'service':'shop','table':'items','key':'x','fields':{'price':'1'}} | bad-request | price
+          insert | {'service':'shop','table':'items','key':'x','fields':{'cost':1}} | bad-request | cost
+          delete | {'service':'shop','table':'items','key':'x','fields':{}} | bad-request | delete takes no fields
+          erase | {} | not-found | no endpoint POST /v1/erase
+          """)
+  void aMistakeIsNamedAndChangesNothing(String op, String body, String type, String detail)
+      throws Exception {
+    assertProblem(post(agent, op, body), type, detail);
+    assertThat(item("x").get("fields").isNull()).isTrue();
+  }
+
+  @Test
+  void inputPastALimitIsRefused() throws Exception {
+    String sell = "{'service':'shop','handler':'sell','input':{'item':'%s','count':1,'tags':%s}}";
+
+    assertProblem(post(agent, "invoke", sell.formatted("k".repeat(256), "[]")), "too-large", "key");
+    assertProblem(
+        post(agent, "invoke", sell.formatted("k", "[".repeat(10_000))),
+        "too-large",
+        "nesting depth");
+    assertProblem(
+        post(agent, "invoke", sell.formatted("k", "['" + "x".repeat(Limits.INPUT_CHARS) + "']")),
+        "too-large",
+        "input");
+    assertProblem(
+        post(agent, "batch", "{}\n".repeat(Batches.MAX_REQUESTS + 1)), "too-large", "4096");
+    assertProblem(post(agent, "batch", " ".repeat(Batches.MAX_BYTES + 1)), "too-large", "bytes");
+  }
+
+  @Test
+  void eachLineOfABatchHasItsOwnPrincipalAndResult() throws Exception {
+    String reader =
+        shop.token(
+            Identity.of("reader", Role.AGENT, Duration.ofHours(1))
+                .withScope(Scope.parse("shop:read")));
+    String sell =
+        "{'token':'%s','op':'invoke','service':'shop','handler':'sell','input':{'item':'lines','count':1}}";
+    String body =
+        String.join(
+            "\r\n",
+            sell.formatted(agent),
+            sell.formatted(reader),
+            "",
+            "{'op':",
+            sell.formatted("nonsense"),
+            "{'op':'get','service':'shop','table':'items','key':'lines'}",
+            "{'token':'%s','op':'get','service':'sales','table':'quotes','key':'1'}"
+                .formatted(reader),
+            sell.formatted(agent));
+
+    List<JsonNode> results =
+        shop.send(null, "POST", "/v1/batch", body.replace('\'', '"'))
+            .body()
+            .lines()
+            .map(line -> Json.read(line, JsonNode.class))
+            .sorted(Comparator.comparingInt(result -> result.path("index").asInt()))
+            .toList();
+
+    assertThat(results)
+        .extracting(result -> result.at("/problem/status").asInt(200))
+        .containsExactly(200, 403, 400, 401, 401, 403, 200);
+    assertThat(item("lines").at("/fields/sold").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void theSchemaShowsOnlyWhatTheTokenReaches() throws Exception {
+    String narrow =
+        shop.token(
+            Identity.of("narrow", Role.AGENT, Duration.ofHours(1))
+                .withScope(Scope.parse("shop:read")));
+    JsonNode services = ok(shop.send(narrow, "GET", "/v1/schema", "")).path("services");
+
+    assertThat(services).hasSize(1);
+    assertThat(services.at("/0/handlers")).hasSize(1);
+    assertThat(services.at("/0/handlers/0/input/required")).hasToString("[\"item\",\"count\"]");
+    assertThat(services.at("/0/handlers/0/input/properties/tags/items/type").asText())
+        .isEqualTo("string");
+  }
+
+  @Test
+  void metricsCountWritesAndRefusals() throws Exception {
+    ok(
+        post(
+            agent,
+            "invoke",
+            "{'service':'shop','handler':'sell','input':{'item':'metric','count':1}}"));
+    post(agent, "get", "{}");
+
+    assertThat(shop.send(shop.token("prometheus", Role.AUDITOR), "GET", "/metrics", "").body())
+        .containsPattern("unpick_write_duration_seconds_count [1-9]")
+        .containsPattern("unpick_refusals_total\\{problem=\"bad-request\"} [1-9]")
+        .contains("unpick_replica_leader{group=\"shop/1\"} 1.0");
+  }
+}

@@ -1,0 +1,168 @@
+package dev.unpick.node;
+
+import static dev.unpick.client.UnpickClient.await;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.Operator;
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.Request;
+import dev.unpick.client.Saved;
+import dev.unpick.client.Session;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.Grants;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import dev.unpick.node.auth.Role;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Java client against three replicas. */
+@SuppressWarnings("NullAway.Init")
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClientTest {
+  private static ShopCluster shop;
+  private static UnpickClient client;
+  private static Operator operator;
+  private static String staff;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    shop = new ShopCluster(folder, 3, "").start();
+    client = shop.client();
+    operator = client.operator(shop.token("admin", Role.OPERATOR));
+    staff = shop.token("sam", Role.STAFF);
+  }
+
+  @AfterAll
+  static void stop() {
+    client.close();
+    shop.close();
+  }
+
+  private static ObjectNode json(String text) {
+    return Json.read(text.replace('\'', '"'), ObjectNode.class);
+  }
+
+  private static ObjectNode read(String service, String table, String key) {
+    return requireNonNull(await(client.get(staff, Request.get(service, table, key))).fields());
+  }
+
+  private static RepairView repair(String principal) {
+    RepairView repair =
+        await(
+            operator.revoke(
+                new Orders.Revoke(List.of(Orders.Target.of(principal)), "a test", true)));
+    while (repair.state() != RepairView.State.DONE) {
+      repair = await(operator.show(repair.id()));
+    }
+    return repair;
+  }
+
+  @Test
+  void everyWriteCountsOnceWhileALeaderStops() {
+    var writes = new ArrayList<CompletableFuture<Saved>>();
+    CompletableFuture<Void> stopped = CompletableFuture.runAsync(() -> shop.stop("n2"));
+    for (int after = 0; after < 3; after += stopped.isDone() ? 1 : 0) {
+      for (int i = 0; i < 200; i++) {
+        writes.add(
+            client.write(
+                staff, Request.invoke(Shop.SELL, new Shop.Sell("many" + i % 10, 1, null))));
+      }
+      await(writes.get(writes.size() - 200));
+    }
+
+    assertThat(writes.stream().map(write -> await(write).action()).distinct())
+        .hasSameSizeAs(writes);
+    for (int i = 0; i < 10; i++) {
+      assertThat(read("shop", "items", "many" + i).path("sold").asInt())
+          .isEqualTo(writes.size() / 10);
+    }
+    ClusterStatus status = await(operator.status());
+    assertThat(status.nodes())
+        .extracting(ClusterStatus.Node::up)
+        .containsExactly(true, false, true);
+    assertThat(status.groups()).allMatch(group -> group.troubles().contains("n2: unreachable"));
+  }
+
+  @Test
+  void aSessionCitesWhatItReadSoARepairAsksAboutItsWrite() {
+    String rogue = shop.token("rogue", Role.AGENT);
+    await(client.write(staff, Request.insert("shop", "items", "tea", json("{'price':1.10}"))));
+    await(client.write(rogue, Request.set("shop", "items", "tea", json("{'price':99}"))));
+    Session session = client.session(staff);
+    assertThat(
+            await(session.write(Request.invoke(Shop.QUOTE, new Shop.Quote(7, "tea"))))
+                .answer(BigDecimal.class))
+        .isEqualTo("99");
+    await(session.write(Request.insert("shop", "items", "gift", json("{'price':120}"))));
+
+    RepairView repair = repair("rogue");
+
+    assertThat(read("sales", "quotes", "7")).hasToString("{\"amount\":1.10}");
+    assertThat(read("shop", "items", "gift").path("price").asInt()).isEqualTo(120);
+    assertThat(
+            repair.partitions().stream()
+                .flatMap(share -> share.tally().actions().values().stream())
+                .mapToLong(Tally.Actions::awaitingDecision)
+                .sum())
+        .isEqualTo(1);
+    assertThatThrownBy(() -> await(client.write(rogue, Request.delete("shop", "items", "tea"))))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.REVOKED));
+  }
+
+  @Test
+  void revokingAGrantUndoesOnlyWhatWasDoneUnderIt() {
+    Grants.Grant first =
+        await(client.delegate(staff, new Grants.Delegate("helper", "shop:write", 600)));
+    Grants.Grant second = await(client.delegate(staff, new Grants.Delegate("helper", null, null)));
+    await(client.write(staff, Request.invoke(Shop.SELL, new Shop.Sell("granted", 1, null))));
+    await(
+        client.write(first.token(), Request.invoke(Shop.SELL, new Shop.Sell("granted", 10, null))));
+    await(
+        client.write(
+            second.token(), Request.invoke(Shop.SELL, new Shop.Sell("granted", 100, null))));
+
+    repair(first.id());
+
+    assertThat(read("shop", "items", "granted").path("sold").asInt()).isEqualTo(101);
+  }
+
+  @Test
+  void oneBadRequestSpoilsNoOtherInItsBatch() {
+    var broken = client.write(staff, Request.invoke("shop", "sell", "{\"item\":\"mixed\"}\n{}"));
+    var unknown = client.write(staff, Request.invoke("nowhere", "sell", "{}"));
+    var stranger =
+        client.write("nonsense", Request.invoke(Shop.SELL, new Shop.Sell("mixed", 1, null)));
+    var odd =
+        client.write(
+            staff, Request.insert("shop", "items", "odd", json("{'note':'\\ud800 😀\\n'}")));
+    var good =
+        client.write(
+            staff, Request.invoke("shop", "sell", "{\n  \"item\": \"mixed\",\n  \"count\": 5\n}"));
+
+    assertThatThrownBy(() -> await(broken)).hasMessageContaining("one object");
+    assertThatThrownBy(() -> await(unknown)).hasMessageContaining("no service nowhere");
+    assertThatThrownBy(() -> await(stranger)).hasMessageContaining("token is malformed");
+    await(good);
+    await(odd);
+    assertThat(read("shop", "items", "mixed").path("sold").asInt()).isEqualTo(5);
+    assertThat(read("shop", "items", "odd").path("note").asText()).isEqualTo("\ud800 😀\n");
+  }
+}

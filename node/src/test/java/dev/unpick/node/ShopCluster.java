@@ -1,0 +1,117 @@
+package dev.unpick.node;
+
+import dev.unpick.client.Request;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.auth.Tokens;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Real nodes in this process, on free loopback ports, running {@link Shop}. */
+final class ShopCluster implements AutoCloseable {
+  final Cluster cluster;
+
+  private final Map<String, Node> running = new TreeMap<>();
+  private final Tokens tokens;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** Writes the cluster file and the keys, and starts nothing. */
+  ShopCluster(Path folder, int nodes, String moreSettings) throws IOException {
+    var yaml = new StringBuilder("name: test\nreplicas: " + nodes + "\n" + moreSettings + "\n");
+    yaml.append("services: [{name: shop, partitions: 2}, {name: sales}]\nnodes:\n");
+    List<Integer> ports = freePorts(2 * nodes);
+    for (int i = 0; i < nodes; i++) {
+      yaml.append(
+          "  - {name: n%d, port: %d, peerPort: %d}\n"
+              .formatted(i + 1, ports.get(2 * i), ports.get(2 * i + 1)));
+    }
+    cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), yaml));
+    tokens = new Tokens(cluster.name(), KeyRing.createIfMissing(cluster.secrets()));
+  }
+
+  private static List<Integer> freePorts(int count) throws IOException {
+    var sockets = new ArrayList<ServerSocket>();
+    while (sockets.size() < count) {
+      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    }
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    return sockets.stream().map(ServerSocket::getLocalPort).toList();
+  }
+
+  /** Returns once every group answers. */
+  ShopCluster start() throws IOException {
+    for (var node : cluster.nodes()) {
+      running.put(node.name(), Node.start(cluster, node.name(), Shop.SERVICES, () -> {}));
+    }
+    try (UnpickClient client = client()) {
+      String operator = token("admin", Role.OPERATOR);
+      client.operator(operator).list(Long.MAX_VALUE, 1).join();
+      for (String key : List.of("a", "d")) {
+        client.get(operator, Request.get("shop", "items", key)).join();
+      }
+      client.get(operator, Request.get("sales", "quotes", "a")).join();
+    }
+    return this;
+  }
+
+  Node node(String name) {
+    return Objects.requireNonNull(running.get(name));
+  }
+
+  void stop(String name) {
+    Objects.requireNonNull(running.remove(name)).close();
+  }
+
+  String token(String principal, Role role) {
+    return token(Identity.of(principal, role, Duration.ofHours(1)));
+  }
+
+  String token(Identity identity) {
+    return tokens.mint(identity);
+  }
+
+  UnpickClient client() {
+    return Clients.builder(cluster, token("admin", Role.OPERATOR)).connect();
+  }
+
+  /** Asks the first node. The headers are names and values in turn. */
+  HttpResponse<String> send(
+      @Nullable String token, String method, String path, String body, String... headers)
+      throws Exception {
+    var request =
+        HttpRequest.newBuilder(cluster.urls().getFirst().resolve(path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return http.send(
+        (headers.length == 0 ? request : request.headers(headers)).build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  @Override
+  public void close() {
+    http.close();
+    running.values().parallelStream().forEach(Node::close);
+  }
+}

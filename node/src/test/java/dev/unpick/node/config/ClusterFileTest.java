@@ -1,0 +1,140 @@
+package dev.unpick.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@SuppressWarnings("NullAway.Init")
+class ClusterFileTest {
+  private static final String USUAL =
+      """
+      name: shop
+      jars: [{path: lib/shop.jar, settings: {rate: 1.10, on: yes}}]
+      services: [{name: orders, partitions: 2}]
+      nodes: [{name: n, count: 3, port: 7100}]
+      """;
+
+  @TempDir Path folder;
+
+  private Cluster read(String yaml) throws IOException {
+    return ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), yaml));
+  }
+
+  @Test
+  void fillsInDefaultsAndSpreadsLeaders() throws IOException {
+    Cluster cluster = read(USUAL);
+
+    assertThat(cluster.nodeOrThrow("n2"))
+        .isEqualTo(
+            new NodeSpec(
+                "n2", "127.0.0.1", "127.0.0.1", 7102, 7103, folder.resolve("data/n2"), 512));
+    assertThat(cluster.groups())
+        .extracting(GroupSpec::name)
+        .containsExactly("coordinator", "orders/0", "orders/1");
+    assertThat(cluster.groups())
+        .extracting(group -> group.nodeNames().getFirst())
+        .containsExactly("n1", "n2", "n3");
+    assertThat(cluster.jars())
+        .containsExactly(
+            new Cluster.Jar(folder.resolve("lib/shop.jar"), Map.of("rate", "1.10", "on", "yes")));
+    assertThat(cluster.tls()).isFalse();
+  }
+
+  @Test
+  void readsAFileSavedOnWindows() throws IOException {
+    assertThat(read("\uFEFF" + USUAL.replace("\n", "\r\n"))).isEqualTo(read(USUAL));
+  }
+
+  @Test
+  void addingAServiceMovesNoProcess() throws IOException {
+    String split = USUAL.replace("count: 3", "count: 4, processPerReplica: true");
+    Cluster before = read(split);
+    Cluster after = read(split.replace("partitions: 2}", "partitions: 2}, {name: billing}"));
+
+    assertThat(before.nodes()).hasSize(9).allMatch(node -> before.groupsOn(node).size() == 1);
+    assertThat(after.groups()).hasSize(4).startsWith(before.groups().toArray(GroupSpec[]::new));
+  }
+
+  @Test
+  void spreadsEachGroupOverHostsAndTurnsTlsOn() throws IOException {
+    Cluster cluster =
+        read(
+            """
+            name: shop
+            services: [{name: orders, partitions: 5}]
+            nodes:
+              - {name: a, count: 4, host: a.example, port: 7100}
+              - {name: b, host: b.example, port: 7100}
+              - {name: c, host: c.example, port: 7100}
+            """);
+
+    assertThat(cluster.groups())
+        .allMatch(group -> group.nodeNames().containsAll(List.of("b", "c")));
+    assertThat(cluster.tls()).isTrue();
+    assertThat(read(USUAL.replace("count: 3", "count: 3, listen: 0.0.0.0")).tls()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          partitions: 2 | partitons: 2 | services[0].partitons is not a setting
+          partitions: 2 | partitions: 0 | the partitions of orders must be from 1
+          partitions: 2 | partitions: two | services[0].partitions
+          partitions: 2 | partitions: 2.5 | services[0].partitions
+          partitions: 2 | placement: [[n1, n2, n9]] | n9, which is not a node
+          partitions: 2 | placement: [[n1, n2, n2]] | 3 or 5 different nodes
+          partitions: 2 | partitions: 2, placement: [[n1, n2, n3]] | each of its 2 partitions
+          partitions: 2} | partitions: 2}, {name: orders} | orders is listed twice
+          partitions: 2} | partitions: 2}, null | services[1]
+          count: 3 | count: 2 | coordinator needs 3 nodes
+          count: 3 | count: 3, count: 4 | Duplicate field
+          count: 3 | count: 3, memory: 2GB | such as 512m or 2g
+          count: 3 | count: 3, host: a b | is not a name or an address
+          port: 7100} | port: 7100}, {name: x, port: 7101} | n1 and x both have the port 7101
+          port: 7100} | port: 7100}, {name: x, port: 8000, data: data/n1} | both have the data folder
+          port: 7100 | port: 65533 | which does not exist
+          ', port: 7100' | '' | port
+          name: shop | replicas: 3 | name
+          name: shop | name: shop{}: [ | line 1
+          """)
+  void namesTheMistake(String right, String wrong, String expected) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(USUAL.replace(right, wrong)))
+        .withMessageContaining("cluster.yaml")
+        .withMessageContaining(expected)
+        .withMessageNotContaining("dev.unpick");
+    assertThat(folder.toFile().list()).containsExactly("cluster.yaml");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          partitions: 2 | partitions: 3 | They were: orders (2)
+          '[{name: orders' | '[{name: first}, {name: orders' | only be added at the end
+          count: 3 | count: 4 | orders/0 is on [n2, n3, n1]
+          name: shop | name: other | the cluster shop
+          """)
+  void refusesAnEditThatWouldMisplaceData(String old, String edited, String expected)
+      throws IOException {
+    Cluster before = read(USUAL);
+    LayoutRecord.save(before, before.nodeOrThrow("n1"));
+    Cluster after = read(USUAL.replace(old, edited));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LayoutRecord.verify(after, after.nodeOrThrow("n1")))
+        .withMessageContaining(expected);
+  }
+}
