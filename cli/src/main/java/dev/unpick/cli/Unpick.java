@@ -4,6 +4,8 @@ import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.cli.access.Times;
 import dev.unpick.cli.cluster.DownCommand;
 import dev.unpick.cli.cluster.NodeCommand;
+import dev.unpick.cli.cluster.ReplicaCommand;
+import dev.unpick.cli.cluster.RestartCommand;
 import dev.unpick.cli.cluster.SecretsCommand;
 import dev.unpick.cli.cluster.StatusCommand;
 import dev.unpick.cli.cluster.TokenCommand;
@@ -58,6 +60,8 @@ import picocli.CommandLine.TypeConversionException;
       EditCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      RestartCommand.class,
+      ReplicaCommand.class,
       TokenCommand.class,
       SecretsCommand.class,
       LabCommand.class

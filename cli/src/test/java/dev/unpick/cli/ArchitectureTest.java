@@ -44,9 +44,10 @@ class ArchitectureTest {
           "connectors: sdk model",
           "client: sdk model",
           "terminal: sdk model client",
+          "console:",
           "testkit: sdk model core",
           "examples: sdk",
-          "node: sdk model core storage replication connectors client",
+          "node: sdk model core storage replication connectors client console",
           "lab: sdk model core storage replication connectors client terminal testkit examples"
               + " node",
           "cli: sdk model client terminal node lab");

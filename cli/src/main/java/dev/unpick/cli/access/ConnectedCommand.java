@@ -65,6 +65,10 @@ public abstract class ConnectedCommand extends TerminalCommand {
     }
   }
 
+  protected final Cluster cluster() throws IOException {
+    return clusterOption.read();
+  }
+
   private Connection connect() throws IOException {
     String given = tokenFile != null ? Files.readString(tokenFile) : System.getenv("UNPICK_TOKEN");
     if (given != null && principal != null) {
@@ -76,7 +80,7 @@ public abstract class ConnectedCommand extends TerminalCommand {
       }
       return Connection.open(urls, authority, given.strip());
     }
-    Cluster cluster = clusterOption.read();
+    Cluster cluster = cluster();
     return Connection.open(
         cluster.urls(),
         cluster.tls() ? cluster.authority() : null,

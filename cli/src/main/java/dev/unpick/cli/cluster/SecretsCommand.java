@@ -44,7 +44,7 @@ public final class SecretsCommand {
         terminal.say(
             """
             Issued %s. Copy to each machine, keeping their paths:
-              keys.json, tls/authority.pem, and its own nodes' files in tls/nodes
+              keys.json, peers.secret, tls/authority.pem, and its own nodes' files in tls/nodes
             No node needs tls/authority.key. Keep it somewhere safe, for adding nodes.\
             """
                 .formatted(Words.count(issued.size(), "certificate")));

@@ -59,6 +59,7 @@ public final class StatusCommand extends ConnectedCommand {
             "%s has no leader. Its replicas are on %s."
                 .formatted(group.name(), String.join(", ", group.replicas())));
       }
+      group.troubles().forEach(trouble -> terminal.say(group.name() + ": " + trouble));
     }
     List<RepairView> open =
         status.groups().get(Catalog.COORDINATOR).leader() == null
@@ -66,7 +67,9 @@ public final class StatusCommand extends ConnectedCommand {
             : openRepairs(terminal, connection);
     return new Health(
         status.cluster(),
-        up == status.nodes().size() && status.allLed(),
+        up == status.nodes().size()
+            && status.allLed()
+            && status.groups().stream().allMatch(group -> group.troubles().isEmpty()),
         status.nodes(),
         status.groups(),
         open);

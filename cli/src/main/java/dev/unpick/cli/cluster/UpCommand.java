@@ -5,7 +5,6 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.local.CurrentCluster;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
-import dev.unpick.node.services.ServiceJar;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.Words;
@@ -16,6 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code unpick up}. */
@@ -26,37 +26,40 @@ public final class UpCommand extends TerminalCommand {
 
   @Mixin private ClusterOption clusterOption = new ClusterOption();
 
+  @Option(
+      names = "--no-wait",
+      description =
+          "Do not wait for leaders: for new nodes that have yet to be given replicas, or halted"
+              + " groups.")
+  private boolean detached;
+
   record Started(String cluster, List<String> nodes, List<URI> urls) {}
 
   @Override
   protected Started run(Terminal terminal) throws IOException {
     Cluster cluster = clusterOption.read(file);
-    checkServices(cluster);
     var local = new LocalCluster(cluster);
-    local.up(terminal::progress);
+    local.checkServices();
     CurrentCluster.remember(cluster.file());
+    if (detached) {
+      local.start(terminal::progress);
+    } else {
+      local.up(terminal::progress);
+    }
     List<LocalNode> nodes = local.nodes();
     terminal.say(
         """
-        %s is up, with %s on this machine.
+        %s is %s, with %s on this machine.
           API and console: %s (sign in with `unpick token NAME --role operator`)
           Logs: %s\
         """
             .formatted(
                 cluster.name(),
+                detached ? "starting" : "up",
                 Words.count(nodes.size(), "node"),
                 cluster.url(nodes.getFirst().spec()),
                 nodes.getFirst().log().getParent()));
     return new Started(
         cluster.name(), nodes.stream().map(LocalNode::name).toList(), cluster.urls());
-  }
-
-  /** A mistake in a jar is then told once, and not in the log of every node. */
-  private static void checkServices(Cluster cluster) {
-    var _ =
-        cluster.catalog(
-            cluster.jars().stream()
-                .flatMap(jar -> ServiceJar.load(jar.path(), jar.settings()).stream())
-                .toList());
   }
 }

@@ -24,13 +24,15 @@ public enum NumberStyle {
     this.decimalMark = decimalMark;
     String grouped = groupMarks.isEmpty() ? "" : "|[1-9]\\d{0,2}(?:[" + groupMarks + "]\\d{3})+";
     this.number =
-        Pattern.compile("[+-]?(?=.*\\d)(?:\\d*%s)(?:[%s]\\d+)?".formatted(grouped, decimalMark));
+        Pattern.compile(
+            "[+-]?(?=.*\\d)(?:\\d*%s)(?:[%s]\\d+)?(?:[eE][+-]?\\d{1,2})?"
+                .formatted(grouped, decimalMark));
     this.ambiguous = Pattern.compile(ambiguous);
   }
 
   /**
-   * Keeps the scale, so 1.10 stays 1.10. Exponents are refused: a spreadsheet that writes
-   * 1.23457E+11 has already lost digits.
+   * Keeps the scale, so 1.10 stays 1.10. An exponent may not stand for whole digits: a spreadsheet
+   * that writes 1.23457E+11 has already lost them.
    */
   Optional<BigDecimal> parse(String text) {
     if (text.length() > Limits.DECIMAL_DIGITS
@@ -39,7 +41,8 @@ public enum NumberStyle {
       return Optional.empty();
     }
     return Optional.of(
-        new BigDecimal(
-            text.replaceAll("[^-0-9" + decimalMark + "]", "").replace(decimalMark, '.')));
+            new BigDecimal(
+                text.replaceAll("[^-0-9eE" + decimalMark + "]", "").replace(decimalMark, '.')))
+        .filter(value -> value.scale() >= 0);
   }
 }

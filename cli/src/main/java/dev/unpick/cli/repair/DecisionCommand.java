@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.PageOptions;
+import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.model.Json;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.DecisionFilter;
@@ -114,7 +115,7 @@ public final class DecisionCommand {
       var order =
           new DecisionOrder(
               choice,
-              reason.text,
+              reason.text(),
               plan,
               group,
               group == null ? ids : null,

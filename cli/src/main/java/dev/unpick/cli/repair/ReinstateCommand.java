@@ -4,6 +4,7 @@ import static dev.unpick.client.UnpickClient.await;
 
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
+import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.terminal.Terminal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +28,7 @@ public final class ReinstateCommand extends ConnectedCommand {
 
   @Override
   protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
-    long id = await(connection.operator().reinstate(principal, reason.text, apply)).id();
+    long id = await(connection.operator().reinstate(principal, reason.text(), apply)).id();
     terminal.say("The reinstatement is saved as repair " + id + ".\n");
     return new Following(terminal, connection, id).finish();
   }

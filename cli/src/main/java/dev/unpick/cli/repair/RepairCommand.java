@@ -5,6 +5,7 @@ import static dev.unpick.client.UnpickClient.await;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.PageOptions;
+import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
@@ -185,7 +186,7 @@ public final class RepairCommand {
 
     @Override
     protected Object run(Terminal terminal, Connection connection) {
-      RepairView repair = await(connection.operator().discard(id, reason.text));
+      RepairView repair = await(connection.operator().discard(id, reason.text()));
       terminal.say(
           "Repair "
               + id

@@ -5,6 +5,7 @@ import static dev.unpick.client.UnpickClient.await;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.RangeOptions;
+import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.terminal.Terminal;
@@ -35,7 +36,7 @@ public final class RevokeCommand extends ConnectedCommand {
   @Override
   protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
     var order =
-        new Orders.Revoke(principals.stream().map(range::target).toList(), reason.text, apply);
+        new Orders.Revoke(principals.stream().map(range::target).toList(), reason.text(), apply);
     long id = await(connection.operator().revoke(order)).id();
     terminal.say("The revocation is saved as repair " + id + ". It goes on if you interrupt this.");
     var following = new Following(terminal, connection, id);

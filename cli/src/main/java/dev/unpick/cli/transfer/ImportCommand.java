@@ -70,6 +70,9 @@ public final class ImportCommand extends ConnectedCommand {
     var rows = new RowFile(file, options, new FieldTypes(connection.table(table)));
     var bad = new Faults();
     Map<String, Long> lineOfKey = check(terminal, rows, bad);
+    if (lineOfKey.isEmpty() && bad.count() == 0) {
+      throw new CommandFailure(file + " has no rows");
+    }
     bad.print(terminal, file);
     boolean refused = bad.count() > 0 && !skipBad;
     var differing = new Faults();

@@ -116,10 +116,13 @@ final class RowFile {
     try {
       columns.check(names);
     } catch (IllegalArgumentException e) {
-      throw new CommandFailure(
-          "%s line %d: %s.\nIf that is not the header as you see it, give --header-line N, --delimiter ';' or --encoding"
-              .formatted(file, line, e.getMessage()),
-          e);
+      String header = String.join(",", names);
+      String problem =
+          header.contains(";") || header.contains("\t")
+              ? "the columns have another separator. Give --delimiter "
+                  + (header.contains(";") ? "';'" : "tab")
+              : e.getMessage() + ". If the header is on a later line, give --header-line N";
+      throw new CommandFailure("%s line %d: %s".formatted(file, line, problem), e);
     }
     var fields = new ArrayList<@Nullable String>();
     names.forEach(name -> fields.add(columns.fieldOf(name)));

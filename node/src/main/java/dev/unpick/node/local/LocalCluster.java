@@ -5,6 +5,7 @@ import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.services.ServiceJar;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -52,6 +53,15 @@ public final class LocalCluster {
         .orElseThrow(() -> new LocalFailure(name + " runs on " + spec.host() + ", not here"));
   }
 
+  /** Loads the jars, so that a mistake in one is told once, and before any node is touched. */
+  public void checkServices() {
+    var _ =
+        cluster.catalog(
+            cluster.jars().stream()
+                .flatMap(jar -> ServiceJar.load(jar.path(), jar.settings()).stream())
+                .toList());
+  }
+
   /** Makes the keys and certificates that are missing. {@link #up} does this too. */
   public void createSecrets() {
     if (nodes.size() < cluster.nodes().size()) {
@@ -64,11 +74,22 @@ public final class LocalCluster {
     }
   }
 
-  /**
-   * Starts the nodes that are not running and waits until all are ready. If that fails, it stops
-   * those that it started.
-   */
+  /** Starts the nodes that are not running, and waits until all are ready. */
   public void up(Consumer<String> progress) {
+    List<LocalNode> started = start(progress);
+    try {
+      awaitReady(progress);
+    } catch (LocalFailure e) {
+      // Nodes that run but have no leader stay up: the commands that help them need them to answer.
+      if (!started.stream().allMatch(LocalNode::isRunning)) {
+        inParallel(started, LocalNode::kill);
+      }
+      throw e;
+    }
+  }
+
+  /** Starts the nodes that are not running, all or none, and returns those. */
+  public List<LocalNode> start(Consumer<String> progress) {
     if (nodes.isEmpty()) {
       throw new LocalFailure("No node of " + cluster.file() + " has this machine as its host");
     }
@@ -76,11 +97,11 @@ public final class LocalCluster {
     List<LocalNode> stopped = nodes.stream().filter(node -> !node.isRunning()).toList();
     try {
       stopped.forEach(LocalNode::start);
-      awaitReady(progress);
     } catch (RuntimeException e) {
       inParallel(stopped, LocalNode::kill);
       throw e;
     }
+    return stopped;
   }
 
   /** Waits until every node is ready, or throws with the log of one that is not. */

@@ -24,6 +24,7 @@ public final class NodeCommandLine {
     // First, since the system shows only the start of a long command line.
     command.add(marker(node));
     command.addAll(commonFlags());
+    command.addAll(StartCache.flags());
     command.add("-Xmx" + node.memoryMegabytes() + "m");
     command.add("-XX:ActiveProcessorCount=" + coresFor(cluster, node));
     command.addAll(collectorFlags(node.memoryMegabytes()));

@@ -1,0 +1,131 @@
+package dev.unpick.cli.cluster;
+
+import static dev.unpick.client.UnpickClient.await;
+
+import dev.unpick.cli.access.ConnectedCommand;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.cli.access.ReasonOption;
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code unpick replica}. */
+@Command(
+    name = "replica",
+    description = "See, move and replace the replicas of partitions and of the coordinator.",
+    subcommands = {
+      ReplicaCommand.Listing.class,
+      ReplicaCommand.Move.class,
+      ReplicaCommand.Resume.class
+    })
+public final class ReplicaCommand {
+  abstract static class ForGroups extends ConnectedCommand {
+    @Parameters(
+        paramLabel = "GROUP",
+        description = "Such as coordinator or billing/0. Default: all.")
+    private List<String> names = new ArrayList<>();
+
+    record Groups(Map<String, Replicas> groups) {}
+
+    /** Returns nothing for a group that it has no business with. */
+    abstract Optional<Replicas> visit(
+        Terminal terminal, Connection connection, ClusterStatus.Group group);
+
+    @Override
+    protected final Groups run(Terminal terminal, Connection connection) {
+      List<ClusterStatus.Group> all = await(connection.operator().status()).groups();
+      List<String> known = all.stream().map(ClusterStatus.Group::name).toList();
+      for (String name : names) {
+        if (!known.contains(name)) {
+          throw new CommandFailure(
+              "There is no group " + name + ". There are: " + Words.some(known));
+        }
+      }
+      var visited = new LinkedHashMap<String, Replicas>();
+      for (ClusterStatus.Group group : all) {
+        if (names.isEmpty() || names.contains(group.name())) {
+          visit(terminal, connection, group)
+              .ifPresent(replicas -> visited.put(group.name(), replicas));
+        }
+      }
+      terminal.say(visited.isEmpty() ? "No group needs that." : Replicas.table(visited));
+      return new Groups(visited);
+    }
+  }
+
+  @Command(name = "list", description = "Show each replica's state, and how far its log goes.")
+  static final class Listing extends ForGroups {
+    @Override
+    Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group) {
+      return Optional.of(Replicas.of(connection, group));
+    }
+  }
+
+  @Command(
+      name = "move",
+      description =
+          "Move replicas to where the cluster file now places them. Start any new node first.")
+  static final class Move extends ForGroups {
+    @Mixin private ReasonOption reason = new ReasonOption();
+
+    @Override
+    Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group) {
+      if (Replicas.of(connection, group).areOn(group.replicas())) {
+        return Optional.empty();
+      }
+      // Copying a replica can outlast any request, and the order is safe to repeat.
+      while (true) {
+        terminal.progress("moving " + group.name() + " to " + String.join(", ", group.replicas()));
+        try {
+          return Optional.of(
+              await(Replicas.order(connection, group, "move", new Orders.Move(reason.text()))));
+        } catch (RefusedException refused) {
+          if (!refused.problem().retryable()) {
+            throw new CommandFailure(
+                group.name() + " was not moved: " + refused.getMessage(), refused);
+          }
+        }
+      }
+    }
+  }
+
+  @Command(
+      name = "resume",
+      description =
+          "Let halted groups go on without nodes that are gone for good. Writes that only those"
+              + " nodes held are lost.")
+  static final class Resume extends ForGroups {
+    @Option(
+        names = "--gone",
+        required = true,
+        split = ",",
+        paramLabel = "NODE",
+        description = "The nodes that will never come back with their disks.")
+    private List<String> gone = new ArrayList<>();
+
+    @Mixin private ReasonOption reason = new ReasonOption();
+
+    @Override
+    Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group) {
+      List<String> lost = gone.stream().filter(group.replicas()::contains).toList();
+      return group.leader() != null || lost.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              await(
+                  Replicas.order(
+                      connection, group, "resume", new Orders.Resume(lost, reason.text()))));
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.unpick.cli.cluster;
+
+import static dev.unpick.client.UnpickClient.await;
+
+import dev.unpick.cli.access.Connection;
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.node.replica.ReplicaStatus;
+import dev.unpick.terminal.TextTable;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** How one group's replicas stand, each by its own account. */
+record Replicas(List<ReplicaStatus> replicas) {
+  static Replicas of(Connection connection, ClusterStatus.Group group) {
+    return await(
+        connection.client().call(connection.token(), "GET", path(group), null, Replicas.class));
+  }
+
+  static CompletableFuture<Replicas> order(
+      Connection connection, ClusterStatus.Group group, String verb, Object order) {
+    return connection
+        .client()
+        .call(connection.token(), "POST", path(group) + "/" + verb, order, Replicas.class);
+  }
+
+  /** Whether the leader's log has exactly these members. */
+  boolean areOn(List<String> nodes) {
+    return replicas.stream()
+        .anyMatch(
+            replica ->
+                replica.state() == ReplicaStatus.State.LEADER
+                    && Set.copyOf(replica.members()).equals(Set.copyOf(nodes)));
+  }
+
+  static String table(Map<String, Replicas> byGroup) {
+    var table = new TextTable("Group", "node", "state", "term", "last entry", "applied", "");
+    byGroup.forEach(
+        (group, all) ->
+            all.replicas.forEach(
+                replica ->
+                    table.add(
+                        group,
+                        replica.node(),
+                        replica.state().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                        replica.term(),
+                        replica.lastIndex(),
+                        replica.appliedIndex(),
+                        Objects.toString(replica.problem(), ""))));
+    return table.toString();
+  }
+
+  private static String path(ClusterStatus.Group group) {
+    return "/v1/admin/groups/" + group.number();
+  }
+}

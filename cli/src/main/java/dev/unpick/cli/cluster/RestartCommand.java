@@ -1,0 +1,100 @@
+package dev.unpick.cli.cluster;
+
+import static dev.unpick.client.UnpickClient.await;
+
+import dev.unpick.cli.access.ConnectedCommand;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.node.local.LocalCluster;
+import dev.unpick.node.local.LocalNode;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code unpick restart}. */
+@Command(
+    name = "restart",
+    description =
+        "Restart the nodes that `up` started on this machine, one at a time, while the cluster"
+            + " keeps serving.")
+public final class RestartCommand extends ConnectedCommand {
+  private static final Duration READY_PATIENCE = Duration.ofMinutes(10);
+  private static final Duration PEERS_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration POLL_GAP = Duration.ofMillis(200);
+
+  @Parameters(paramLabel = "NODE", description = "Default: all of them.")
+  private List<String> names = new ArrayList<>();
+
+  record Restarted(String node, double seconds) {}
+
+  record Restarts(List<Restarted> restarted) {}
+
+  @Override
+  protected Restarts run(Terminal terminal, Connection connection)
+      throws IOException, InterruptedException {
+    var local = new LocalCluster(cluster());
+    local.checkServices();
+    List<LocalNode> nodes =
+        names.isEmpty() ? local.nodes() : names.stream().map(local::node).toList();
+    var restarted = new ArrayList<Restarted>();
+    // Those that are down go first, since the others cannot be spared until they are back.
+    for (LocalNode node :
+        nodes.stream().sorted(Comparator.comparing(LocalNode::isRunning)).toList()) {
+      if (node.isRunning()) {
+        awaitSpare(terminal, connection, node);
+      }
+      terminal.progress("restarting " + node.name());
+      long start = System.nanoTime();
+      node.restart();
+      node.awaitReady(READY_PATIENCE);
+      long micros = (System.nanoTime() - start) / 1000;
+      terminal.say(node.name() + " is back after " + Words.seconds(micros));
+      restarted.add(new Restarted(node.name(), micros / 1e6));
+    }
+    return new Restarts(restarted);
+  }
+
+  private static void awaitSpare(Terminal terminal, Connection connection, LocalNode node)
+      throws InterruptedException {
+    long start = System.nanoTime();
+    while (true) {
+      Optional<String> need =
+          await(connection.operator().status()).groups().stream()
+              .filter(group -> group.replicas().contains(node.name()))
+              .flatMap(group -> needOf(connection, group, node.name()).stream())
+              .findFirst();
+      if (need.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - start > PEERS_PATIENCE.toNanos()) {
+        throw new CommandFailure(node.name() + " was not restarted, because " + need.get());
+      }
+      terminal.progress("waiting, because " + need.get());
+      Thread.sleep(POLL_GAP);
+    }
+  }
+
+  /** Why the group would halt without the node, if it would. A lone replica has no other way. */
+  private static Optional<String> needOf(
+      Connection connection, ClusterStatus.Group group, String node) {
+    if (group.replicas().size() == 1 || group.troubles().isEmpty()) {
+      return Optional.empty();
+    }
+    long others =
+        Replicas.of(connection, group).replicas().stream()
+            .filter(replica -> replica.healthy() && !replica.node().equals(node))
+            .count();
+    return others > group.replicas().size() / 2
+        ? Optional.empty()
+        : Optional.of(
+            group.name() + " would lose its majority: " + String.join("; ", group.troubles()));
+  }
+}

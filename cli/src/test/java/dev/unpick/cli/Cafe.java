@@ -1,0 +1,54 @@
+package dev.unpick.cli;
+
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.ServiceProvider;
+import dev.unpick.sdk.Table;
+import java.util.List;
+import java.util.Map;
+
+/** The service that the commands are tried on. */
+public final class Cafe implements ServiceProvider {
+  private static final Table MENU = Table.of("cafe", "menu");
+  private static final Field<Long> PRICE = MENU.integer("price");
+  private static final Table TAB = Table.of("cafe", "tab");
+  private static final Field<Long> OWED = TAB.counter("owed");
+  private static final Table STOCK = Table.of("cafe", "stock");
+  private static final Table STOCK_COPY = Table.of("cafe", "copy");
+
+  static {
+    TAB.text("note");
+    for (Table table : List.of(STOCK, STOCK_COPY)) {
+      table.text("name");
+      table.decimal("cost");
+    }
+  }
+
+  public record Order(String customer, String item) {}
+
+  @Override
+  public List<Service> services(Map<String, String> settings) {
+    return List.of(
+        Service.named("cafe")
+            .tables(MENU, TAB, STOCK, STOCK_COPY)
+            .handler(
+                Handler.of(
+                    new Endpoint<>("cafe", "order", Order.class, "customer"), 1, Cafe::order))
+            .build());
+  }
+
+  /** It charges by tens, and so loops for ever on any other price. */
+  private static void order(Context context, Order order) {
+    long price = context.lookUp(MENU, order.item()).get(PRICE);
+    long charged = 0;
+    while (charged != price) {
+      charged += 10;
+    }
+    Row tab = context.row(TAB, order.customer());
+    (tab.exists() ? tab : tab.insert()).add(OWED, charged);
+  }
+}

@@ -1,0 +1,162 @@
+package dev.unpick.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.cli.data.FieldTypes;
+import dev.unpick.client.wire.Schema;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class RowFileTest {
+  private static final FieldTypes TYPES =
+      new FieldTypes(
+          new Schema.Table(
+              "item",
+              List.of(
+                  new Schema.Field("name", "text"),
+                  new Schema.Field("unitPrice", "decimal"),
+                  new Schema.Field("stock", "counter"),
+                  new Schema.Field("active", "flag"))));
+
+  private static final String MUG =
+      "007 {\"name\":\"Mug, café\",\"unitPrice\":1234.10,\"stock\":12,\"active\":true}";
+
+  @TempDir Path folder;
+
+  static Stream<List<String>> waysToSaveTheMug() {
+    String header = "key,name,unitPrice,stock,active";
+    return Stream.of(
+        List.of(header + "\n007,\"Mug, café\",1234.10,12,true"),
+        List.of("\uFEFF" + header + "\r\n007,\"Mug, café\",1234.10,12,TRUE\r\n,,,,\r\n\r\n"),
+        List.of("Key, Name, Unit Price, STOCK, Active,\n007, \"Mug, café\", 1234.10, 12.0, yes,"),
+        List.of(
+            "Stock list\n\n" + header + "\n007,\"Mug, café\",1.23410E+03,12,1", "--header-line=3"),
+        List.of(header + "\n007,\"Mug, café\",\"1,234.10\",12,true", "--decimal-mark=."),
+        List.of(
+            header.replace(',', ';') + "\n007;Mug, café;1.234,10;12;true",
+            "--delimiter=;",
+            "--decimal-mark=,"),
+        List.of(
+            "sku,name,cost,stock,active,memo\n007,\"Mug, café\",1234.10,12,true,x",
+            "--key=sku",
+            "--column=cost=unitPrice",
+            "--ignore=memo"),
+        List.of(
+            "\n"
+                + "{\"key\":\"007\",\"name\":\"Mug,"
+                + " café\",\"unit_price\":1234.10,\"stock\":\"12\",\"active\":true}\r\n",
+            "--format=JSONL"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysToSaveTheMug")
+  void everyWayOfSavingGivesTheSameRow(List<String> way) throws IOException {
+    assertThat(read(way.getFirst(), way.subList(1, way.size()).toArray(String[]::new)))
+        .containsExactly(MUG);
+  }
+
+  @Test
+  void badRowsAreNamedByTheLineThatTheyStartOn() throws IOException {
+    assertThat(
+            read(
+                """
+                key,name,stock
+                a,"two
+                lines",1
+
+                b,x,"1,234"
+                c,x,1.5
+                d,x,1.23457E+11
+                e,x
+                f,x,1,stray
+                ,x,1
+                4.01235E+12,x,1
+                key,name,stock
+                Total,,9
+                """))
+        .zipSatisfy(
+            List.of(
+                "a {",
+                "5: stock is \"1,234\", which is not a plain number. For 1,234.50 give"
+                    + " --decimal-mark",
+                "6: stock is \"1.5\", which is not a whole number",
+                "7: stock is \"1.23457E+11\"",
+                "8: it ends before the column stock",
+                "9: column 4 has the value \"stray\"",
+                "10: the key must have",
+                "11: the key 4.01235E+12 has been rounded",
+                "12: it repeats the header",
+                "13: \"Total\" looks like a row of totals"),
+            (actual, start) -> assertThat(actual).startsWith(start));
+  }
+
+  @Test
+  void aNumberWithTwoReadingsIsNotGuessed() throws IOException {
+    String file = "key;unitPrice\na;1.234";
+    assertThat(read(file, "--delimiter=;").getFirst()).startsWith("2: unitPrice is \"1.234\"");
+    assertThat(read(file, "--delimiter=;", "--decimal-mark=,"))
+        .containsExactly("a {\"unitPrice\":1234}");
+    assertThat(read(file, "--delimiter=;", "--decimal-mark=."))
+        .containsExactly("a {\"unitPrice\":1.234}");
+  }
+
+  @Test
+  void aFileThatCannotBeUnderstoodNamesTheCause() {
+    assertThatThrownBy(() -> read("key;name\na;b")).hasMessageContaining("--delimiter ';'");
+    assertThatThrownBy(() -> read("Stock list\nkey,name")).hasMessageContaining("--header-line");
+    assertThatThrownBy(() -> read("key,colour"))
+        .hasMessageContaining("\"colour\" is none of the fields");
+    assertThatThrownBy(() -> read("key,name,Name"))
+        .hasMessageContaining("two columns are for the field name");
+    assertThatThrownBy(() -> read("key,name\na,b\nc,\"open\nd,e"))
+        .hasMessageContaining("line 3: a quote is unclosed");
+  }
+
+  @Test
+  void anotherEncodingIsRefusedUntilItIsNamed() throws IOException {
+    byte[] windows = "key,name\na,café".getBytes(Charset.forName("windows-1252"));
+    assertThatThrownBy(() -> read(windows)).hasMessageContaining("is not UTF-8 text");
+    assertThat(read(windows, "--encoding=windows-1252")).containsExactly("a {\"name\":\"café\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"=1+1", "+44 20", "-", "@sum", "'=quoted", "''-twice", "'plain", "plain", "\tx"})
+  void exportedTextIsNoFormulaAndComesBackTheSame(String text) {
+    assertThat(Formulas.guard(text)).doesNotMatch("[=+\\-@\\t].*");
+    assertThat(Formulas.unguard(Formulas.guard(text))).isEqualTo(text);
+  }
+
+  private List<String> read(String text, String... flags) throws IOException {
+    return read(text.getBytes(StandardCharsets.UTF_8), flags);
+  }
+
+  private List<String> read(byte[] bytes, String... flags) throws IOException {
+    var lines = new ArrayList<String>();
+    new RowFile(
+            Files.write(folder.resolve("rows.csv"), bytes),
+            CommandLine.populateCommand(new ImportOptions(), flags),
+            TYPES)
+        .read(
+            line ->
+                lines.add(
+                    switch (line) {
+                      case RowFile.Row row -> row.key() + " " + row.fields();
+                      case RowFile.Fault fault -> fault.line() + ": " + fault.problem();
+                    }));
+    return lines;
+  }
+}

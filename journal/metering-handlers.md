@@ -1,0 +1,30 @@
+# Stopping a handler that never returns
+
+A partition runs its handlers on one thread. One endless loop would stop that partition, and since calls are durable it
+would stop each new leader too. A repair adds a second way in: a handler that ended on the recorded values can loop on
+the corrected ones.
+
+| Option | Why not, or why |
+|---|---|
+| A watchdog that interrupts | A busy loop ignores it, and `Thread.stop` is gone. Not built. |
+| A thread for each run, abandoned on a timeout | It leaks a spinning core each time. The outcome depends on load, so a long pause would park a good action. Not built. |
+| Counting steps in rewritten bytecode | The same input stops at the same step everywhere. Chosen. |
+
+A step is a method entry, a backward jump or a catch. It costs 3 to 5 ns (a loop of 100 million steps on a busy 32-core
+machine), so a runaway handler holds its thread for about 10 ms. Loading and rewriting Tidewell's jar takes about 240 ms.
+The count lives in a `ThreadLocal`. Keeping it in a local variable would be quicker, but at this price it was not built.
+
+What the first design missed:
+
+- **A catch block can swallow the stop.** Throwing at the start of the block is wrong too, because javac's `finally`
+  ranges cover their own first instruction and the throw would be caught for ever. Each catch now goes through a gate
+  placed after the method's code, outside every range.
+- **The gate broke `synchronized`.** It left the method without unlocking, and the JVM replaced the stop with an
+  `IllegalMonitorStateException`. A test found it. The block that only unlocks and rethrows has no gate.
+- **Class initializers.** The first handler to touch a class would pay for it and its replay would not, and running out
+  there would ruin the class for good. They get a budget of their own.
+- **Steps do not bound memory.** Two million turns of `list.add(new byte[100_000])` fill any heap. Every 64 steps the
+  thread's allocation counter is read, and 128 MB stops the handler. That limit is not exactly repeatable, since the JIT
+  removes some allocations. Near it, a replay may throw where the first run did not, which goes to a person.
+
+Time inside one JDK method is not metered.

@@ -1,0 +1,138 @@
+package dev.unpick.node.local;
+
+import dev.unpick.model.Hashes;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The JVM's ahead-of-time cache for nodes: their classes, loaded and linked, and the profiles of a
+ * {@link Rehearsal}. It is made once for each build and JDK. A node runs without it, only slower.
+ */
+public final class StartCache {
+  /** Set it to {@code off} to neither make nor use the cache. */
+  public static final String SWITCH_VARIABLE = "UNPICK_START_CACHE";
+
+  private static final Duration REHEARSAL_PATIENCE = Duration.ofMinutes(3);
+
+  private StartCache() {}
+
+  static List<String> flags() {
+    return file()
+        .filter(Files::exists)
+        .map(file -> List.of("-XX:AOTCache=" + file))
+        .orElse(List.of());
+  }
+
+  /** Makes the cache unless that has been done, or has been tried and has failed. */
+  public static synchronized void prepare(Consumer<String> progress) {
+    file().ifPresent(file -> prepare(file, progress));
+  }
+
+  private static void prepare(Path file, Consumer<String> progress) {
+    Path folder = Objects.requireNonNull(file.getParent());
+    Path failed = Path.of(file + ".failed");
+    try (var lock =
+            FileChannel.open(
+                Files.createDirectories(folder).resolve("lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        var _ = lock.lock()) {
+      if (!Files.exists(file) && !Files.exists(failed)) {
+        removeEarlier(folder);
+        if (!rehearse(file, progress)) {
+          Files.createFile(failed);
+        }
+      }
+    } catch (IOException e) {
+      progress.accept("starting without a cache, since " + folder + " cannot be written");
+    }
+  }
+
+  private static boolean rehearse(Path file, Consumer<String> progress) throws IOException {
+    Path draft = Path.of(file + ".draft");
+    var command = new ArrayList<>(List.of(NodeCommandLine.java()));
+    command.addAll(NodeCommandLine.commonFlags());
+    command.addAll(
+        List.of(
+            "-Xmx1g",
+            "-XX:+UseG1GC",
+            "-XX:AOTCacheOutput=" + draft,
+            "-cp",
+            NodeCommandLine.classPath(),
+            Rehearsal.class.getName()));
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.to(file.resolveSibling("rehearsal.log").toFile()))
+            .start();
+    try {
+      BooleanSupplier ended =
+          () -> {
+            progress.accept("preparing for quick starts, once for each build");
+            return !process.isAlive();
+          };
+      if (!Waiting.until(ended, REHEARSAL_PATIENCE)
+          || process.exitValue() != 0
+          || !Files.exists(draft)) {
+        return false;
+      }
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } finally {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly();
+    }
+  }
+
+  private static void removeEarlier(Path folder) throws IOException {
+    try (var earlier = Files.newDirectoryStream(folder, "*.aot*")) {
+      for (Path file : earlier) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Each installation has a folder, with one cache named after its jars' sizes and times. */
+  private static Optional<Path> file() {
+    List<File> jars =
+        Stream.of(NodeCommandLine.classPath().split(File.pathSeparator, -1))
+            .map(File::new)
+            .toList();
+    // The JVM caches only what comes from jars.
+    if ("off".equals(System.getenv(SWITCH_VARIABLE)) || !jars.stream().allMatch(File::isFile)) {
+      return Optional.empty();
+    }
+    String build =
+        jars.stream().map(jar -> jar + ":" + jar.length() + ":" + jar.lastModified()).toList()
+            + NodeCommandLine.java()
+            + Runtime.version()
+            + NodeCommandLine.commonFlags();
+    String caches =
+        System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
+    return Optional.of(
+        Path.of(
+            caches,
+            "unpick",
+            "start-" + digest(String.valueOf(jars.getFirst().getAbsoluteFile().getParent())),
+            digest(build) + ".aot"));
+  }
+
+  private static String digest(String text) {
+    return HexFormat.of().toHexDigits(Hashes.of(0, text));
+  }
+}
