@@ -32,9 +32,12 @@ public interface LogListener {
   /**
    * Replaces the state. The directory must be left as it is, and may vanish after the call.
    *
-   * @param fetched whether it has just come from a peer, and so has to be verified
+   * @param fetched whether it has just come from a peer, and the replica is therefore running
    */
   void loadSnapshot(Path directory, boolean fetched) throws IOException;
+
+  /** Reads every byte of a snapshot, and throws if one is wrong. Any thread may call it. */
+  void verifySnapshot(Path directory) throws IOException;
 
   /**
    * The replica has stopped working and must be closed, but not from inside this call. Any thread

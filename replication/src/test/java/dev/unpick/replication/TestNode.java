@@ -112,6 +112,9 @@ final class TestNode implements LogListener, AutoCloseable {
   }
 
   @Override
+  public void verifySnapshot(Path directory) {}
+
+  @Override
   public void failed(Exception cause) {
     failure = cause;
   }

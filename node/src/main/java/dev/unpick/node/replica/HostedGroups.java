@@ -4,8 +4,10 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.unpick.connectors.Connectors;
+import dev.unpick.core.Machine;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.store.MemoryStore;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.node.transport.Courier;
 import dev.unpick.node.transport.Leaders;
@@ -94,6 +96,7 @@ final class HostedGroups implements Groups {
     links.serve(Lane.MESSAGES, courier);
     links.serve(Lane.ADMIN, admin);
     startReplicas();
+    WORKERS.execute(this::warmUp);
     var _ = upkeep.scheduleWithFixedDelay(this::keepUp, 0, 1, TimeUnit.SECONDS);
   }
 
@@ -187,6 +190,26 @@ final class HostedGroups implements Groups {
         replicas.put(group, replica);
         replica.start();
       }
+    }
+  }
+
+  /** A follower runs no machine, so without this it would load those classes during a failover. */
+  private void warmUp() {
+    GroupsConfig config = services.config();
+    long now = services.clock().micros();
+    try {
+      Router.warmUp();
+      for (int group : replicas.keySet().stream().limit(2).toList()) {
+        Machine machine =
+            services
+                .machines()
+                .open(group, config.catalog(), config.settings(), new MemoryStore(), 1, now);
+        machine.tick(now);
+        machine.work(now);
+        machine.drain(now);
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("The machines could not be warmed up", e);
     }
   }
 

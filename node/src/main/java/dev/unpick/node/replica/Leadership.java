@@ -7,6 +7,9 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.storage.error.StoreException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,8 @@ final class Leadership {
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long COMPLAINT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final Executor SOON = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
   private record Complaint(String text, long untilNanos) {}
 
@@ -135,12 +140,21 @@ final class Leadership {
 
     @Override
     public void confirmLeadership(Runnable confirmed) {
-      Runnable denied = () -> giveUp("A majority did not confirm the leader");
+      // Asking again is safe, and ends when the log steps down. Standing for election from behind a
+      // partition would raise the term, and depose the next leader when the partition heals.
+      Runnable again = () -> resume(() -> confirmLeadership(confirmed));
       var _ =
           replica
               .log()
               .confirmLeadership(term)
-              .thenAccept(yes -> replica.post(() -> resume(yes ? confirmed : denied)));
+              .thenAccept(
+                  yes -> {
+                    if (yes) {
+                      replica.post(() -> resume(confirmed));
+                    } else {
+                      SOON.execute(() -> replica.post(again));
+                    }
+                  });
     }
 
     @Override

@@ -62,6 +62,7 @@ final class MachineDriver {
   private final Pacer pacer = new Pacer(System.nanoTime());
   private final Deque<Drain> unsettled = new ArrayDeque<>();
   private long unsettledBytes;
+  private int arrivals;
   private int inputs;
   private long inputBytes;
   private boolean undrained = true;
@@ -98,6 +99,7 @@ final class MachineDriver {
     }
     if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
       mayHaveWork = machine.work(now);
+      arrivals += mayHaveWork ? 1 : 0;
       workedSinceDrain = true;
       undrained = true;
     }
@@ -155,6 +157,7 @@ final class MachineDriver {
   }
 
   private void count(int newInputs, long bytes) {
+    arrivals++;
     inputs += newInputs;
     inputBytes += bytes;
     undrained = true;
@@ -165,6 +168,8 @@ final class MachineDriver {
     Ready ready = machine.drain(clock.micros());
     undrained = false;
     workedSinceDrain = false;
+    int company = arrivals + (unsettled.isEmpty() ? 0 : 1);
+    arrivals = 0;
     inputs = 0;
     inputBytes = 0;
     Batch batch = ready.batch();
@@ -176,19 +181,18 @@ final class MachineDriver {
     var drain = new Drain(ready.outputs());
     unsettled.add(drain);
     if (batch != null) {
-      pacer.sent(startNanos);
-      drain.bytes = host.propose(batch, () -> applied(drain, batch.id(), startNanos));
+      pacer.sent(startNanos, company);
+      drain.bytes = host.propose(batch, () -> applied(drain, batch.id()));
       unsettledBytes += drain.bytes;
     } else if (ready.needsBarrier()) {
-      pacer.sent(startNanos);
+      pacer.sent(startNanos, company);
       host.confirmLeadership(() -> release(drain));
     } else {
       release(drain);
     }
   }
 
-  private void applied(Drain drain, long batch, long startNanos) {
-    pacer.committedAfter(System.nanoTime() - startNanos);
+  private void applied(Drain drain, long batch) {
     release(drain);
     machine.committed(batch);
     mayHaveWork = true;

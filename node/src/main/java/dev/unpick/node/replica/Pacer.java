@@ -1,15 +1,15 @@
 package dev.unpick.node.replica;
 
 /**
- * Spaces a leader's log entries. An entry costs much the same CPU whatever its size, so when
- * commits slow down, as they do on a busy machine, entries become fewer and larger. After a quiet
- * spell, the first goes out at once.
+ * Spaces a leader's log entries. An entry costs much the same CPU whatever its size, so the gap
+ * widens for as long as waiting gathers more work, and narrows when it does not. A lone client is
+ * never kept waiting for company, and after a quiet spell the first entry goes out at once.
  */
 final class Pacer {
-  private static final long MIN_GAP_NANOS = 1_000_000;
-  private static final long MAX_GAP_NANOS = 10_000_000;
+  static final long MIN_GAP_NANOS = 1_000_000;
+  static final long MAX_GAP_NANOS = 10_000_000;
 
-  private long commitNanos;
+  private long gapNanos = MIN_GAP_NANOS;
   private long lastNanos;
 
   Pacer(long nowNanos) {
@@ -18,14 +18,18 @@ final class Pacer {
 
   /** Zero or less if an entry may go out now. */
   long nanosUntilDue(long nowNanos) {
-    return lastNanos + Math.clamp(2 * commitNanos, MIN_GAP_NANOS, MAX_GAP_NANOS) - nowNanos;
+    return lastNanos + gapNanos - nowNanos;
   }
 
-  void sent(long nowNanos) {
+  /**
+   * Notes an entry.
+   *
+   * @param arrivals the requests, messages and slices of repair in it, plus one if it overlaps an
+   *     entry that has not committed yet
+   */
+  void sent(long nowNanos, int arrivals) {
     lastNanos = nowNanos;
-  }
-
-  void committedAfter(long nanos) {
-    commitNanos += (Math.min(nanos, MAX_GAP_NANOS) - commitNanos) / 8;
+    long next = arrivals > 1 ? gapNanos * 3 / 2 : gapNanos * 7 / 8;
+    gapNanos = Math.clamp(next, MIN_GAP_NANOS, MAX_GAP_NANOS);
   }
 }

@@ -1,11 +1,6 @@
 package dev.unpick.node.replica;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -18,23 +13,6 @@ public record Placement(List<List<String>> replicas) {
   public Placement {
     replicas = replicas.stream().map(List::copyOf).toList();
     replicas.forEach(Placement::check);
-  }
-
-  /** Picks each group's preferred leader so that nodes lead about equally many. */
-  public static Placement balanced(List<List<String>> replicas) {
-    Map<String, Integer> leads = new HashMap<>();
-    List<List<String>> ordered = new ArrayList<>();
-    for (List<String> nodes : replicas) {
-      check(nodes);
-      // Ties rotate, since the nodes of different groups are often on the same few machines.
-      List<String> candidates = new ArrayList<>(nodes);
-      Collections.sort(candidates);
-      Collections.rotate(candidates, -ordered.size());
-      candidates.sort(Comparator.comparing(node -> leads.getOrDefault(node, 0)));
-      leads.merge(candidates.getFirst(), 1, Integer::sum);
-      ordered.add(candidates);
-    }
-    return new Placement(ordered);
   }
 
   public List<String> nodesOf(int group) {

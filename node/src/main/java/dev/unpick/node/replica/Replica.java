@@ -138,7 +138,8 @@ final class Replica implements LocalReplica {
   }
 
   private void recover(Throwable error) {
-    boolean damaged = isDamage(error);
+    boolean damaged =
+        hasCause(error, CorruptionException.class) || hasCause(error, CorruptStoreException.class);
     String description = (damaged ? "Its files are damaged: " : "It failed: ") + error.getMessage();
     if (!description.equals(failure)) {
       LOG.error("group-{}: the replica has stopped", group, error);
@@ -148,7 +149,8 @@ final class Replica implements LocalReplica {
       pause();
       return;
     }
-    while (!stopped && !setAside()) {
+    boolean worthless = hasCause(error, CorruptionException.InFetchedSnapshot.class);
+    while (!stopped && !((worthless || majorityRuns()) && setAside())) {
       pause();
     }
   }
@@ -157,11 +159,12 @@ final class Replica implements LocalReplica {
    * Damaged files may still be the best that exist, so they stay in place unless a majority of the
    * group is running without them.
    */
-  private boolean setAside() {
+  private boolean majorityRuns() {
     List<ReplicaStatus> all = services.survey().apply(group).join();
-    if (all.stream().filter(ReplicaStatus::running).count() <= placedOn.get().size() / 2) {
-      return false;
-    }
+    return all.stream().filter(ReplicaStatus::running).count() > placedOn.get().size() / 2;
+  }
+
+  private boolean setAside() {
     try {
       Folders.delete(damagedCopy());
       Files.move(GroupsConfig.replicaFolder(services.config().data(), group), damagedCopy());
@@ -185,9 +188,9 @@ final class Replica implements LocalReplica {
     }
   }
 
-  private static boolean isDamage(Throwable error) {
+  private static boolean hasCause(Throwable error, Class<? extends Throwable> kind) {
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      if (cause instanceof CorruptionException || cause instanceof CorruptStoreException) {
+      if (kind.isInstance(cause)) {
         return true;
       }
     }

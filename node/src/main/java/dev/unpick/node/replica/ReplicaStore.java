@@ -65,6 +65,21 @@ final class ReplicaStore implements AutoCloseable {
                     .collect(toMap(Checkpoint.File::name, ReplicaStore::checksum)));
   }
 
+  /**
+   * Any thread may verify. Checksums are not enough: a working file that was damaged before the
+   * checkpoint copied it has a matching one, and only opening the copy shows the damage.
+   */
+  synchronized void verify(Checkpoint checkpoint) {
+    checkpoint.verify();
+    Path trial = folder.resolveSibling("trial");
+    try {
+      DiskStore.install(checkpoint, trial);
+      DiskStore.open(trial, options).close();
+    } finally {
+      Folders.delete(trial);
+    }
+  }
+
   void load(Checkpoint checkpoint) {
     close();
     DiskStore.install(checkpoint, folder);

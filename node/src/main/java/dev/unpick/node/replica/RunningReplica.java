@@ -237,10 +237,13 @@ final class RunningReplica implements AutoCloseable {
     @Override
     public void loadSnapshot(Path directory, boolean fetched) {
       Checkpoint checkpoint = Checkpoint.read(directory);
-      if (fetched) {
-        checkpoint.verify();
-      }
+
       (fetched ? events.call(() -> load(checkpoint)) : load(checkpoint)).join();
+    }
+
+    @Override
+    public void verifySnapshot(Path directory) {
+      store.verify(Checkpoint.read(directory));
     }
 
     @Override

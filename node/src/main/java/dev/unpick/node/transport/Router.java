@@ -2,7 +2,10 @@ package dev.unpick.node.transport;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -80,6 +83,16 @@ public final class Router implements Links.Service {
             // An empty response fails the request at once, as one whose outcome is unknown.
             .exceptionally(_ -> new byte[0])
             .thenAccept(respond);
+  }
+
+  /** Builds the JSON codecs now, which would otherwise delay the first request after a failover. */
+  public static void warmUp() {
+    var call = new Command.Invoke(Caller.of(""), "", "", "", List.of());
+    decode(
+        encode(new Forward(0, List.of(call, new Command.Get("", "", List.of())))), Forward.class);
+    var done = new Reply.Done(new ActionId(0, Position.START), "", null);
+    decode(
+        encode(new Answer(List.of(done, Reply.refuse(Problem.UNAVAILABLE, "")), "")), Answer.class);
   }
 
   /** Ends the search for leaders. */

@@ -44,6 +44,40 @@ class RecoveryTest {
   }
 
   @Test
+  void aLeaderWhoseSnapshotIsDamagedFindsOutWhenItSendsIt() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      String leader = cluster.leader(0);
+      List<String> leaderFirst =
+          Stream.concat(Stream.of(leader), THREE.stream()).distinct().toList();
+      cluster.node(leader).reconfigure(cluster.addresses, new Placement(List.of(leaderFirst)));
+      // Enough for the log to drop its first segment, so that a wiped replica needs a snapshot.
+
+      Path folder = GroupsConfig.replicaFolder(cluster.data(leader), 0);
+      long[] count = {0};
+      await(
+          "the log is cut",
+          () -> {
+            cluster.leader(0);
+            count[0] = CounterMachine.countOf(cluster.run(0, "add", "x".repeat(100_000)));
+            return count[0] > 1
+                && !Files.exists(folder.resolve("raft/log/00000000000000000001.log1"));
+          });
+      String wiped = leader.equals("c") ? "b" : "c";
+      cluster.kill(wiped);
+      Folders.delete(cluster.data(wiped));
+      scramble(folder.resolve("store"));
+
+      cluster.start(wiped);
+      await("another leads", () -> !cluster.leader(0).equals(leader));
+      cluster.awaitHealthy();
+      for (String name : List.of(wiped, leader)) {
+        cluster.awaitCaughtUp(name);
+        assertThat(countOn(cluster, name)).isEqualTo(count[0]);
+      }
+    }
+  }
+
+  @Test
   void damagedFilesStayWhenNoPeerCanReplaceThem() throws IOException {
     try (var cluster = new CounterCluster(root, List.of(List.of("a"))).startAll()) {
       cluster.add(0);

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.Position;
 import java.io.IOException;
@@ -88,10 +89,10 @@ final class Applier extends StateMachineAdapter {
     var _ =
         listener
             .saveSnapshot(Path.of(writer.getPath()))
+            .thenAccept(files -> SnapshotFiles.seal(writer, writer.getCurrentMeta(), files))
             .whenComplete(
-                (files, error) -> {
+                (_, error) -> {
                   if (error == null) {
-                    SnapshotFiles.list(writer, files);
                     done.run(Status.OK());
                   } else {
                     LOG.warn("{}: no snapshot was saved: {}", group.name(), error.getMessage());
@@ -105,6 +106,11 @@ final class Applier extends StateMachineAdapter {
   public boolean onSnapshotLoad(SnapshotReader reader) {
     boolean fetched = group.isStarted();
     try {
+      if (fetched) {
+        verifyFetched(reader);
+      } else {
+        SnapshotFiles.checkSeal(reader);
+      }
       SnapshotFiles.deleteUnlisted(reader);
       listener.loadSnapshot(Path.of(reader.getPath()), fetched);
     } catch (IOException | RuntimeException e) {
@@ -122,5 +128,14 @@ final class Applier extends StateMachineAdapter {
   @Override
   public void onError(RaftException error) {
     group.fail(new IOException(error.getStatus().getErrorMsg(), error));
+  }
+
+  private void verifyFetched(SnapshotReader reader) throws CorruptionException {
+    try {
+      SnapshotFiles.checkSeal(reader);
+      listener.verifySnapshot(Path.of(reader.getPath()));
+    } catch (IOException | RuntimeException e) {
+      throw new CorruptionException.InFetchedSnapshot(e);
+    }
   }
 }

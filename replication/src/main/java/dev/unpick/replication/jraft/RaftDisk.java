@@ -8,8 +8,10 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.disk.Durable;
@@ -17,6 +19,7 @@ import dev.unpick.replication.disk.Mark;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ final class RaftDisk implements JRaftServiceFactory, Closeable {
   private final VoteStore votes;
   private final LogStore log;
   private final boolean provenCurrent;
+  private volatile @Nullable SnapshotStorage storage;
 
   RaftDisk(Path directory, @Nullable Path marks, Consumer<IOException> onFailure)
       throws IOException {
@@ -57,16 +61,27 @@ final class RaftDisk implements JRaftServiceFactory, Closeable {
     if (term() == 0 && !votes.setTerm(1)) {
       throw new IOException("The first term could not be saved");
     }
-    SnapshotStorage storage = createSnapshotStorage(options);
-    SnapshotWriter writer = storage.init(null) ? storage.create() : null;
+    SnapshotStorage first = createSnapshotStorage(options);
+    SnapshotWriter writer = first.init(null) ? first.create() : null;
     if (writer == null) {
       throw new IOException("No snapshot can be started in " + snapshots);
     }
-    SnapshotFiles.list(writer, listener.saveSnapshot(Path.of(writer.getPath())).join());
     var meta = SnapshotMeta.newBuilder().setLastIncludedTerm(1).setLastIncludedIndex(1);
     options.getInitialConf().forEach(member -> meta.addPeers(member.toString()));
+    SnapshotFiles.seal(
+        writer, meta.build(), listener.saveSnapshot(Path.of(writer.getPath())).join());
     writer.saveMeta(meta.build());
     writer.close();
+  }
+
+  void verifySnapshot(LogListener listener) throws IOException {
+    try (SnapshotReader reader = Objects.requireNonNull(storage).open()) {
+      if (reader == null) {
+        throw new CorruptionException("The snapshot in " + snapshots + " cannot be opened");
+      }
+      SnapshotFiles.checkSeal(reader);
+      listener.verifySnapshot(Path.of(reader.getPath()));
+    }
   }
 
   void trust() throws IOException {
@@ -98,7 +113,9 @@ final class RaftDisk implements JRaftServiceFactory, Closeable {
 
   @Override
   public SnapshotStorage createSnapshotStorage(NodeOptions options) {
-    return new LocalSnapshotStorage(snapshots.toString(), null, options.getRaftOptions());
+    var created = new LocalSnapshotStorage(snapshots.toString(), null, options.getRaftOptions());
+    storage = created;
+    return created;
   }
 
   @Override

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -29,8 +30,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,9 @@ final class RaftGroup implements ReplicatedLog {
 
   private static final Message UNPROVEN =
       refusal(RaftError.EBUSY, "This replica cannot prove its disk current yet");
+
+  private static final Executor AFTER_SPLIT =
+      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
   /** What the groups of one node share. */
   record Host(String self, RaftClient client, Executor workers, @Nullable Path marks) {}
@@ -93,6 +99,7 @@ final class RaftGroup implements ReplicatedLog {
       fail(new CorruptionException("The log or the snapshot of " + name + " is unreadable", e));
     }
     NodeManager.getInstance().remove(node);
+    Tuning.afterStart(options);
     started = true;
     Exception cause = failure.get();
     if (cause != null) {
@@ -169,7 +176,25 @@ final class RaftGroup implements ReplicatedLog {
       followed = null;
       pace.standing();
     }
-    host.client().call(peer, request, callback);
+    host.client()
+        .call(
+            peer,
+            request,
+            request instanceof InstallSnapshotRequest ? checking(callback) : callback);
+  }
+
+  /** A follower that finds a snapshot damaged would otherwise be sent the same one for ever. */
+  private InvokeCallback checking(InvokeCallback callback) {
+    return (response, error) -> {
+      if (response instanceof ErrorResponse refusal && SnapshotFiles.suggestsDamage(refusal)) {
+        try {
+          disk.verifySnapshot(listener);
+        } catch (IOException | RuntimeException e) {
+          fail(e);
+        }
+      }
+      callback.complete(response, error);
+    };
   }
 
   @Nullable Message append(String peer, AppendEntriesRequest request, RpcRequestClosure done) {
@@ -194,6 +219,9 @@ final class RaftGroup implements ReplicatedLog {
     if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
       followed = null;
       pace.reassure();
+    } else if (request.getTerm() == disk.term() && isCandidate() && outranks(request)) {
+      // The vote may be split. The better candidate need not wait for the round to run out.
+      AFTER_SPLIT.execute(() -> restand(request.getTerm(), this::isCandidate));
     }
     return response;
   }
@@ -281,17 +309,7 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public void standAgain(long term) {
-    host.workers()
-        .execute(
-            () -> {
-              if (isRunning() && leads() && disk.term() == term) {
-                // Told to stand in a term that is not its own, JRaft only moves to that term and
-                // follows.
-                TimeoutNowRequest request = Requests.timeoutNow(node, term + 1);
-                node.handleTimeoutNowRequest(request, Requests.unheard());
-                node.handleTimeoutNowRequest(request, Requests.unheard());
-              }
-            });
+    host.workers().execute(() -> restand(term, this::leads));
   }
 
   // One member at a time, because JRaft confirms reads with only one side of a joint configuration.
@@ -350,6 +368,26 @@ final class RaftGroup implements ReplicatedLog {
     } catch (IOException | RuntimeException e) {
       LOG.warn("{}: the replica did not close cleanly", name, e);
     }
+  }
+
+  private void restand(long term, BooleanSupplier stillWanted) {
+    if (isRunning() && stillWanted.getAsBoolean() && disk.term() == term) {
+      // Told to stand in a term that is not its own, JRaft only moves to that term and follows.
+      TimeoutNowRequest request = Requests.timeoutNow(node, term + 1);
+      node.handleTimeoutNowRequest(request, Requests.unheard());
+      node.handleTimeoutNowRequest(request, Requests.unheard());
+    }
+  }
+
+  private boolean outranks(RequestVoteRequest rival) {
+    int order =
+        durableLast().compareTo(new Position(rival.getLastLogTerm(), rival.getLastLogIndex()));
+    return order > 0
+        || (order == 0 && node.getServerId().toString().compareTo(rival.getServerId()) < 0);
+  }
+
+  private boolean isCandidate() {
+    return node.getNodeState() == State.STATE_CANDIDATE;
   }
 
   private boolean leads() {

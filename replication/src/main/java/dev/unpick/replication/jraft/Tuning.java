@@ -31,6 +31,10 @@ final class Tuning {
     PROPERTIES.forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
   }
 
+  static void afterStart(NodeOptions node) {
+    node.getRaftOptions().setMaxElectionDelayMs(ElectionPace.JITTER_MILLIS);
+  }
+
   static void apply(NodeOptions node) {
     node.setElectionTimeoutMs(ElectionPace.ROUND_MILLIS);
     node.setSnapshotIntervalSecs(0);
@@ -50,7 +54,8 @@ final class Tuning {
     raft.setSyncMeta(true);
     raft.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
     raft.setElectionHeartbeatFactor(ElectionPace.ROUND_MILLIS / ElectionPace.HEARTBEAT_MILLIS);
-    raft.setMaxElectionDelayMs(ElectionPace.JITTER_MILLIS);
+    // At start-up this also sets the period of a scanner for reads, which has nothing to do here.
+    raft.setMaxElectionDelayMs(3_600_000);
     raft.setDisruptorBufferSize(1024);
     raft.setDisruptorPublishEventWaitTimeoutSecs(3600);
     raft.setMaxLogsInMemoryBytes(32 << 20);

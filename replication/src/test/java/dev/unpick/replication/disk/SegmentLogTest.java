@@ -1,0 +1,122 @@
+package dev.unpick.replication.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.replication.CorruptionException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentLogTest {
+  private static final int RECORD_BYTES = 8 + 4;
+
+  @TempDir Path folder;
+
+  @Test
+  void itAgreesWithAMapThroughRandomChangesAndReopenings() throws IOException {
+    var random = new Random(1);
+    var expected = new TreeMap<Long, String>();
+    long next = 1;
+    SegmentLog log = open(200);
+    for (int step = 0; step < 400; step++) {
+      long first = expected.isEmpty() ? next : expected.firstKey();
+      switch (random.nextInt(12)) {
+        case 0 -> {
+          next = random.nextLong(first, next + 1);
+          expected.tailMap(next).clear();
+          log.dropAfter(next - 1);
+        }
+        case 1 -> {
+          long kept = random.nextLong(first, next + 3);
+          expected.headMap(kept).clear();
+          next = Math.max(next, kept);
+          log.dropBefore(kept);
+        }
+        case 2 -> {
+          log.close();
+          log = open(200);
+        }
+        default -> {
+          String text = step + "x".repeat(random.nextInt(80));
+          expected.put(next++, text);
+          log.append(List.of(text.getBytes(UTF_8)));
+        }
+      }
+      assertThat(log.lastIndex()).as("step %d", step).isEqualTo(next - 1);
+      assertThat(log.read(next)).isNull();
+      for (var entry : expected.entrySet()) {
+        assertThat(log.read(entry.getKey())).asString(UTF_8).isEqualTo(entry.getValue());
+      }
+    }
+    log.close();
+  }
+
+  @Test
+  void aRecordAfterATornOneNeverComesBack() throws IOException {
+    write(1000, "aaaa", "bbbb", "cccc");
+    flipByte(1, RECORD_BYTES + 9);
+    write(1000, "BBBB");
+
+    List<String> found = new ArrayList<>();
+    new SegmentLog(folder, 1000, bytes -> found.add(new String(bytes, UTF_8))).close();
+    assertThat(found).containsExactly("aaaa", "BBBB");
+  }
+
+  @Test
+  void damageInAnOlderSegmentMakesTheLogStartAfterIt() throws IOException {
+    write(2 * RECORD_BYTES, "aaaa", "bbbb", "cccc", "dddd", "eeee");
+    flipByte(3, 9);
+    try (SegmentLog log = open(1000)) {
+      assertThat(List.of(log.firstIndex(), log.lastIndex())).containsExactly(5L, 5L);
+      assertThat(log.read(1)).isNull();
+    }
+  }
+
+  @Test
+  void damageAfterOpeningIsReportedOnReading() throws IOException {
+    write(1000, "aaaa");
+    try (SegmentLog log = open(1000)) {
+      flipByte(1, 9);
+      assertThatThrownBy(() -> log.read(1)).isInstanceOf(CorruptionException.class);
+    }
+  }
+
+  @Test
+  void aNewerFormatIsRefusedAndNotTakenForDamage() throws IOException {
+    Files.createFile(folder.resolve("00000000000000000001.log2"));
+    assertThatThrownBy(() -> open(1000))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("format");
+  }
+
+  private SegmentLog open(long segmentBytes) throws IOException {
+    return new SegmentLog(folder, segmentBytes, _ -> {});
+  }
+
+  private void write(long segmentBytes, String... texts) throws IOException {
+    try (SegmentLog log = open(segmentBytes)) {
+      for (String text : texts) {
+        log.append(List.of(text.getBytes(UTF_8)));
+      }
+    }
+  }
+
+  private void flipByte(long segment, long offset) throws IOException {
+    try (var file =
+        new RandomAccessFile(folder.resolve("%020d.log1".formatted(segment)).toFile(), "rw")) {
+      file.seek(offset);
+      int old = file.read();
+      file.seek(offset);
+      file.write(old ^ 1);
+    }
+  }
+}

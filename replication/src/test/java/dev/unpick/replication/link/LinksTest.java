@@ -1,0 +1,178 @@
+package dev.unpick.replication.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.replication.FreePorts;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LinksTest {
+  private static final byte[] HELLO = "hello".getBytes(UTF_8);
+
+  private final Address address = FreePorts.next();
+  private final List<String> callers = new CopyOnWriteArrayList<>();
+  @TempDir Path folder;
+
+  @Test
+  void bodiesOfAnySizeComeBackWhole() throws IOException {
+    try (var _ = echo(null);
+        Links client = client("secret", null)) {
+      for (int size : new int[] {0, 1, 65_536, 5_000_000}) {
+        byte[] body = new byte[size];
+        new Random(size).nextBytes(body);
+        assertThat(ask(client, "server", body).join()).isEqualTo(body);
+      }
+      assertThat(callers).containsOnly("client");
+    }
+  }
+
+  @Test
+  void aWrongSecretOrNameReachesNoService() throws IOException {
+    try (var _ = echo(null);
+        Links guesser = client("guess", null);
+        Links mistaken = client("secret", null)) {
+      assertNotDelivered(ask(guesser, "server", HELLO));
+      assertNotDelivered(ask(mistaken, "other", HELLO));
+      assertThat(callers).isEmpty();
+    }
+  }
+
+  @Test
+  void aStrangerThatAnnouncesALargeFrameIsCutOff() throws IOException {
+    try (var _ = echo(null);
+        var socket = new Socket(address.host(), address.port())) {
+      socket
+          .getOutputStream()
+          .write(ByteBuffer.allocate(Frame.HEADER_BYTES).putInt(1 << 20).array());
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("unpick-link-1");
+      assertThat(callers).isEmpty();
+    }
+  }
+
+  @Test
+  void aFailureSaysWhetherTheRequestMayHaveArrived() throws IOException {
+    try (Links client = client("secret", null)) {
+      assertNotDelivered(ask(client, "other", HELLO));
+      CompletableFuture<byte[]> response;
+      try (Links server = echo(null)) {
+        var arrived = new CompletableFuture<String>();
+        server.serve(Lane.COMMANDS, (peer, _, _) -> arrived.complete(peer));
+        response = ask(client, "server", HELLO);
+        arrived.join();
+      }
+      assertThatThrownBy(response::join)
+          .cause()
+          .isInstanceOfSatisfying(
+              LinkException.class, e -> assertThat(e.maybeDelivered()).isTrue());
+    }
+  }
+
+  @Test
+  void withTlsBothEndsNeedATrustedCertificate() throws Exception {
+    LinkConfig.Tls trusted = certificate("trusted");
+    LinkConfig.Tls foreign = certificate("foreign");
+    try (var _ = echo(trusted);
+        Links member = client("secret", trusted);
+        Links plain = client("secret", null);
+        Links stranger =
+            client(
+                "secret",
+                new LinkConfig.Tls(foreign.certificate(), foreign.key(), trusted.authority()));
+        Links wary =
+            client(
+                "secret",
+                new LinkConfig.Tls(trusted.certificate(), trusted.key(), foreign.authority()))) {
+      List.of(
+              ask(plain, "server", HELLO),
+              ask(stranger, "server", HELLO),
+              ask(wary, "server", HELLO))
+          .forEach(LinksTest::assertNotDelivered);
+      assertThat(callers).isEmpty();
+      assertThat(ask(member, "server", HELLO).join()).isEqualTo(HELLO);
+    }
+  }
+
+  @Test
+  void aTakenPortIsNamed() throws IOException {
+    try (var _ = echo(null)) {
+      assertThatThrownBy(() -> echo(null)).hasMessageContaining(address.toString());
+    }
+  }
+
+  private Links echo(LinkConfig.@Nullable Tls tls) throws IOException {
+    Links server = Links.open(new LinkConfig("server", address, Map.of(), "secret", tls));
+    server.serve(
+        Lane.COMMANDS,
+        (peer, request, respond) -> {
+          callers.add(peer);
+          respond.accept(request);
+        });
+    return server;
+  }
+
+  private Links client(String secret, LinkConfig.@Nullable Tls tls) throws IOException {
+    Map<String, Address> peers = Map.of("server", address, "other", address);
+    return Links.open(new LinkConfig("client", FreePorts.next(), peers, secret, tls));
+  }
+
+  private static CompletableFuture<byte[]> ask(Links client, String peer, byte[] body) {
+    return client.request(peer, Lane.COMMANDS, body, Duration.ofMinutes(1));
+  }
+
+  private static void assertNotDelivered(CompletableFuture<byte[]> response) {
+    assertThatThrownBy(response::join)
+        .cause()
+        .isInstanceOfSatisfying(LinkException.class, e -> assertThat(e.maybeDelivered()).isFalse());
+  }
+
+  /** A certificate that is its own authority. */
+  private LinkConfig.Tls certificate(String name) throws Exception {
+    KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    var subject = new X500Name("CN=" + name);
+    Date from = Date.from(Instant.EPOCH);
+    Date until = Date.from(Instant.now().plus(Duration.ofDays(1)));
+    byte[] signed =
+        new JcaX509v3CertificateBuilder(
+                subject, BigInteger.ONE, from, until, subject, keys.getPublic())
+            .build(new JcaContentSignerBuilder("SHA384withECDSA").build(keys.getPrivate()))
+            .getEncoded();
+    Path certificate = pem(name + ".pem", "CERTIFICATE", signed);
+    return new LinkConfig.Tls(
+        certificate,
+        pem(name + ".key", "PRIVATE KEY", keys.getPrivate().getEncoded()),
+        certificate);
+  }
+
+  private Path pem(String name, String type, byte[] bytes) throws IOException {
+    try (var writer = new PemWriter(Files.newBufferedWriter(folder.resolve(name)))) {
+      writer.writeObject(new PemObject(type, bytes));
+    }
+    return folder.resolve(name);
+  }
+}
