@@ -6,14 +6,27 @@ import { badge, link, moment } from "./format.js";
 import { actionName, handlerName, lines, rowLink, value, whyLink, write } from "./values.js";
 
 function execution(run) {
-  const sent = (each) => h("div", {}, h("b", {}, each.name), ` for ${each.reference} `, value(each.payload));
-  const read = (each) => h("div", {}, rowLink(each.table, each.key), " ", value(each.fields), each.cited && h("small", {}, " cited"));
-  const entry = (term, content) => content.length > 0 && [h("dt", {}, term), h("dd", {}, lines(content))];
+  const sent = (each) =>
+    h("div", {}, h("b", {}, each.name), ` for ${each.reference} `, value(each.payload));
+  const read = (each) =>
+    h(
+      "div",
+      {},
+      rowLink(each.table, each.key),
+      " ",
+      value(each.fields),
+      each.cited && h("small", {}, " cited"),
+    );
+  const entry = (term, content) =>
+    content.length > 0 && [h("dt", {}, term), h("dd", {}, lines(content))];
   return h(
     "dl",
     {},
     entry("Outcome", [`${run.outcome} ${run.answer}`]),
-    entry("Input", run.input === undefined ? [] : [h("pre", {}, JSON.stringify(run.input, null, 2))]),
+    entry(
+      "Input",
+      run.input === undefined ? [] : [h("pre", {}, JSON.stringify(run.input, null, 2))],
+    ),
     entry("Read", run.reads.map(read)),
     entry("Wrote", run.writes.map(write)),
     entry("Called", run.calls.map(sent)),
@@ -22,9 +35,20 @@ function execution(run) {
 }
 
 export async function actionPage(page, { id }) {
-  const { action, version, via, parent, first, repairs } = await get(`actions/${encodeURIComponent(id)}`);
+  const { action, version, via, parent, first, repairs } = await get(
+    `actions/${encodeURIComponent(id)}`,
+  );
   const repaired = (each) =>
-    card([`Repair ${each.repair} `, badge(each.status), each.decision && ` by a decision to ${each.decision}`, " ", whyLink(id, each.repair)], execution(each.run));
+    card(
+      [
+        `Repair ${each.repair} `,
+        badge(each.status),
+        each.decision && ` by a decision to ${each.decision}`,
+        " ",
+        whyLink(id, each.repair),
+      ],
+      execution(each.run),
+    );
   return h(
     "div.medium.stack",
     {},
@@ -33,8 +57,17 @@ export async function actionPage(page, { id }) {
       "p.lead",
       {},
       `Action ${action.id}, version ${version}, for ${action.key} at ${moment(action.atMicros)}. `,
-      action.principal && ["Requested by ", h("a", { href: link("agent", { name: action.principal }) }, action.principal), via.length > 0 && ` through ${via.join(", ")}`, "."],
-      parent && ["Caused by ", h("a", { href: link("action", { id: parent }) }, `action ${parent}`), "."],
+      action.principal && [
+        "Requested by ",
+        h("a", { href: link("agent", { name: action.principal }) }, action.principal),
+        via.length > 0 && ` through ${via.join(", ")}`,
+        ".",
+      ],
+      parent && [
+        "Caused by ",
+        h("a", { href: link("action", { id: parent }) }, `action ${parent}`),
+        ".",
+      ],
     ),
     first && card("As it first ran", execution(first)),
     repairs.map(repaired),

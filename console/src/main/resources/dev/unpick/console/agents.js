@@ -11,13 +11,23 @@ const REQUESTS = 12;
 
 export async function agentsPage() {
   const results = h("div");
-  const name = h("input", { name: "principal", type: "search", placeholder: "Name, or part of one", autofocus: true });
+  const name = h("input", {
+    name: "principal",
+    type: "search",
+    placeholder: "Name, or part of one",
+    autofocus: true,
+  });
   const row = (each, _, [busiest]) =>
     h(
       "tr",
       {},
       h("td", {}, h("a", { href: link("agent", { name: each.principal }) }, each.principal)),
-      h("td", {}, h("meter", { value: +each.share, max: +busiest.share }), ` ${(each.share * 100).toFixed(1)}%`),
+      h(
+        "td",
+        {},
+        h("meter", { value: +each.share, max: +busiest.share }),
+        ` ${(each.share * 100).toFixed(1)}%`,
+      ),
       h("td", {}, each.handlers.join(", ").replaceAll("$edit", "edit")),
       h("td", {}, time(each.lastSeenMicros)),
     );
@@ -27,15 +37,33 @@ export async function agentsPage() {
     put(
       results,
       found.length > 0
-        ? table(["Principal", "Share of requests", "Seen using", "Last seen in the sample"], found.map(row))
-        : empty(text ? `Nobody is named “${text}”, and no name in the sample contains it.` : "No requests are on record yet."),
+        ? table(
+            ["Principal", "Share of requests", "Seen using", "Last seen in the sample"],
+            found.map(row),
+          )
+        : empty(
+            text
+              ? `Nobody is named “${text}”, and no name in the sample contains it.`
+              : "No requests are on record yet.",
+          ),
     );
   };
   await search();
   return [
     h("h1", {}, "Find the agent"),
-    h("p.lead", {}, "The busiest principals, from a sample of history. A whole name is always found. If you only know a wrong value, ", h("a", { href: link("rows") }, "see who wrote it"), "."),
-    h("section.card", {}, form("form.inline", search, name, h("button.primary", { type: "submit" }, "Search")), results),
+    h(
+      "p.lead",
+      {},
+      "The busiest principals, from a sample of history. A whole name is always found. If you only know a wrong value, ",
+      h("a", { href: link("rows") }, "see who wrote it"),
+      ".",
+    ),
+    h(
+      "section.card",
+      {},
+      form("form.inline", search, name, h("button.primary", { type: "submit" }, "Search")),
+      results,
+    ),
   ];
 }
 
@@ -61,7 +89,11 @@ function revokeCard(principal, since, until) {
   let key;
   let keyed;
   const revoke = async () => {
-    const target = { principal, since: since.micros && iso(since.micros), until: until.micros && iso(until.micros) };
+    const target = {
+      principal,
+      since: since.micros && iso(since.micros),
+      until: until.micros && iso(until.micros),
+    };
     const order = { targets: [target], reason: reason.value, apply: false };
     if (JSON.stringify(order) !== keyed) [key, keyed] = [newKey(), JSON.stringify(order)];
     location.hash = link("repair", { id: (await post("revocations", order, key)).id });
@@ -88,27 +120,42 @@ function activityChart(page, activity, { zoom, jump, marked }) {
     cursor: { y: false, drag: { setScale: false, dist: 8 } },
     hooks: {
       draw: [(plot) => marked() && shade(plot, ...marked())],
-      setSelect: [(plot) => zoom(...[0, plot.select.width].map((offset) => Math.round(plot.posToVal(plot.select.left + offset, "x") * 1e6)))],
+      setSelect: [
+        (plot) =>
+          zoom(
+            ...[0, plot.select.width].map((offset) =>
+              Math.round(plot.posToVal(plot.select.left + offset, "x") * 1e6),
+            ),
+          ),
+      ],
     },
   });
   const start = (bucket) => activity.sinceMicros + bucket * activity.bucketMicros;
   const times = Array.from({ length: BUCKETS + 1 }, (_, bucket) => start(bucket) / 1e6);
   chart.plot.setData([times, ...services.map((service) => [...activity.counts[service], null])]);
-  chart.plot.over.addEventListener("click", (event) => jump(Math.round(chart.plot.posToVal(event.offsetX, "x") * 1e6)));
+  chart.plot.over.addEventListener("click", (event) =>
+    jump(Math.round(chart.plot.posToVal(event.offsetX, "x") * 1e6)),
+  );
   return chart;
 }
 
 function requestRow({ action, first }, since) {
   const pick = (event) => {
     since.pick(action.atMicros);
-    for (const row of event.target.closest("tbody").rows) row.classList.toggle("revoked", row.rowIndex >= event.target.closest("tr").rowIndex);
+    for (const row of event.target.closest("tbody").rows)
+      row.classList.toggle("revoked", row.rowIndex >= event.target.closest("tr").rowIndex);
   };
   return h(
     action.atMicros >= since.micros ? "tr.revoked" : "tr",
     {},
     h("td", {}, time(action.atMicros)),
     h("td", {}, actionName(action)),
-    h("td.wide", {}, first.writes.length > 0 ? lines(first.writes.map(write)) : value(first.input), first.outcome !== "done" && h("small", {}, ` ${first.outcome}: ${first.answer}`)),
+    h(
+      "td.wide",
+      {},
+      first.writes.length > 0 ? lines(first.writes.map(write)) : value(first.input),
+      first.outcome !== "done" && h("small", {}, ` ${first.outcome}: ${first.answer}`),
+    ),
     h("td", {}, session.mayOperate && h("button.pick", { onclick: pick }, "Wrong from here")),
   );
 }
@@ -117,20 +164,43 @@ export async function agentPage(page, { name: principal }) {
   const [chartBox, requests] = [h("div"), h("div")];
   const redraw = () => chartBox.querySelector(".chart")?.plot.redraw();
   const [since, until] = [timeInput("since", redraw), timeInput("until", redraw)];
-  const marked = () => (since.micros || until.micros) && [since.micros ?? 0, until.micros ?? Infinity];
+  const marked = () =>
+    (since.micros || until.micros) && [since.micros ?? 0, until.micros ?? Infinity];
   const jump = (from) => {
-    const load = (cursor) => get("principals/requests", { principal, sinceMicros: from, cursor, limit: REQUESTS });
-    const draw = (items) => table(["Time", "Request", "What it wrote", ""], items.map((each) => requestRow(each, since)));
-    put(requests, card(from ? `Requests from ${moment(from)}` : "Its first requests", pager(load, draw, "No requests.")));
+    const load = (cursor) =>
+      get("principals/requests", { principal, sinceMicros: from, cursor, limit: REQUESTS });
+    const draw = (items) =>
+      table(
+        ["Time", "Request", "What it wrote", ""],
+        items.map((each) => requestRow(each, since)),
+      );
+    put(
+      requests,
+      card(
+        from ? `Requests from ${moment(from)}` : "Its first requests",
+        pager(load, draw, "No requests."),
+      ),
+    );
   };
   const show = async (sinceMicros, untilMicros) => {
-    const activity = await get("principals/activity", { principal, sinceMicros, untilMicros, buckets: BUCKETS });
+    const activity = await get("principals/activity", {
+      principal,
+      sinceMicros,
+      untilMicros,
+      buckets: BUCKETS,
+    });
     const total = sum(Object.values(activity.counts).flat(), (each) => each);
     put(
       chartBox,
-      h("small", {}, `${activity.complete ? "" : "Too many to count, so zoom in. At least "}${plural(total, "request")}; each bar is ${duration(activity.bucketMicros)}. Click to read the requests from that time. Drag to zoom. `),
+      h(
+        "small",
+        {},
+        `${activity.complete ? "" : "Too many to count, so zoom in. At least "}${plural(total, "request")}; each bar is ${duration(activity.bucketMicros)}. Click to read the requests from that time. Drag to zoom. `,
+      ),
       sinceMicros && h("button.link", { onclick: () => zoom() }, "Show all"),
-      total > 0 ? activityChart(page, activity, { zoom, jump, marked }) : empty("Nothing in retained history. Check the name."),
+      total > 0
+        ? activityChart(page, activity, { zoom, jump, marked })
+        : empty("Nothing in retained history. Check the name."),
     );
     jump(sinceMicros);
   };
@@ -139,6 +209,11 @@ export async function agentPage(page, { name: principal }) {
   return [
     h("h1", {}, principal),
     h("p.lead", {}, "Find the first request that is wrong. Everything before it stays."),
-    h("div.columns", {}, h("div.stack", {}, card("Activity", chartBox), requests), h("aside", {}, revokeCard(principal, since, until))),
+    h(
+      "div.columns",
+      {},
+      h("div.stack", {}, card("Activity", chartBox), requests),
+      h("aside", {}, revokeCard(principal, since, until)),
+    ),
   ];
 }

@@ -33,7 +33,9 @@ export const isObject = (value) => value?.constructor === Object;
 
 export function parse(text) {
   return JSON.parse(text, (_, value, context) =>
-    typeof value === "number" && context.source !== String(value) ? new Exact(context.source) : value,
+    typeof value === "number" && context.source !== String(value)
+      ? new Exact(context.source)
+      : value,
   );
 }
 
@@ -46,9 +48,15 @@ async function send(target, options) {
   const headers = { ...options.headers, Authorization: `Bearer ${session.token}` };
   for (let attempt = 1; ; attempt++) {
     const response = await fetch(`../v1/${target}`, { ...options, headers }).catch(() => null);
-    const body = response ? parse(await response.text()) : { detail: "This node does not answer. Any other node serves the console too.", retryable: true };
+    const body = response
+      ? parse(await response.text())
+      : {
+          detail: "This node does not answer. Any other node serves the console too.",
+          retryable: true,
+        };
     if (response?.ok) return body;
-    if (!body.retryable || attempt === TRIES) throw Object.assign(new Error(body.detail), { status: response?.status });
+    if (!body.retryable || attempt === TRIES)
+      throw Object.assign(new Error(body.detail), { status: response?.status });
     await new Promise((resolve) => setTimeout(resolve, 250 * attempt));
   }
 }

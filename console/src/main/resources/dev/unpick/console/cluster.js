@@ -5,14 +5,44 @@ import { badge, count, plural } from "./format.js";
 import { liveTraffic, millis } from "./live.js";
 
 function verdict(down, leaderless, nodeCount) {
-  if (leaderless.length > 0) return h("p.banner.bad", {}, `No leader for ${leaderless.join(", ")}. Writes there wait, and so may a repair.`);
-  if (down.length > 0) return h("p.banner.warn", {}, `Down: ${down.join(", ")}. Every partition still has a leader.`);
-  return h("p.banner.good", {}, `${plural(nodeCount, "node")} up, none down. Every partition has a leader.`);
+  if (leaderless.length > 0)
+    return h(
+      "p.banner.bad",
+      {},
+      `No leader for ${leaderless.join(", ")}. Writes there wait, and so may a repair.`,
+    );
+  if (down.length > 0)
+    return h("p.banner.warn", {}, `Down: ${down.join(", ")}. Every partition still has a leader.`);
+  return h(
+    "p.banner.good",
+    {},
+    `${plural(nodeCount, "node")} up, none down. Every partition has a leader.`,
+  );
 }
 
 function groupTable(groups, down) {
-  const replica = (group, name) => (name === group.leader ? badge("up", `${name} leads`) : down.includes(name) ? badge("down", `${name} is down`) : badge("pending", name));
-  const row = (group) => h("tr", {}, h("td", {}, group.name), h("td.wide", {}, h("div.chips", {}, group.replicas.map((name) => replica(group, name)), !group.leader && badge("down", "no leader"))));
+  const replica = (group, name) =>
+    name === group.leader
+      ? badge("up", `${name} leads`)
+      : down.includes(name)
+        ? badge("down", `${name} is down`)
+        : badge("pending", name);
+  const row = (group) =>
+    h(
+      "tr",
+      {},
+      h("td", {}, group.name),
+      h(
+        "td.wide",
+        {},
+        h(
+          "div.chips",
+          {},
+          group.replicas.map((name) => replica(group, name)),
+          !group.leader && badge("down", "no leader"),
+        ),
+      ),
+    );
   return table(["Partition", "Replicas"], groups.map(row));
 }
 
@@ -27,18 +57,35 @@ function nodeTable({ nodes, groups }) {
       h("td.number", {}, traffic && count(traffic.writesPerSecond)),
       h("td.number", {}, traffic?.writesPerSecond > 0 && millis(traffic.p99Millis)),
     );
-  return table(["Node", "State", "#Leads", "#Writes/s", "#p99"], nodes.toSorted((a, b) => a.up - b.up).map(row));
+  return table(
+    ["Node", "State", "#Leads", "#Writes/s", "#p99"],
+    nodes.toSorted((a, b) => a.up - b.up).map(row),
+  );
 }
 
 export function clusterPage(page) {
-  const [name, health, groups, nodes] = [region("h1", (text) => `Cluster ${text}`), region("div", verdict), region("div", groupTable), region("div", nodeTable)];
+  const [name, health, groups, nodes] = [
+    region("h1", (text) => `Cluster ${text}`),
+    region("div", verdict),
+    region("div", groupTable),
+    region("div", nodeTable),
+  ];
   const traffic = liveTraffic(page, (status) => {
     const down = status.nodes.filter((node) => !node.up).map((node) => node.name);
     name.show(status.cluster);
-    health.show(down, status.groups.filter((group) => !group.leader).map((group) => group.name), status.nodes.length);
+    health.show(
+      down,
+      status.groups.filter((group) => !group.leader).map((group) => group.name),
+      status.nodes.length,
+    );
     groups.show(status.groups, down);
     nodes.show(status);
   });
   name.show("");
-  return [name, health, traffic, h("div.pair", {}, card("Partitions", groups), card("Nodes", nodes))];
+  return [
+    name,
+    health,
+    traffic,
+    h("div.pair", {}, card("Partitions", groups), card("Nodes", nodes)),
+  ];
 }

@@ -3,7 +3,17 @@
 import { get, parse, post, session } from "./api.js";
 import { confirmWithReason, empty, field, h, pager, problem, put, table } from "./dom.js";
 import { capital, count, link, plural, time, words } from "./format.js";
-import { actionName, correction, diff, handlerName, leaves, lines, member, payloads, whyLink } from "./values.js";
+import {
+  actionName,
+  correction,
+  diff,
+  handlerName,
+  leaves,
+  lines,
+  member,
+  payloads,
+  whyLink,
+} from "./values.js";
 
 const PAGE = 20;
 const LABELS = { happened: "It happened", send: "Send", leave: "Leave" };
@@ -19,7 +29,9 @@ function inputEditor(input) {
   const patch = () => {
     const changes = Object.create(null);
     for (const { path, box, isText } of boxes.filter((each) => each.box.value !== each.shown)) {
-      const parent = path.slice(0, -1).reduce((outer, name) => (outer[name] ??= Object.create(null)), changes);
+      const parent = path
+        .slice(0, -1)
+        .reduce((outer, name) => (outer[name] ??= Object.create(null)), changes);
       try {
         parent[path.at(-1)] = isText ? box.value : parse(box.value);
       } catch {
@@ -28,7 +40,14 @@ function inputEditor(input) {
     }
     return changes;
   };
-  return { element: h("div.editor", {}, boxes.map(({ box }) => field(box.name, box))), patch };
+  return {
+    element: h(
+      "div.editor",
+      {},
+      boxes.map(({ box }) => field(box.name, box)),
+    ),
+    patch,
+  };
 }
 
 /** Confirms a choice for `size` decisions. `target` names them, and `example` is one of them. */
@@ -36,50 +55,117 @@ function decide({ plan, decided }, option, size, target, example) {
   const editor = option.choice === "replace" && inputEditor(example.input);
   const body = [
     h("p", {}, option.consequence),
-    editor && [size > 1 && h("small", {}, "Shown for one of them. What you change is set in each, and the rest stays as each has it."), editor.element],
-    h("small", {}, plan ? "This becomes part of the plan. Nothing changes until the plan is applied." : "This takes effect at once."),
+    editor && [
+      size > 1 &&
+        h(
+          "small",
+          {},
+          "Shown for one of them. What you change is set in each, and the rest stays as each has it.",
+        ),
+      editor.element,
+    ],
+    h(
+      "small",
+      {},
+      plan
+        ? "This becomes part of the plan. Nothing changes until the plan is applied."
+        : "This takes effect at once.",
+    ),
   ];
   const noun = plural(size, example.effect ? "outside effect" : "action");
-  confirmWithReason({ title: `${label(option.choice)}: ${noun}`, body, verb: "Decide" }, async (reason, key) => {
-    const order = { choice: option.choice, reason, plan, ...target, input: editor ? editor.patch() : undefined };
-    decided(await post("decisions", order, key));
-  });
+  confirmWithReason(
+    { title: `${label(option.choice)}: ${noun}`, body, verb: "Decide" },
+    async (reason, key) => {
+      const order = {
+        choice: option.choice,
+        reason,
+        plan,
+        ...target,
+        input: editor ? editor.patch() : undefined,
+      };
+      decided(await post("decisions", order, key));
+    },
+  );
 }
 
 function evidence(decision) {
   const part = (title, content) => h("div", {}, h("h4", {}, title), content);
   if (decision.effect) {
     const { sent, right } = decision.effect;
-    return h("div.evidence", {}, part("What happened", decision.detail), part("Sent → right", lines(payloads(sent, right ?? undefined))));
+    return h(
+      "div.evidence",
+      {},
+      part("What happened", decision.detail),
+      part("Sent → right", lines(payloads(sent, right ?? undefined))),
+    );
   }
   const seen = [...decision.reads.map(correction), ...decision.inputChanges.map(member)];
   return h(
     "div.evidence",
     {},
-    part("What it saw → what is right", [seen.length > 0 && lines(seen), h("p.note", {}, decision.detail)]),
+    part("What it saw → what is right", [
+      seen.length > 0 && lines(seen),
+      h("p.note", {}, decision.detail),
+    ]),
     part("Kept → if undone", diff(decision.undoing)),
   );
 }
 
 function subject(decision, plan) {
   const { action, effect } = decision;
-  const name = action ? [actionName(action), h("small", {}, time(action.atMicros))] : h("span.action", {}, effect.kind, h("small", {}, effect.reference));
-  const mayAsk = ["operator", "auditor"].includes(session.identity.role) && (plan ?? decision.repair) > 0;
-  return h("div.subject", {}, name, mayAsk && whyLink(action?.id ?? effect.action, plan ?? decision.repair));
+  const name = action
+    ? [actionName(action), h("small", {}, time(action.atMicros))]
+    : h("span.action", {}, effect.kind, h("small", {}, effect.reference));
+  const mayAsk =
+    ["operator", "auditor"].includes(session.identity.role) && (plan ?? decision.repair) > 0;
+  return h(
+    "div.subject",
+    {},
+    name,
+    mayAsk && whyLink(action?.id ?? effect.action, plan ?? decision.repair),
+  );
 }
 
 function oneByOne(inbox, group) {
   const draw = (items) => {
-    const boxes = items.map(() => h("input", { type: "checkbox", "aria-label": "Select", onchange: () => update() }));
+    const boxes = items.map(() =>
+      h("input", { type: "checkbox", "aria-label": "Select", onchange: () => update() }),
+    );
     const chosen = () => items.filter((_, index) => boxes[index].checked);
-    const act = (option) => decide(inbox, option, chosen().length, { ids: chosen().map((each) => each.id), seen: chosen().map((each) => each.seen).join(",") }, chosen()[0]);
-    const buttons = group.options.map((option) => h("button", { onclick: () => act(option) }, `${label(option.choice)} selected…`));
-    const update = () => buttons.forEach((button) => (button.disabled = !inbox.mayDecide || chosen().length === 0));
+    const act = (option) =>
+      decide(
+        inbox,
+        option,
+        chosen().length,
+        {
+          ids: chosen().map((each) => each.id),
+          seen: chosen()
+            .map((each) => each.seen)
+            .join(","),
+        },
+        chosen()[0],
+      );
+    const buttons = group.options.map((option) =>
+      h("button", { onclick: () => act(option) }, `${label(option.choice)} selected…`),
+    );
+    const update = () =>
+      buttons.forEach((button) => (button.disabled = !inbox.mayDecide || chosen().length === 0));
     update();
-    const row = (each, index) => h("tr", {}, h("td", {}, boxes[index]), h("td", {}, subject(each, inbox.plan)), h("td.wide", {}, evidence(each)));
+    const row = (each, index) =>
+      h(
+        "tr",
+        {},
+        h("td", {}, boxes[index]),
+        h("td", {}, subject(each, inbox.plan)),
+        h("td.wide", {}, evidence(each)),
+      );
     return [h("div.inline", {}, buttons), table(["", "Decision", ""], items.map(row))];
   };
-  return pager((cursor) => get("decisions", { plan: inbox.plan, group: group.id, cursor, limit: PAGE }), draw, "All decided.");
+  return pager(
+    (cursor) => get("decisions", { plan: inbox.plan, group: group.id, cursor, limit: PAGE }),
+    draw,
+    "All decided.",
+  );
 }
 
 function groupCard(inbox, group) {
@@ -89,16 +175,36 @@ function groupCard(inbox, group) {
     h(
       "div.choice",
       {},
-      h("button", { disabled: !inbox.mayDecide || !example, onclick: () => decide(inbox, option, group.count, { group: group.id, seen: group.seen }, example) }, `${label(option.choice)}${group.count > 1 ? ` all ${count(group.count)}` : ""}…`),
+      h(
+        "button",
+        {
+          disabled: !inbox.mayDecide || !example,
+          onclick: () =>
+            decide(inbox, option, group.count, { group: group.id, seen: group.seen }, example),
+        },
+        `${label(option.choice)}${group.count > 1 ? ` all ${count(group.count)}` : ""}…`,
+      ),
       h("small", {}, option.consequence),
     );
   return h(
     "article.group",
     {},
-    h("div.title", {}, h("strong.count", {}, count(group.count)), h("h3", {}, group.question), h("small", {}, `${group.service} · ${handlerName(group.handler)} · ${words(group.cause)}`)),
+    h(
+      "div.title",
+      {},
+      h("strong.count", {}, count(group.count)),
+      h("h3", {}, group.question),
+      h("small", {}, `${group.service} · ${handlerName(group.handler)} · ${words(group.cause)}`),
+    ),
     example && h("div.sample", {}, subject(example, inbox.plan), evidence(example)),
     h("div.choices", {}, group.options.map(choice)),
-    group.count > 1 && h("details", { ontoggle: (event) => put(list, event.target.open && oneByOne(inbox, group)) }, h("summary", {}, "Review one by one"), list),
+    group.count > 1 &&
+      h(
+        "details",
+        { ontoggle: (event) => put(list, event.target.open && oneByOne(inbox, group)) },
+        h("summary", {}, "Review one by one"),
+        list,
+      ),
   );
 }
 
@@ -107,21 +213,48 @@ export function decisionInbox(plan) {
   const [outcome, groups] = [h("div"), h("div.stack", {}, empty("Loading…"))];
   const load = async () => {
     const found = await get("decisions/groups", { plan });
-    put(groups, found.length > 0 ? found.map((group) => groupCard(inbox, group)) : empty(plan ? "This plan asks no questions." : "Nothing awaits a decision."));
+    put(
+      groups,
+      found.length > 0
+        ? found.map((group) => groupCard(inbox, group))
+        : empty(plan ? "This plan asks no questions." : "Nothing awaits a decision."),
+    );
   };
   const settle = async (repair) => {
     const busy = ["waiting", "drafting", "applying"];
-    while (repair && groups.isConnected && busy.includes((await get(`repairs/${repair}`)).state)) await new Promise((resolve) => setTimeout(resolve, 200));
+    while (repair && groups.isConnected && busy.includes((await get(`repairs/${repair}`)).state))
+      await new Promise((resolve) => setTimeout(resolve, 200));
   };
   const decided = (result) => {
-    const where = result.repair && !plan && [" ", h("a", { href: link("repair", { id: result.repair }) }, `Repair ${result.repair}`), " applies it."];
-    put(outcome, h("p.banner.good", { role: "status" }, `Decided ${count(result.count)}.`, where, result.remaining > 0 && ` ${count(result.remaining)} did not fit into one order: decide again.`));
+    const where = result.repair &&
+      !plan && [
+        " ",
+        h("a", { href: link("repair", { id: result.repair }) }, `Repair ${result.repair}`),
+        " applies it.",
+      ];
+    put(
+      outcome,
+      h(
+        "p.banner.good",
+        { role: "status" },
+        `Decided ${count(result.count)}.`,
+        where,
+        result.remaining > 0 &&
+          ` ${count(result.remaining)} did not fit into one order: decide again.`,
+      ),
+    );
     put(groups, empty("Applying the decision…"));
     const watchable = session.identity.role === "operator";
-    settle(watchable && result.repair).then(load).catch(fail);
+    settle(watchable && result.repair)
+      .then(load)
+      .catch(fail);
   };
   const fail = (error) => put(groups, problem(error));
-  const inbox = { plan, decided, mayDecide: plan ? session.mayOperate : session.identity.role !== "auditor" };
+  const inbox = {
+    plan,
+    decided,
+    mayDecide: plan ? session.mayOperate : session.identity.role !== "auditor",
+  };
   load().catch(fail);
   return h("div.stack", {}, outcome, groups);
 }
@@ -129,7 +262,11 @@ export function decisionInbox(plan) {
 export function decisionsPage() {
   return [
     h("h1", {}, "Decisions"),
-    h("p.lead", {}, "What could not be replayed safely keeps its recorded result until somebody decides. Nothing is locked meanwhile."),
+    h(
+      "p.lead",
+      {},
+      "What could not be replayed safely keeps its recorded result until somebody decides. Nothing is locked meanwhile.",
+    ),
     decisionInbox(),
   ];
 }

@@ -6,7 +6,8 @@ function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes ?? {})) {
     if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
     else if (name === "style") Object.assign(element.style, value);
-    else if (value !== false && value != null) element.setAttribute(name, value === true ? "" : value);
+    else if (value !== false && value != null)
+      element.setAttribute(name, value === true ? "" : value);
   }
   return put(element, children);
 }
@@ -25,7 +26,9 @@ export function svg(tag, attributes, ...children) {
 
 /** Replaces an element's children. Nested lists are flattened, and false and null are left out. */
 export function put(element, ...children) {
-  element.replaceChildren(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  element.replaceChildren(
+    ...children.flat(Infinity).filter((child) => child != null && child !== false),
+  );
   return element;
 }
 
@@ -43,19 +46,26 @@ export function region(tag, draw) {
 
 /** Headings that start with # are numeric, and aligned to the right. */
 export function table(headings, rows) {
-  const heading = (text) => (text.startsWith("#") ? h("th.number", {}, text.slice(1)) : h("th", {}, text));
+  const heading = (text) =>
+    text.startsWith("#") ? h("th.number", {}, text.slice(1)) : h("th", {}, text);
   return h("table", {}, h("thead", {}, h("tr", {}, headings.map(heading))), h("tbody", {}, rows));
 }
 
 export const card = (title, ...children) => h("section.card", {}, h("h2", {}, title), children);
-export const field = (label, control, hint) => h("label.field", {}, h("span", {}, label), control, hint && h("small", {}, hint));
+export const field = (label, control, hint) =>
+  h("label.field", {}, h("span", {}, label), control, hint && h("small", {}, hint));
 export const empty = (text) => h("p.empty", {}, text);
 export const problem = (error) => h("p.banner.bad", { role: "alert" }, error.message);
 
 /** A drop-down list. An option is a value, or a pair of a value and its label. */
 export function select(attributes, options, chosen) {
-  const option = ([value, label = value]) => h("option", { value, selected: value === chosen }, label);
-  return h("select", attributes, options.map((each) => option([each].flat())));
+  const option = ([value, label = value]) =>
+    h("option", { value, selected: value === chosen }, label);
+  return h(
+    "select",
+    attributes,
+    options.map((each) => option([each].flat())),
+  );
 }
 
 /** A form that runs `submit` once at a time, and shows what it throws. */
@@ -80,7 +90,13 @@ export function form(tag, submit, ...children) {
 
 /** Asks for a reason and a confirmation. `act` gets the reason, and one key for all its tries. */
 export function confirmWithReason({ title, body, verb, reason = "" }, act) {
-  const input = h("input", { name: "reason", required: true, maxlength: 1000, value: reason, autofocus: true });
+  const input = h("input", {
+    name: "reason",
+    required: true,
+    maxlength: 1000,
+    value: reason,
+    autofocus: true,
+  });
   const key = newKey();
   const submit = async () => {
     await act(input.value, key);
@@ -95,7 +111,14 @@ export function confirmWithReason({ title, body, verb, reason = "" }, act) {
   const dialog = h(
     "dialog",
     { onclose: () => dialog.remove() },
-    form("form.stack", submit, h("h2", {}, title), body, field("Reason", input, "Kept on record with your name."), buttons),
+    form(
+      "form.stack",
+      submit,
+      h("h2", {}, title),
+      body,
+      field("Reason", input, "Kept on record with your name."),
+      buttons,
+    ),
   );
   document.body.append(dialog);
   dialog.showModal();
@@ -108,7 +131,8 @@ export function pager(load, draw, whenEmpty) {
     try {
       let page = await load(cursors.at(-1));
       // A node stops searching after a while and says where to go on.
-      while (page.items.length === 0 && page.next && element.isConnected) page = await load(page.next);
+      while (page.items.length === 0 && page.next && element.isConnected)
+        page = await load(page.next);
       const step = (label, to) => h("button", { disabled: !to, onclick: () => show(to) }, label);
       const steps = [
         step("Previous", cursors.length > 0 && cursors.slice(0, -1)),
@@ -116,8 +140,11 @@ export function pager(load, draw, whenEmpty) {
       ];
       put(
         element,
-        page.items.length > 0 ? draw(page.items) : empty(cursors.length > 0 ? "No more." : whenEmpty),
-        (page.next || cursors.length > 0) && h("div.buttons", {}, h("small", {}, `Page ${cursors.length + 1}`), steps),
+        page.items.length > 0
+          ? draw(page.items)
+          : empty(cursors.length > 0 ? "No more." : whenEmpty),
+        (page.next || cursors.length > 0) &&
+          h("div.buttons", {}, h("small", {}, `Page ${cursors.length + 1}`), steps),
       );
     } catch (error) {
       put(element, problem(error), h("button", { onclick: () => show(cursors) }, "Try again"));

@@ -8,7 +8,13 @@ import { actionName, diff, handlerName, lines, payloads, whyLink } from "./value
 const PAGE = 25;
 const STATUSES = ["undone", "re-executed", "awaiting-decision"];
 
-export const statusOf = (item) => (item.planned ? badge(item.planned, `will be ${words(item.planned)}`.replace("will be awaiting", "will await a")) : badge(item.status));
+export const statusOf = (item) =>
+  item.planned
+    ? badge(
+        item.planned,
+        `will be ${words(item.planned)}`.replace("will be awaiting", "will await a"),
+      )
+    : badge(item.status);
 
 function actionRow(item, repair) {
   return h(
@@ -22,20 +28,34 @@ function actionRow(item, repair) {
   );
 }
 
-const actionTable = (items, repair) => table(["Time", "Action", "Status", "Before → after", ""], items.map((item) => actionRow(item, repair)));
+const actionTable = (items, repair) =>
+  table(
+    ["Time", "Action", "Status", "Before → after", ""],
+    items.map((item) => actionRow(item, repair)),
+  );
 
 export function examplesTab(repair, showAll) {
   const element = h("div.stack", {}, empty("Loading…"));
   const section = ({ service, handlers, examples }) => {
-    const counts = Object.entries(handlers).map(([name, each]) => `${count(sum(Object.values(each), (number) => number))} ${handlerName(name)}`);
-    const heading = h("div.title", {}, h("h3", {}, service), h("small", {}, counts.join(" · ")), h("button.link", { onclick: () => showAll(service) }, "List all"));
+    const counts = Object.entries(handlers).map(
+      ([name, each]) =>
+        `${count(sum(Object.values(each), (number) => number))} ${handlerName(name)}`,
+    );
+    const heading = h(
+      "div.title",
+      {},
+      h("h3", {}, service),
+      h("small", {}, counts.join(" · ")),
+      h("button.link", { onclick: () => showAll(service) }, "List all"),
+    );
     return h("div.examples", {}, heading, examples.length > 0 && actionTable(examples, repair));
   };
   get(`repairs/${repair}/summary`).then(
     ({ services, withoutExamples }) =>
       put(
         element,
-        withoutExamples.length > 0 && h("p.banner.warn", {}, `No answer from ${withoutExamples.join(", ")}.`),
+        withoutExamples.length > 0 &&
+          h("p.banner.warn", {}, `No answer from ${withoutExamples.join(", ")}.`),
         services.length > 0 ? services.map(section) : empty("No action is affected so far."),
       ),
     (error) => put(element, problem(error)),
@@ -46,22 +66,52 @@ export function examplesTab(repair, showAll) {
 /** Filters above a listing. `names` gives the handlers or kinds of one service. */
 function filtered({ services, chosen, names, noun, statuses }, list) {
   const [body, nameBox] = [h("div"), h("span")];
-  const reload = () => put(body, list({ service: service.value, handler: nameBox.firstChild.value, status: status.value }));
+  const reload = () =>
+    put(
+      body,
+      list({ service: service.value, handler: nameBox.firstChild.value, status: status.value }),
+    );
   const changeService = () => {
     const matching = services.filter((each) => !service.value || each.service === service.value);
     const options = [...new Set(matching.flatMap(names))].map((name) => [name, handlerName(name)]);
-    put(nameBox, select({ "aria-label": noun, onchange: reload }, [["", `Every ${noun}`], ...options]));
+    put(
+      nameBox,
+      select({ "aria-label": noun, onchange: reload }, [["", `Every ${noun}`], ...options]),
+    );
     reload();
   };
-  const service = select({ "aria-label": "service", onchange: changeService }, [["", "Every service"], ...services.map((each) => each.service)], chosen);
-  const status = select({ "aria-label": "status", onchange: reload }, [["", "Every status"], ...statuses.map((name) => [name, words(name)])]);
+  const service = select(
+    { "aria-label": "service", onchange: changeService },
+    [["", "Every service"], ...services.map((each) => each.service)],
+    chosen,
+  );
+  const status = select({ "aria-label": "status", onchange: reload }, [
+    ["", "Every status"],
+    ...statuses.map((name) => [name, words(name)]),
+  ]);
   changeService();
-  return [h("div.inline", {}, service, nameBox, status, h("button", { onclick: reload }, "Refresh")), body];
+  return [
+    h("div.inline", {}, service, nameBox, status, h("button", { onclick: reload }, "Refresh")),
+    body,
+  ];
 }
 
 export function actionsTab({ repair, services }, chosen) {
-  return filtered({ services, chosen, names: (each) => Object.keys(each.handlers), noun: "handler", statuses: STATUSES }, (filter) =>
-    pager((cursor) => get(`repairs/${repair.id}/effects`, { ...filter, detail: true, cursor, limit: PAGE }), (items) => actionTable(items, repair.id), "No action matches."),
+  return filtered(
+    {
+      services,
+      chosen,
+      names: (each) => Object.keys(each.handlers),
+      noun: "handler",
+      statuses: STATUSES,
+    },
+    (filter) =>
+      pager(
+        (cursor) =>
+          get(`repairs/${repair.id}/effects`, { ...filter, detail: true, cursor, limit: PAGE }),
+        (items) => actionTable(items, repair.id),
+        "No action matches.",
+      ),
   );
 }
 
@@ -69,9 +119,18 @@ function outsideRow(effect, repair) {
   return h(
     "tr",
     {},
-    h("td", {}, h("span.action", {}, `${effect.service} · ${effect.kind}`, h("small", {}, effect.reference))),
+    h(
+      "td",
+      {},
+      h("span.action", {}, `${effect.service} · ${effect.kind}`, h("small", {}, effect.reference)),
+    ),
     h("td", {}, statusOf(effect)),
-    h("td.wide", {}, effect.note && h("p.note", {}, effect.note), lines(payloads(effect.sent, effect.right))),
+    h(
+      "td.wide",
+      {},
+      effect.note && h("p.note", {}, effect.note),
+      lines(payloads(effect.sent, effect.right)),
+    ),
     h("td", {}, whyLink(effect.action, repair)),
   );
 }
@@ -81,23 +140,59 @@ export function outsideTab({ repair, services }) {
   if (sending.length === 0) return empty("Nothing goes to the outside world.");
   const kinds = sending.flatMap(({ service, outside }) =>
     Object.entries(outside).map(([kind, each]) =>
-      h("tr", {}, h("td.wide", {}, `${service} · ${kind}`), [each.compensated, each.sent, each.dropped, each.awaitingDecision].map((number) => h("td.number", {}, count(number)))),
+      h(
+        "tr",
+        {},
+        h("td.wide", {}, `${service} · ${kind}`),
+        [each.compensated, each.sent, each.dropped, each.awaitingDecision].map((number) =>
+          h("td.number", {}, count(number)),
+        ),
+      ),
     ),
   );
-  const draw = (items) => table(["Effect", "Status", "Sent → right", ""], items.map((item) => outsideRow(item, repair.id)));
+  const draw = (items) =>
+    table(
+      ["Effect", "Status", "Sent → right", ""],
+      items.map((item) => outsideRow(item, repair.id)),
+    );
   return [
     table(["Kind", "#Compensated", "#Sent anew", "#Never sent", "#For a person"], kinds),
-    filtered({ services: sending, names: (each) => Object.keys(each.outside), noun: "kind", statuses: ["pending", "compensated", ...STATUSES] }, (filter) =>
-      pager((cursor) => get(`repairs/${repair.id}/outside`, { ...filter, cursor, limit: PAGE }), draw, "No outside effect matches."),
+    filtered(
+      {
+        services: sending,
+        names: (each) => Object.keys(each.outside),
+        noun: "kind",
+        statuses: ["pending", "compensated", ...STATUSES],
+      },
+      (filter) =>
+        pager(
+          (cursor) => get(`repairs/${repair.id}/outside`, { ...filter, cursor, limit: PAGE }),
+          draw,
+          "No outside effect matches.",
+        ),
     ),
   ];
 }
 
 export function recordTab({ repair, verdicts }) {
-  const row = (order) => h("tr", {}, h("td", {}, time(order.atMicros)), h("td", {}, order.command), h("td", {}, order.principal), h("td.wide", {}, order.reason));
+  const row = (order) =>
+    h(
+      "tr",
+      {},
+      h("td", {}, time(order.atMicros)),
+      h("td", {}, order.command),
+      h("td", {}, order.principal),
+      h("td.wide", {}, order.reason),
+    );
   return [
     table(["Time", "Order", "By", "Reason"], repair.orders.map(row)),
     verdicts > 0 && h("p", {}, `It carries ${plural(verdicts, "decision")}.`),
-    h("small", {}, "For the whole audit report, run ", h("code", {}, `./unpick export audit ${repair.id}`), "."),
+    h(
+      "small",
+      {},
+      "For the whole audit report, run ",
+      h("code", {}, `./unpick export audit ${repair.id}`),
+      ".",
+    ),
   ];
 }

@@ -21,18 +21,29 @@ export const link = (path, parameters) => `#/${withQuery(path, parameters)}`;
 
 /** With all six digits of the fraction, so that a chosen request is exactly inside a range. */
 export function iso(micros) {
-  return new Date(Math.floor(micros / 1000)).toISOString().replace("Z", `${String(micros % 1000).padStart(3, "0")}Z`);
+  return new Date(Math.floor(micros / 1000))
+    .toISOString()
+    .replace("Z", `${String(micros % 1000).padStart(3, "0")}Z`);
 }
 
 export function duration(micros) {
-  const units = [[86400e6, "d"], [3600e6, "h"], [60e6, "min"], [1e6, "s"]];
+  const units = [
+    [86400e6, "d"],
+    [3600e6, "h"],
+    [60e6, "min"],
+    [1e6, "s"],
+  ];
   const [size, unit] = units.find(([least]) => micros >= least) ?? [1e3, "ms"];
   return `${Number((micros / size).toPrecision(3))} ${unit}`;
 }
 
 /** What a repair is about. */
 export function repairTitle(repair) {
-  const named = (type) => [...new Set(repair.rulings.filter((each) => each["@type"] === type).map((each) => each.principal))];
+  const named = (type) => [
+    ...new Set(
+      repair.rulings.filter((each) => each["@type"] === type).map((each) => each.principal),
+    ),
+  ];
   if (named("Revoke").length > 0) return `Revoke ${named("Revoke").join(", ")}`;
   if (named("Reinstate").length > 0) return `Reinstate ${named("Reinstate").join(", ")}`;
   return repair.orders[0]?.principal.startsWith("$") ? "Follow-up to outside effects" : "Decisions";

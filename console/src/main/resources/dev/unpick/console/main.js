@@ -25,7 +25,9 @@ const PAGES = new Map([
   ["cluster", [clusterPage, "cluster"]],
 ]);
 
-const [main, nav, who, trouble] = ["main", "nav", "#who", "#trouble"].map((name) => document.querySelector(name));
+const [main, nav, who, trouble] = ["main", "nav", "#who", "#trouble"].map((name) =>
+  document.querySelector(name),
+);
 let leaving = new AbortController();
 
 /** What a page can do until the operator leaves it. */
@@ -55,21 +57,43 @@ function signOut(error) {
   session.identity = null;
   nav.hidden = true;
   put(who);
-  const token = h("input", { name: "token", type: "password", required: true, autofocus: true, autocomplete: "off" });
+  const token = h("input", {
+    name: "token",
+    type: "password",
+    required: true,
+    autofocus: true,
+    autocomplete: "off",
+  });
   const signIn = () => {
     session.signIn(token.value.trim());
     return route();
   };
-  const hint = ["Make one with ", h("code", {}, "./unpick token NAME --role operator"), ". It stays in this tab."];
+  const hint = [
+    "Make one with ",
+    h("code", {}, "./unpick token NAME --role operator"),
+    ". It stays in this tab.",
+  ];
   const fields = [field("Token", token, hint), h("button.primary", { type: "submit" }, "Sign in")];
-  put(main, h("div.narrow", {}, card("Sign in", error && problem(error), form("form.stack", signIn, fields))));
+  put(
+    main,
+    h(
+      "div.narrow",
+      {},
+      card("Sign in", error && problem(error), form("form.stack", signIn, fields)),
+    ),
+  );
 }
 
 async function identify() {
   session.identity = await get("whoami");
   nav.hidden = false;
   const { principal, role } = session.identity;
-  put(who, h("small", {}, `Times in ${zone()}`), `${principal} (${role})`, h("button", { onclick: () => signOut() }, "Sign out"));
+  put(
+    who,
+    h("small", {}, `Times in ${zone()}`),
+    `${principal} (${role})`,
+    h("button", { onclick: () => signOut() }, "Sign out"),
+  );
 }
 
 async function route() {
@@ -92,10 +116,19 @@ async function route() {
     document.title = `${main.querySelector("h1")?.textContent ?? "Console"} · Unpick`;
   } catch (error) {
     if (error.status === 401) signOut(error);
-    else if (!signal.aborted) put(main, problem(error), h("p", {}, h("button", { onclick: route }, "Try again")));
+    else if (!signal.aborted)
+      put(main, problem(error), h("p", {}, h("button", { onclick: route }, "Try again")));
   }
 }
 
 addEventListener("hashchange", route);
 if (JSON.rawJSON) route();
-else put(main, problem(new Error("This browser would round the numbers in your data. Use Chrome 114, Firefox 135, Safari 18.4 or later.")));
+else
+  put(
+    main,
+    problem(
+      new Error(
+        "This browser would round the numbers in your data. Use Chrome 114, Firefox 135, Safari 18.4 or later.",
+      ),
+    ),
+  );

@@ -14,34 +14,66 @@ const total = (actions) => actions.undone + actions.reExecuted + actions.awaitin
 
 function apply({ repair, actions, outsideCount }) {
   // A plan follows live traffic, so the limit leaves room for a little growth.
-  const limit = h("input", { name: "limit", type: "number", min: 0, required: true, value: Math.ceil(outsideCount * 1.1) + 10 });
+  const limit = h("input", {
+    name: "limit",
+    type: "number",
+    min: 0,
+    required: true,
+    value: Math.ceil(outsideCount * 1.1) + 10,
+  });
   const body = [
-    h("p", {}, `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`),
+    h(
+      "p",
+      {},
+      `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
+    ),
     field("Most outside effects", limit, "If the repair outgrows this, it pauses and asks again."),
   ];
-  confirmWithReason({ title: `Apply plan ${repair.id}`, body, verb: "Apply", reason: repair.orders[0].reason }, (reason, key) =>
-    post(`repairs/${repair.id}/apply`, { reason, outsideLimit: limit.valueAsNumber }, key),
+  confirmWithReason(
+    { title: `Apply plan ${repair.id}`, body, verb: "Apply", reason: repair.orders[0].reason },
+    (reason, key) =>
+      post(`repairs/${repair.id}/apply`, { reason, outsideLimit: limit.valueAsNumber }, key),
   );
 }
 
 function discard(repair) {
-  const body = h("p", {}, "No data changes, and outside effects that the plan held back are sent. The agent stays blocked until you reinstate it.");
-  confirmWithReason({ title: `Discard plan ${repair.id}`, body, verb: "Discard" }, (reason, key) => post(`repairs/${repair.id}/discard`, { reason }, key));
+  const body = h(
+    "p",
+    {},
+    "No data changes, and outside effects that the plan held back are sent. The agent stays blocked until you reinstate it.",
+  );
+  confirmWithReason({ title: `Discard plan ${repair.id}`, body, verb: "Discard" }, (reason, key) =>
+    post(`repairs/${repair.id}/discard`, { reason }, key),
+  );
 }
 
 function reinstate(principal) {
-  const body = h("p", {}, "This drafts a plan that brings its work back. It is unblocked once you have applied that plan.");
-  confirmWithReason({ title: `Reinstate ${principal}`, body, verb: "Draft the plan" }, async (reason, key) => {
-    location.hash = link("repair", { id: (await post("reinstatements", { principal, reason, apply: false }, key)).id });
-  });
+  const body = h(
+    "p",
+    {},
+    "This drafts a plan that brings its work back. It is unblocked once you have applied that plan.",
+  );
+  confirmWithReason(
+    { title: `Reinstate ${principal}`, body, verb: "Draft the plan" },
+    async (reason, key) => {
+      location.hash = link("repair", {
+        id: (await post("reinstatements", { principal, reason, apply: false }, key)).id,
+      });
+    },
+  );
 }
 
 function commands(state, principals, latest) {
   const button = (tag, label, onclick, disabled) => h(tag, { onclick, disabled }, label);
   if (!session.mayOperate || state === "applying") return null;
-  if (state === "needs-approval") return button("button.primary", "Raise the limit…", () => apply(latest()));
-  if (state === "done" || state === "discarded") return principals.map((name) => button("button", `Reinstate ${name}…`, () => reinstate(name)));
-  return [button("button", "Discard…", () => discard(latest().repair)), button("button.primary", "Apply plan…", () => apply(latest()), state !== "planned")];
+  if (state === "needs-approval")
+    return button("button.primary", "Raise the limit…", () => apply(latest()));
+  if (state === "done" || state === "discarded")
+    return principals.map((name) => button("button", `Reinstate ${name}…`, () => reinstate(name)));
+  return [
+    button("button", "Discard…", () => discard(latest().repair)),
+    button("button.primary", "Apply plan…", () => apply(latest()), state !== "planned"),
+  ];
 }
 
 function story({ repair, actions, outsideCount }) {
@@ -52,7 +84,9 @@ function story({ repair, actions, outsideCount }) {
     case "drafting":
       return "Working out the damage. Nothing has changed.";
     case "planned":
-      return total(actions) === 0 ? "The plan is empty: no retained action is affected." : "The plan is ready, and follows live traffic while you read it. Nothing has changed yet.";
+      return total(actions) === 0
+        ? "The plan is empty: no retained action is affected."
+        : "The plan is ready, and follows live traffic while you read it. Nothing has changed yet.";
     case "applying":
       return "Applying. Everything behind the frontier is final.";
     case "needs-approval":
@@ -67,13 +101,20 @@ function story({ repair, actions, outsideCount }) {
 function warnings(repair) {
   const banner = (text) => h("p.banner.warn", {}, text);
   return [
-    repair.notBlocked.length > 0 && banner(`Not yet blocked in ${repair.notBlocked.join(", ")}. Whatever slips in there is repaired with the rest.`),
-    repair.expiredBeforeMicros > 0 && banner(`History before ${moment(repair.expiredBeforeMicros)} has expired. Anything older is not repaired.`),
+    repair.notBlocked.length > 0 &&
+      banner(
+        `Not yet blocked in ${repair.notBlocked.join(", ")}. Whatever slips in there is repaired with the rest.`,
+      ),
+    repair.expiredBeforeMicros > 0 &&
+      banner(
+        `History before ${moment(repair.expiredBeforeMicros)} has expired. Anything older is not repaired.`,
+      ),
   ];
 }
 
 function tiles({ actions, outsideCount, wouldSucceed }) {
-  const tile = (kind, number, label) => h(`div.tile.${kind}`, {}, h("strong", {}, count(number)), label);
+  const tile = (kind, number, label) =>
+    h(`div.tile.${kind}`, {}, h("strong", {}, count(number)), label);
   return [
     tile("undone", actions.undone, "undone"),
     tile("re-executed", actions.reExecuted, "re-executed"),
@@ -88,13 +129,45 @@ function progress({ repair, services }, began) {
   const end = done ? repair.doneMicros : Math.max(Date.now() * 1000, repair.createdMicros);
   const frontier = done ? end : Math.min(Math.max(repair.frontierMicros, began), end);
   const row = (each) =>
-    h("tr", {}, h("td", {}, each.service), h("td.wide", {}, statusBar(each.actions, each.published)), h("td.number", {}, `${count(each.published)} of ${count(total(each.actions))}`));
+    h(
+      "tr",
+      {},
+      h("td", {}, each.service),
+      h("td.wide", {}, statusBar(each.actions, each.published)),
+      h("td.number", {}, `${count(each.published)} of ${count(total(each.actions))}`),
+    );
   return [
     h("progress", { value: frontier - began, max: end - began || 1, "aria-label": "Frontier" }),
-    h("div.spread", {}, h("small", {}, moment(began)), h("b", {}, done ? "All final" : `${repair.state === "drafting" ? "Drafted" : "Final"} up to ${moment(frontier)}`), h("small", {}, done ? moment(end) : "now")),
+    h(
+      "div.spread",
+      {},
+      h("small", {}, moment(began)),
+      h(
+        "b",
+        {},
+        done
+          ? "All final"
+          : `${repair.state === "drafting" ? "Drafted" : "Final"} up to ${moment(frontier)}`,
+      ),
+      h("small", {}, done ? moment(end) : "now"),
+    ),
     services.length > 0 && table(["Service", "", "#Published"], services.map(row)),
-    !done && repair.holdingUp.length > 0 && h("p.holdup", {}, "Waiting for ", repair.holdingUp.slice(0, 4).map((each) => h("span", {}, h("b", {}, each.partition), ` ${each.why}. `))),
-    repair.fences > 0 && h("small", {}, `Writes to rows under repair were briefly refused ${plural(repair.fences, "time")}.`),
+    !done &&
+      repair.holdingUp.length > 0 &&
+      h(
+        "p.holdup",
+        {},
+        "Waiting for ",
+        repair.holdingUp
+          .slice(0, 4)
+          .map((each) => h("span", {}, h("b", {}, each.partition), ` ${each.why}. `)),
+      ),
+    repair.fences > 0 &&
+      h(
+        "small",
+        {},
+        `Writes to rows under repair were briefly refused ${plural(repair.fences, "time")}.`,
+      ),
   ];
 }
 
@@ -105,10 +178,15 @@ function tabs(page, latest) {
     Examples: () => examplesTab(id, (service) => show("Actions", service)),
     Actions: (service) => actionsTab(latest(), service),
     "Outside effects": () => outsideTab(latest()),
-    Decisions: () => (latest().repair.state === "discarded" ? empty("A discarded plan asks nothing.") : decisionInbox(isPlan(latest().repair) ? id : undefined)),
+    Decisions: () =>
+      latest().repair.state === "discarded"
+        ? empty("A discarded plan asks nothing.")
+        : decisionInbox(isPlan(latest().repair) ? id : undefined),
     Record: () => recordTab(latest()),
   };
-  const buttons = Object.keys(all).map((name) => h("button", { role: "tab", onclick: () => show(name) }, name));
+  const buttons = Object.keys(all).map((name) =>
+    h("button", { role: "tab", onclick: () => show(name) }, name),
+  );
   let current = ["Examples"];
   const show = (name, argument) => {
     current = [name, argument];
@@ -128,14 +206,24 @@ export async function repairPage(page, { id }) {
     details.show(...tab);
     details.scrollIntoView({ behavior: "smooth" });
   };
-  const [state, buttons] = [region("span", badge), region("div.buttons", (...data) => commands(...data, latest))];
-  const [lead, warned, numbers, frontier] = [h("p.lead"), h("div.stack"), h("div.tiles"), h("div.stack")];
+  const [state, buttons] = [
+    region("span", badge),
+    region("div.buttons", (...data) => commands(...data, latest)),
+  ];
+  const [lead, warned, numbers, frontier] = [
+    h("p.lead"),
+    h("div.stack"),
+    h("div.tiles"),
+    h("div.stack"),
+  ];
   const graph = region("div.graph", (...data) => damageGraph(...data, open));
   const progressCard = card("Frontier", frontier);
   const draw = () => {
     const { repair } = summary;
     const principals = [...new Set(revocations(repair).map((ruling) => ruling.principal))];
-    const entries = examples.filter((each) => principals.includes(each.action.principal)).map((each) => each.action.service);
+    const entries = examples
+      .filter((each) => principals.includes(each.action.principal))
+      .map((each) => each.action.service);
     state.show(repair.state);
     buttons.show(repair.state, principals);
     put(lead, story(summary));
@@ -143,7 +231,13 @@ export async function repairPage(page, { id }) {
     put(numbers, tiles(summary));
     graph.show(summary.services, summary.flows, principals, entries);
     progressCard.hidden = ["planned", "waiting", "discarded"].includes(repair.state);
-    put(frontier, progress(summary, Math.min(repair.createdMicros, ...examples.map((each) => each.action.atMicros))));
+    put(
+      frontier,
+      progress(
+        summary,
+        Math.min(repair.createdMicros, ...examples.map((each) => each.action.atMicros)),
+      ),
+    );
   };
   draw();
   details.refresh();
@@ -152,13 +246,30 @@ export async function repairPage(page, { id }) {
     // Examples cost every partition some work, so they are fetched only when the stage changes.
     summary = await get(`repairs/${id}/summary`, { examples: false });
     draw();
-    if (summary.repair.state === before && (examples.length > 0 || total(summary.actions) === 0)) return;
+    if (summary.repair.state === before && (examples.length > 0 || total(summary.actions) === 0))
+      return;
     details.refresh();
     examples = (await get(`repairs/${id}/summary`)).services.flatMap((each) => each.examples);
   });
-  const ranges = revocations(summary.repair).slice(0, 1).map((each) => `${each.sinceMicros > 0 ? `since ${moment(each.sinceMicros)}` : "all its history"}${each.untilMicros < 2 ** 62 ? ` until ${moment(each.untilMicros)}` : ""}`);
+  const ranges = revocations(summary.repair)
+    .slice(0, 1)
+    .map(
+      (each) =>
+        `${each.sinceMicros > 0 ? `since ${moment(each.sinceMicros)}` : "all its history"}${each.untilMicros < 2 ** 62 ? ` until ${moment(each.untilMicros)}` : ""}`,
+    );
   return [
-    h("div.spread", {}, h("div.title", {}, h("h1", {}, repairTitle(summary.repair)), state, h("small", {}, [`Repair ${id}`, ...ranges].join(" · "))), buttons),
+    h(
+      "div.spread",
+      {},
+      h(
+        "div.title",
+        {},
+        h("h1", {}, repairTitle(summary.repair)),
+        state,
+        h("small", {}, [`Repair ${id}`, ...ranges].join(" · ")),
+      ),
+      buttons,
+    ),
     lead,
     warned,
     numbers,

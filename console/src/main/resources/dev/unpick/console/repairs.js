@@ -15,7 +15,11 @@ function row(repair) {
     h("td.number", {}, String(repair.id)),
     h("td", {}, h("a", { href: link("repair", { id: repair.id }) }, repairTitle(repair))),
     h("td", {}, badge(repair.state)),
-    h("td.number", {}, count(sum(handlers, (each) => each.undone + each.reExecuted + each.awaitingDecision))),
+    h(
+      "td.number",
+      {},
+      count(sum(handlers, (each) => each.undone + each.reExecuted + each.awaitingDecision)),
+    ),
     h("td", {}, time(repair.createdMicros)),
     h("td.wide", {}, order && [order.reason, h("small", {}, ` ${order.principal}`)]),
   );
@@ -26,7 +30,12 @@ export function repairsPage() {
     const { repairs: items } = await get("repairs", { before, limit: PAGE });
     return { items, next: items.length === PAGE && items.at(-1).id };
   };
-  const draw = (items) => table(["#No.", "Repair", "State", "#Actions", "Ordered", "Reason"], items.map(row));
-  const none = ["Nothing has been repaired. To start, ", h("a", { href: link("agents") }, "find the agent"), "."];
+  const draw = (items) =>
+    table(["#No.", "Repair", "State", "#Actions", "Ordered", "Reason"], items.map(row));
+  const none = [
+    "Nothing has been repaired. To start, ",
+    h("a", { href: link("agents") }, "find the agent"),
+    ".",
+  ];
   return [h("h1", {}, "Repairs"), h("section.card", {}, pager(load, draw, none))];
 }

@@ -8,29 +8,60 @@ import { actionName, lines, rowLink, value, whyLink, write } from "./values.js";
 const PAGE = 25;
 
 function versionRow({ action, writes, original, repairs }) {
-  const changed = original && JSON.stringify(original.map((each) => each.after)) !== JSON.stringify(writes.map((each) => each.after));
+  const changed =
+    original &&
+    JSON.stringify(original.map((each) => each.after)) !==
+      JSON.stringify(writes.map((each) => each.after));
   const last = repairs.at(-1);
   return h(
     "tr",
     {},
     h("td", {}, time(action.atMicros)),
     h("td", {}, actionName(action)),
-    h("td.wide", {}, lines(writes.map(write)), changed && original.length > 0 && h("div.former", {}, h("small", {}, "First wrote"), lines(original.map(write)))),
-    h("td", {}, repairs.map((mark) => h("a.quiet", { href: link("repair", { id: mark.repair }) }, badge(mark.status, `${words(mark.status)} in repair ${mark.repair}`)))),
+    h(
+      "td.wide",
+      {},
+      lines(writes.map(write)),
+      changed &&
+        original.length > 0 &&
+        h("div.former", {}, h("small", {}, "First wrote"), lines(original.map(write))),
+    ),
+    h(
+      "td",
+      {},
+      repairs.map((mark) =>
+        h(
+          "a.quiet",
+          { href: link("repair", { id: mark.repair }) },
+          badge(mark.status, `${words(mark.status)} in repair ${mark.repair}`),
+        ),
+      ),
+    ),
     h("td", {}, last && whyLink(action.id, last.repair)),
   );
 }
 
 function listing({ service, table: name, key, field }) {
   if (key) {
-    const load = (cursor) => get("cells/history", { service, table: name, key, field, cursor, limit: PAGE });
-    const draw = (items) => table(["Time", "Action", "Writes", "Repairs", ""], items.map(versionRow));
-    return card(`History of ${name} ${key} ${field ?? ""}`, pager(load, draw, "No retained action wrote this. Check the key."));
+    const load = (cursor) =>
+      get("cells/history", { service, table: name, key, field, cursor, limit: PAGE });
+    const draw = (items) =>
+      table(["Time", "Action", "Writes", "Repairs", ""], items.map(versionRow));
+    return card(
+      `History of ${name} ${key} ${field ?? ""}`,
+      pager(load, draw, "No retained action wrote this. Check the key."),
+    );
   }
   const load = (cursor) => get("export/rows", { service, table: name, cursor, limit: PAGE });
   const draw = (items) => {
     const fields = [...new Set(items.flatMap((row) => Object.keys(row.fields)))];
-    const row = (each) => h("tr", {}, h("td", {}, rowLink(`${service}.${name}`, each.key)), fields.map((column) => h("td", {}, value(each.fields[column]))));
+    const row = (each) =>
+      h(
+        "tr",
+        {},
+        h("td", {}, rowLink(`${service}.${name}`, each.key)),
+        fields.map((column) => h("td", {}, value(each.fields[column]))),
+      );
     return table(["Row", ...fields], items.map(row));
   };
   return card(`Rows of ${service}.${name}`, pager(load, draw, "The table is empty."));
@@ -38,16 +69,36 @@ function listing({ service, table: name, key, field }) {
 
 export async function rowsPage(page, cell) {
   const { services } = await get("schema");
-  const tables = new Map(services.flatMap((service) => service.tables.map((each) => [`${service.name}.${each.name}`, each])));
+  const tables = new Map(
+    services.flatMap((service) =>
+      service.tables.map((each) => [`${service.name}.${each.name}`, each]),
+    ),
+  );
   const fields = h("span");
   const listFields = () =>
-    put(fields, select({ "aria-label": "field" }, [["", "Every field"], ...tables.get(chosen.value).fields.map((each) => each.name)], cell.field));
-  const chosen = select({ "aria-label": "table", onchange: listFields }, [...tables.keys()], `${cell.service}.${cell.table}`);
+    put(
+      fields,
+      select(
+        { "aria-label": "field" },
+        [["", "Every field"], ...tables.get(chosen.value).fields.map((each) => each.name)],
+        cell.field,
+      ),
+    );
+  const chosen = select(
+    { "aria-label": "table", onchange: listFields },
+    [...tables.keys()],
+    `${cell.service}.${cell.table}`,
+  );
   const key = h("input", { name: "key", placeholder: "Key, or empty to browse", value: cell.key });
   listFields();
   const show = () => {
     const [service, name] = chosen.value.split(".");
-    location.hash = link("rows", { service, table: name, key: key.value, field: fields.firstChild.value });
+    location.hash = link("rows", {
+      service,
+      table: name,
+      key: key.value,
+      field: fields.firstChild.value,
+    });
   };
   return [
     h("h1", {}, "Rows"),

@@ -11,65 +11,115 @@ export function value(json, tag = "span") {
   if (json === undefined) return h(`${tag}.value.absent`, {}, "nothing");
   const text = JSON.stringify(json);
   const long = text.length > LONGEST;
-  return h(`${tag}.value`, { title: long && text.slice(0, 4000) }, long ? `${text.slice(0, LONGEST)}…` : text);
+  return h(
+    `${tag}.value`,
+    { title: long && text.slice(0, 4000) },
+    long ? `${text.slice(0, LONGEST)}…` : text,
+  );
 }
 
 /** A document's leaves, as pairs of a path and a value. */
 export function leaves(json, path = []) {
-  return isObject(json) ? Object.entries(json).flatMap(([name, inner]) => leaves(inner, [...path, name])) : [[path, json]];
+  return isObject(json)
+    ? Object.entries(json).flatMap(([name, inner]) => leaves(inner, [...path, name]))
+    : [[path, json]];
 }
 
-const line = (name, ...values) => h("div.change", {}, h("span.name", {}, name), h("span.values", {}, values));
+const line = (name, ...values) =>
+  h("div.change", {}, h("span.name", {}, name), h("span.values", {}, values));
 const arrow = (before, after) => [before, h("span.arrow", { "aria-label": "becomes" }, "→"), after];
 
 export function rowLink(qualifiedTable, key, field) {
   const [service, table] = qualifiedTable.split(".");
-  return h("a.quiet", { href: link("rows", { service, table, key, field }), title: "History" }, `${table} ${key}`, field && h("b", {}, ` ${field}`));
+  return h(
+    "a.quiet",
+    { href: link("rows", { service, table, key, field }), title: "History" },
+    `${table} ${key}`,
+    field && h("b", {}, ` ${field}`),
+  );
 }
 
 function cellValue(change, json, tag) {
   if (json?.unknown) return h(`${tag}.value.word`, {}, "its earlier value");
   if (change.field === "$exists") return h(`${tag}.value.word`, {}, json ? "exists" : "no row");
-  if (change.delta) return h(`${tag}.value`, {}, `${json < 0 ? "" : "+"}${JSON.stringify(json ?? 0)}`);
+  if (change.delta)
+    return h(`${tag}.value`, {}, `${json < 0 ? "" : "+"}${JSON.stringify(json ?? 0)}`);
   return value(json, tag);
 }
 
-const cellName = (change) => rowLink(change.table, change.key, change.field === "$exists" ? null : change.field);
+const cellName = (change) =>
+  rowLink(change.table, change.key, change.field === "$exists" ? null : change.field);
 
 /** A wrong value and the right one. */
 export function correction(change) {
-  return line(cellName(change), arrow(cellValue(change, change.before, "del"), cellValue(change, change.after, "ins")));
+  return line(
+    cellName(change),
+    arrow(cellValue(change, change.before, "del"), cellValue(change, change.after, "ins")),
+  );
 }
 
 /** An ordinary write, which passes no judgement on either value. */
 export function write(change) {
   const after = cellValue(change, change.after, "strong");
-  return line(cellName(change), change.delta || change.before === undefined ? after : arrow(cellValue(change, change.before, "span"), after));
+  return line(
+    cellName(change),
+    change.delta || change.before === undefined
+      ? after
+      : arrow(cellValue(change, change.before, "span"), after),
+  );
 }
 
-export const member = (each) => line(["input ", h("b", {}, each.name)], arrow(value(each.before, "del"), value(each.after, "ins")));
+export const member = (each) =>
+  line(
+    ["input ", h("b", {}, each.name)],
+    arrow(value(each.before, "del"), value(each.after, "ins")),
+  );
 
 /** The members in which two payloads differ, or the one payload that there is. */
 export function payloads(before, after) {
-  const sides = [before, after].map((side) => new Map(side === undefined ? [] : leaves(side).map(([path, leaf]) => [path.join("."), leaf])));
+  const sides = [before, after].map(
+    (side) =>
+      new Map(side === undefined ? [] : leaves(side).map(([path, leaf]) => [path.join("."), leaf])),
+  );
   const names = [...new Set(sides.flatMap((side) => [...side.keys()]))];
-  const differing = names.filter((name) => JSON.stringify(sides[0].get(name)) !== JSON.stringify(sides[1].get(name)));
+  const differing = names.filter(
+    (name) => JSON.stringify(sides[0].get(name)) !== JSON.stringify(sides[1].get(name)),
+  );
   return differing.map((name) => {
     const [wrong, right] = [value(sides[0].get(name), "del"), value(sides[1].get(name), "ins")];
-    return line(h("b", {}, name), before === undefined ? right : after === undefined ? wrong : arrow(wrong, right));
+    return line(
+      h("b", {}, name),
+      before === undefined ? right : after === undefined ? wrong : arrow(wrong, right),
+    );
   });
 }
 
 function message(kind, each) {
-  const fate = each.before === undefined ? "is new" : each.after === undefined ? "is withdrawn" : "is corrected";
-  const summary = h("summary", {}, `${kind} `, h("b", {}, each.name), ` for ${each.reference} ${fate}`);
+  const fate =
+    each.before === undefined
+      ? "is new"
+      : each.after === undefined
+        ? "is withdrawn"
+        : "is corrected";
+  const summary = h(
+    "summary",
+    {},
+    `${kind} `,
+    h("b", {}, each.name),
+    ` for ${each.reference} ${fate}`,
+  );
   return h("details.message", {}, summary, payloads(each.before, each.after));
 }
 
 /** Folds a long list of lines. */
 export function lines(all) {
   const more = all.slice(MOST_LINES);
-  return h("div.changes", {}, all.slice(0, MOST_LINES), more.length > 0 && h("details", {}, h("summary", {}, `${more.length} more`), more));
+  return h(
+    "div.changes",
+    {},
+    all.slice(0, MOST_LINES),
+    more.length > 0 && h("details", {}, h("summary", {}, `${more.length} more`), more),
+  );
 }
 
 export function diff(difference) {
@@ -78,7 +128,11 @@ export function diff(difference) {
     ...difference.outside.map((each) => message("outside effect", each)),
     ...difference.calls.map((each) => message("call", each)),
   ];
-  return all.length > 0 ? lines(all) : difference.input.length > 0 ? lines(difference.input.map(member)) : h("small", {}, "It comes out the same.");
+  return all.length > 0
+    ? lines(all)
+    : difference.input.length > 0
+      ? lines(difference.input.map(member))
+      : h("small", {}, "It comes out the same.");
 }
 
 export const handlerName = (handler) => (handler === "$edit" ? "direct edit" : handler);
@@ -87,9 +141,22 @@ export function actionName(action) {
   return h(
     "span.action",
     {},
-    h("a", { href: link("action", { id: action.id }) }, `${action.service} · ${handlerName(action.handler)}`),
-    h("small", {}, action.key, action.principal && [" by ", h("a.quiet", { href: link("agent", { name: action.principal }) }, action.principal)]),
+    h(
+      "a",
+      { href: link("action", { id: action.id }) },
+      `${action.service} · ${handlerName(action.handler)}`,
+    ),
+    h(
+      "small",
+      {},
+      action.key,
+      action.principal && [
+        " by ",
+        h("a.quiet", { href: link("agent", { name: action.principal }) }, action.principal),
+      ],
+    ),
   );
 }
 
-export const whyLink = (action, repair) => h("a.why", { href: link("why", { action, repair }) }, "Why?");
+export const whyLink = (action, repair) =>
+  h("a.why", { href: link("why", { action, repair }) }, "Why?");

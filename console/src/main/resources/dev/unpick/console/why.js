@@ -14,20 +14,45 @@ function step({ affected, because, read }) {
     h(
       "div.card",
       {},
-      h("div.spread", {}, actionName(affected.action), h("div.title", {}, h("small", {}, time(affected.action.atMicros)), statusOf(affected))),
+      h(
+        "div.spread",
+        {},
+        actionName(affected.action),
+        h("div.title", {}, h("small", {}, time(affected.action.atMicros)), statusOf(affected)),
+      ),
       affected.note ? h("p.note", {}, affected.note) : diff(affected.diff),
     ),
   );
 }
 
 export async function whyPage(page, { action, ...question }) {
-  const why = await get(action ? `actions/${encodeURIComponent(action)}/why` : "cells/why", question);
-  const earlier = why.next && h("a", { href: link("why", { action: why.next, repair: why.repair }) }, " Show the steps before these.");
+  const why = await get(
+    action ? `actions/${encodeURIComponent(action)}/why` : "cells/why",
+    question,
+  );
+  const earlier =
+    why.next &&
+    h(
+      "a",
+      { href: link("why", { action: why.next, repair: why.repair }) },
+      " Show the steps before these.",
+    );
   return h(
     "div.medium.stack",
     {},
     h("h1", {}, "Why was this repaired?"),
-    h("p.lead", {}, "From the ruling in ", h("a", { href: link("repair", { id: why.repair }) }, `repair ${why.repair}`), " down to what you asked about."),
-    h("ol.path", {}, h("li.ruling", {}, h("div.card", {}, why.ruling, earlier)), why.steps.toReversed().map(step)),
+    h(
+      "p.lead",
+      {},
+      "From the ruling in ",
+      h("a", { href: link("repair", { id: why.repair }) }, `repair ${why.repair}`),
+      " down to what you asked about.",
+    ),
+    h(
+      "ol.path",
+      {},
+      h("li.ruling", {}, h("div.card", {}, why.ruling, earlier)),
+      why.steps.toReversed().map(step),
+    ),
   );
 }
