@@ -1,0 +1,171 @@
+package dev.unpick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.Request;
+import dev.unpick.client.Session;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.console.ConsoleFiles;
+import dev.unpick.model.Json;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.auth.Scope;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console in a real browser, and its routes, on a real node. */
+class ConsoleTest {
+  private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+  private static ObjectNode json(String text) {
+    return Json.read(text, ObjectNode.class);
+  }
+
+  /** The pricer sets a good price and then a bad one. Two quotes follow, and a note on each. */
+  private static void badNight(ShopCluster shop, UnpickClient client) {
+    String pricer = shop.token("pricer", Role.AGENT);
+    client.write(pricer, Request.insert("shop", "items", "tea", json("{\"price\":1.10}"))).join();
+    client.write(pricer, Request.set("shop", "items", "tea", json("{\"price\":99.00}"))).join();
+    for (int id : List.of(1, 2)) {
+      client
+          .write(
+              shop.token("buyer", Role.AGENT),
+              Request.invoke(Shop.QUOTE, new Shop.Quote(id, "tea")))
+          .join();
+      Session staff = client.session(shop.token("staff-" + id, Role.STAFF));
+      staff.get(Request.get("sales", "quotes", Integer.toString(id), "amount")).join();
+      staff
+          .write(
+              Request.insert(
+                  "shop",
+                  "items",
+                  "memo-" + id,
+                  Json.MAPPER.createObjectNode().put("note", MARKUP)))
+          .join();
+    }
+  }
+
+  @Test
+  void anOperatorHandlesABadNightFromSignInToTheLastDecision(@TempDir Path folder)
+      throws Exception {
+    try (var browser = new Browser();
+        var shop = new ShopCluster(folder, 1, "").start();
+        var client = shop.client()) {
+      badNight(shop, client);
+      browser.open(shop.cluster.urls().getFirst());
+      browser.type("token", shop.token("olga", Role.OPERATOR));
+      browser.click("Sign in");
+
+      browser.click("pricer");
+      browser.sees("2 requests");
+      browser.clickInRow("99.00", "Wrong from here");
+      browser.type("reason", "prices are off");
+      browser.click("Block it and draft a plan");
+      browser.sees(
+          "The plan is ready", "1 undone", "2 re-executed", "2 for a person", "amount 99.00→1.10");
+      assertThat(browser.count(".graph .node")).isEqualTo(3);
+
+      browser.click("Apply plan…");
+      browser.click("Apply");
+      browser.sees("Every stored value was right", "All final");
+      browser.clickInRow("sales · quote", "Why?");
+      browser.sees("olga revoked pricer: prices are off", "items tea price 99.00→1.10");
+
+      browser.click("Decisions");
+      browser.sees("Made after reading sales.quotes.amount", MARKUP);
+      assertThat(browser.count("main img")).isZero();
+      browser.click("Replace all 2…");
+      browser.type("fields.note", "cheap after all");
+      browser.type("reason", "the notes were about the price");
+      browser.click("Decide");
+      browser.sees("Decided 2.", "Nothing awaits a decision");
+
+      browser.click("Rows");
+      browser.click("Show");
+      browser.sees("cheap after all");
+      browser.click("items tea");
+      browser.sees("undone in repair 1");
+      browser.click("Cluster");
+      browser.sees("Every partition has a leader");
+
+      assertThat(browser.complaints()).isEmpty();
+      String admin = shop.token("admin", Role.OPERATOR);
+      assertThat(client.get(admin, Request.get("sales", "quotes", "1")).join().fields())
+          .hasToString("{\"amount\":1.10}");
+      assertThat(client.get(admin, Request.get("shop", "items", "memo-2", "note")).join().fields())
+          .hasToString("{\"note\":\"cheap after all\"}");
+    }
+  }
+
+  @Test
+  void mistakesAreNamedAndEachRoleGetsOnlyItsOwn(@TempDir Path folder) throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "").start();
+        var client = shop.client()) {
+      badNight(shop, client);
+      String admin = shop.token("admin", Role.OPERATOR);
+      client
+          .operator(admin)
+          .revoke(new Orders.Revoke(List.of(Orders.Target.of("buyer")), "a test", false))
+          .join();
+      String tea = "service=shop&table=items&key=tea";
+      var mistakes =
+          Map.of(
+              "/v1/repairs/1/effects?limit=0",
+              "400 limit must be from 1",
+              "/v1/repairs/1/effects?status=gone",
+              "400 status must be one of",
+              "/v1/repairs/1/outside?service=nope",
+              "400 There is no service nope",
+              "/v1/repairs/9/summary",
+              "404 There is no repair 9",
+              "/v1/actions/what",
+              "400 \"what\" is not an action id",
+              "/v1/actions/99-1/why",
+              "404 There is no action 99-1",
+              "/v1/cells/history?service=shop&table=items",
+              "400 key is missing",
+              "/v1/cells/why?" + tea,
+              "404 No published repair has changed shop.items tea",
+              "/v1/decisions?group=notes",
+              "400 \"notes\" is not the id of a group",
+              "/v1/principals/activity?principal=a&sinceMicros=2&untilMicros=1",
+              "400 since must be before until");
+      for (var mistake : mistakes.entrySet()) {
+        assertThat(refusal(shop.send(admin, "GET", mistake.getKey(), "")))
+            .startsWith(mistake.getValue());
+      }
+
+      String clerk =
+          shop.token(
+              Identity.of("clerk", Role.STAFF, Duration.ofHours(1))
+                  .withScope(Scope.parse("sales:write")));
+      for (String path :
+          List.of(
+              "/v1/cells/history?" + tea,
+              "/v1/export/rows?" + tea,
+              "/v1/decisions/groups?plan=1")) {
+        assertThat(refusal(shop.send(clerk, "GET", path, ""))).startsWith("403");
+      }
+      assertThat(shop.send(clerk, "GET", "/v1/export/rows?service=sales&table=quotes", "").body())
+          .contains("99.00");
+      assertThat(shop.send(null, "GET", "/console/ConsoleFiles.class", "").statusCode())
+          .isEqualTo(404);
+      assertThat(
+              shop.send(null, "GET", "/console/", "")
+                  .headers()
+                  .firstValue("Content-Security-Policy"))
+          .contains(ConsoleFiles.CONTENT_SECURITY_POLICY);
+    }
+  }
+
+  private static String refusal(HttpResponse<String> response) {
+    return response.statusCode() + " " + json(response.body()).path("detail").asText();
+  }
+}
