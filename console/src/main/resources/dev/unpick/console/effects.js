@@ -191,7 +191,7 @@ export function recordTab({ repair, verdicts }) {
       "small",
       {},
       "For the whole audit report, run ",
-      h("code", {}, `./unpick export audit ${repair.id}`),
+      h("code", {}, `./unpick export audit ${repair.id} audit.jsonl`),
       ".",
     ),
   ];

@@ -4,7 +4,7 @@ import { get, post, session } from "./api.js";
 import { decisionInbox } from "./decisions.js";
 import { card, confirmWithReason, empty, field, h, put, region, table } from "./dom.js";
 import { actionsTab, examplesTab, outsideTab, recordTab } from "./effects.js";
-import { badge, count, duration, link, moment, plural, repairTitle } from "./format.js";
+import { badge, count, duration, link, moment, plural, repairTitle, words } from "./format.js";
 import { damageGraph, statusBar } from "./graph.js";
 import { liveTraffic } from "./live.js";
 
@@ -171,7 +171,13 @@ function progress({ repair, services }, began) {
   ];
 }
 
-function tabs(page, latest) {
+function compensations(counts) {
+  const row = ({ service, kind, statuses }) =>
+    h("tr", {}, h("td", {}, `${service} · ${kind}`), h("td.wide", {}, h("div.chips", {}, Object.entries(statuses).map(([status, number]) => badge(status, `${count(number)} ${words(status)}`)))));
+  return counts.length > 0 && h("div.outside-counts", {}, table(["Outside", ""], counts.map(row)));
+}
+
+function tabs(latest) {
   const body = h("div.tab-body");
   const id = latest().repair.id;
   const all = {
@@ -201,7 +207,7 @@ export async function repairPage(page, { id }) {
   let summary = await get(`repairs/${id}/summary`);
   let examples = summary.services.flatMap((each) => each.examples);
   const latest = () => summary;
-  const details = tabs(page, latest);
+  const details = tabs(latest);
   const open = (...tab) => {
     details.show(...tab);
     details.scrollIntoView({ behavior: "smooth" });
@@ -217,7 +223,8 @@ export async function repairPage(page, { id }) {
     h("div.stack"),
   ];
   const graph = region("div.graph", (...data) => damageGraph(...data, open));
-  const progressCard = card("Frontier", frontier);
+  const outside = region("div", compensations);
+const progressCard = card("Progress", frontier, outside);
   const draw = () => {
     const { repair } = summary;
     const principals = [...new Set(revocations(repair).map((ruling) => ruling.principal))];
@@ -251,7 +258,10 @@ export async function repairPage(page, { id }) {
     details.refresh();
     examples = (await get(`repairs/${id}/summary`)).services.flatMap((each) => each.examples);
   });
-  const ranges = revocations(summary.repair)
+  page.every(1000, async () => {
+  if (summary.published > 0) outside.show(await get(`repairs/${id}/outside/counts`));
+});
+const ranges = revocations(summary.repair)
     .slice(0, 1)
     .map(
       (each) =>
