@@ -28,6 +28,7 @@
     <errorprone.version>2.53.0</errorprone.version>
     <nullaway.version>0.14.4</nullaway.version>
     <gjf.version>1.37.0</gjf.version>
+    <errorprone.source>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone.source>
     <format>check</format>
   </properties>
   <dependencyManagement><dependencies>
@@ -57,7 +58,6 @@
         <compilerArgs>
           <arg>-Xlint:all,-processing,-classfile</arg><arg>-Werror</arg>
           <arg>-XDcompilePolicy=simple</arg><arg>--should-stop=ifError=FLOW</arg>
-          <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</arg>
           <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
           <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
           <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>
@@ -73,7 +73,16 @@
           <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>${errorprone.version}</version></path>
           <path><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>${nullaway.version}</version></path>
         </annotationProcessorPaths>
-      </configuration></plugin>
+      </configuration>
+      <!-- Error Prone lints everything. NullAway checks the source alone: tests need no annotations. -->
+      <executions>
+        <execution><id>default-compile</id><configuration><compilerArgs combine.children="append">
+          <arg>${errorprone.source}</arg>
+        </compilerArgs></configuration></execution>
+        <execution><id>default-testCompile</id><configuration><compilerArgs combine.children="append">
+          <arg>-Xplugin:ErrorProne -Xep:NullAway:OFF</arg>
+        </compilerArgs></configuration></execution>
+      </executions></plugin>
     <plugin><artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version>
       <configuration><argLine>--enable-native-access=ALL-UNNAMED</argLine></configuration></plugin>
     <!-- Formatter runs on the toolchain JDK; fix with: mvn -N validate -Dformat=fix -->
@@ -99,7 +108,8 @@
       <properties><maven.test.skip>true</maven.test.skip><exec.skip>true</exec.skip></properties>
       <build><directory>${project.basedir}/target/quick</directory><plugins>
         <plugin><artifactId>maven-compiler-plugin</artifactId>
-          <configuration combine.self="override"><proc>none</proc></configuration></plugin>
+          <configuration combine.self="override"><proc>none</proc></configuration>
+          <executions><execution><id>default-compile</id><configuration combine.self="override"><proc>none</proc></configuration></execution></executions></plugin>
       </plugins></build></profile>
   </profiles>
 </project>

@@ -1,0 +1,57 @@
+package dev.unpick.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.codec.Keys;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PositionTest {
+  private final Position parent = Position.live(100, 2);
+
+  @Test
+  void aNewCallRunsAfterItsParentAndBeforeAnythingElse() {
+    Position first = parent.child(0, 99, null);
+    Position second = parent.child(1, 5, null);
+    assertThat(
+            List.of(
+                parent,
+                first,
+                second,
+                Position.live(100, 3),
+                Position.after(100),
+                Position.live(101, 1)))
+        .isSorted();
+  }
+
+  @Test
+  void aGrandchildDoesNotOvertakeItsParentsSiblings() {
+    assertThat(parent.child(0, 1, null).child(0, 1, null)).isGreaterThan(parent.child(9, 1, null));
+  }
+
+  @Test
+  void callsBehindOnePredecessorKeepTheirParentsOrder() {
+    Position predecessor = Position.live(500, 2);
+    assertThat(
+            List.of(
+                predecessor,
+                parent.child(3, 7, predecessor),
+                parent.child(0, 1, null).child(0, 7, predecessor),
+                Position.live(101, 2).child(0, 7, predecessor),
+                predecessor.child(0, 7, predecessor),
+                Position.live(501, 1)))
+        .isSorted();
+  }
+
+  @Test
+  void theDeepestPositionIsSmallAndSurvivesTextAndKeys() {
+    Position deepest = parent;
+    for (int depth = 1; depth <= Limits.REPLAY_DEPTH; depth++) {
+      deepest = deepest.child(depth, -depth, Position.live(1000L * depth, 1));
+    }
+    assertThat(Keys.of(deepest)).hasSizeLessThan(700);
+    assertThat(Keys.position(Keys.of(deepest))).isEqualTo(deepest);
+    assertThat(ActionId.parse(new ActionId(4, deepest).toString()))
+        .isEqualTo(new ActionId(4, deepest));
+  }
+}
