@@ -70,7 +70,8 @@ public final class ChangeText {
 
   /** Cells first, since those are what an operator knows. */
   public static List<String> diff(Diff diff, int most) {
-    var lines = new ArrayList<>(changes(diff.cells()));
+    var lines = new ArrayList<String>();
+    diff.cells().forEach(cell -> lines.add(change(cell)));
     diff.outside().forEach(effect -> lines.add(message("effect", effect)));
     diff.calls().forEach(call -> lines.add(message("call", call)));
     diff.input().forEach(member -> lines.add(member(member)));
@@ -82,8 +83,12 @@ public final class ChangeText {
     return lines;
   }
 
-  public static List<String> changes(List<Change> changes) {
-    return changes.stream().map(ChangeText::change).toList();
+  /** One run's write, which unlike a repair's change has only one amount for an add. */
+  public static String write(Change write) {
+    return write.delta()
+        ? "%s %s %s: adds %s"
+            .formatted(write.table(), write.key(), write.field(), amount(write.after()))
+        : change(write);
   }
 
   public static String change(Change change) {

@@ -12,10 +12,11 @@ final class HistoryText {
   private HistoryText() {}
 
   static String version(Version version) {
-    var lines = new ArrayList<>(ChangeText.changes(version.writes()));
+    var lines = new ArrayList<String>();
+    version.writes().forEach(write -> lines.add(ChangeText.write(write)));
     version.repairs().forEach(mark -> lines.add("repair " + mark.repair() + ": " + mark.status()));
     if (version.original() != null) {
-      ChangeText.changes(version.original()).forEach(line -> lines.add("at first: " + line));
+      version.original().forEach(write -> lines.add("at first: " + ChangeText.write(write)));
     }
     return ChangeText.block(ChangeText.label(version.action()), lines);
   }
@@ -55,7 +56,7 @@ final class HistoryText {
                   read.key(),
                   read.fields() == null ? "no row" : Words.value(read.fields())));
     }
-    run.writes().forEach(write -> lines.add("wrote " + ChangeText.change(write)));
+    run.writes().forEach(write -> lines.add("wrote " + ChangeText.write(write)));
     run.calls().forEach(call -> lines.add(sent("called", call)));
     run.outside().forEach(effect -> lines.add(sent("requested", effect)));
     return ChangeText.block((heading + ": " + run.outcome() + " " + run.answer()).strip(), lines);

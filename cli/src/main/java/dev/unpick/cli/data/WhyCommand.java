@@ -29,16 +29,17 @@ public final class WhyCommand extends ConnectedCommand {
     Inspector inspector = connection.inspector();
     Why why =
         subject.ask(action -> inspector.why(action, repair), cell -> inspector.why(cell, repair));
-    for (Why.Step step : why.steps()) {
-      terminal.say(ChangeText.affected(step.affected(), LINES_PER_STEP));
-      terminal.say("  because " + step.because());
-      if (step.read() != null) {
-        terminal.say("    " + ChangeText.change(step.read()));
-      }
-    }
     terminal.say(why.ruling());
     if (why.next() != null) {
-      terminal.say("The path goes on: unpick why " + why.next() + " --repair " + why.repair());
+      terminal.say(
+          "For the steps before these: unpick why " + why.next() + " --repair " + why.repair());
+    }
+    for (Why.Step step : why.steps().reversed()) {
+      terminal.say("  | " + step.because());
+      if (step.read() != null) {
+        terminal.say("  | " + ChangeText.change(step.read()));
+      }
+      terminal.say("  v\n" + ChangeText.affected(step.affected(), LINES_PER_STEP));
     }
     return why;
   }
