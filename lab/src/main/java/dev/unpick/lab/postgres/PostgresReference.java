@@ -21,12 +21,14 @@ public record PostgresReference(Commits commits, int connections, Duration trial
   private static final double MAX_P99_MS = 50;
   private static final long FIRST_RATE_PER_CORE = 2000;
   private static final long LEAST_RATE = 100;
+  private static final int ATTEMPTS = 2;
   private static final double PRECISION = 1.07;
 
   /** With the settings that measured fastest. */
   public static PostgresReference tuned(Duration trialLength) {
-    return new PostgresReference(
-        Commits.GROUPED, Math.min(Runtime.getRuntime().availableProcessors(), 256), trialLength);
+    // Beyond a dozen, backends queue for the locks on the log, and the rate falls.
+    int connections = Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 12);
+    return new PostgresReference(Commits.GROUPED, connections, trialLength);
   }
 
   public static boolean isInstalled() {
@@ -55,9 +57,7 @@ public record PostgresReference(Commits commits, int connections, Duration trial
       long missed = Long.MAX_VALUE;
       long rate = FIRST_RATE_PER_CORE * Runtime.getRuntime().availableProcessors();
       while (missed > PRECISION * held && rate >= LEAST_RATE) {
-        double p99Ms = measure(servers, database, rate);
-        progress.accept("PostgreSQL at %,d writes/s: p99 %.1f ms".formatted(rate, p99Ms));
-        if (p99Ms <= MAX_P99_MS) {
+        if (holds(servers, database, rate, progress)) {
           held = rate;
         } else {
           missed = rate;
@@ -68,6 +68,20 @@ public record PostgresReference(Commits commits, int connections, Duration trial
     } catch (SQLException | ExecutionException e) {
       throw new IOException("The PostgreSQL reference failed: " + e.getMessage(), e);
     }
+  }
+
+  /** One hiccup of the machine must not cap the reference, so a miss gets another attempt. */
+  private boolean holds(Servers servers, Database database, long rate, Consumer<String> progress)
+      throws SQLException, InterruptedException, ExecutionException {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      double p99Ms = measure(servers, database, rate);
+      String outcome = Double.isFinite(p99Ms) ? "p99 %.1f ms".formatted(p99Ms) : "fell behind";
+      progress.accept("PostgreSQL at %,d writes/s: %s".formatted(rate, outcome));
+      if (p99Ms <= MAX_P99_MS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private double measure(Servers servers, Database database, long rate)
