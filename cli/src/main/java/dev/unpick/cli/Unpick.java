@@ -24,6 +24,7 @@ import dev.unpick.cli.repair.RevokeCommand;
 import dev.unpick.cli.transfer.ExportCommand;
 import dev.unpick.cli.transfer.ImportCommand;
 import dev.unpick.lab.LabCommand;
+import dev.unpick.lab.demo.DemoCommand;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Function;
@@ -43,6 +44,7 @@ import picocli.CommandLine.TypeConversionException;
     usageHelpAutoWidth = true,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
       StatusCommand.class,

@@ -1,5 +1,6 @@
 package dev.unpick.lab;
 
+import dev.unpick.lab.bench.BenchCommand;
 import dev.unpick.lab.postgres.PostgresCommand;
 import dev.unpick.lab.simulate.SimulateCommand;
 import picocli.CommandLine.Command;
@@ -8,5 +9,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "lab",
     description = "Benchmarks, fault runs and the simulator.",
-    subcommands = {SimulateCommand.class, PostgresCommand.class})
+    subcommands = {BenchCommand.class, SimulateCommand.class, PostgresCommand.class})
 public final class LabCommand {}

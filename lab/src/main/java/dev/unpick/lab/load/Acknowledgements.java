@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /**
  * Issues idempotency keys, and remembers which action each one was acknowledged as, in 12 bytes a
@@ -65,12 +66,13 @@ public final class Acknowledgements {
     return acknowledged.sum();
   }
 
-  /** Call it once all traffic has ended. The stores are by partition. */
-  public Audit audit(Map<Integer, ? extends Store> stores) {
+  /** Call it once all traffic has ended. The stores are those of the partitions, from 1 on. */
+  public Audit audit(List<? extends Store> stores) {
     var found = new LongAdder();
     var doubled = new LongAdder();
-    stores.entrySet().parallelStream()
-        .forEach(entry -> audit(entry.getKey(), new Archive(entry.getValue()), found, doubled));
+    IntStream.range(0, stores.size())
+        .parallel()
+        .forEach(index -> audit(index + 1, new Archive(stores.get(index)), found, doubled));
     return new Audit(count(), count() - found.sum(), doubled.sum());
   }
 

@@ -8,13 +8,13 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface Gateway {
   /** Performs a task, retrying for as long as that makes sense. */
-  CompletableFuture<Outcome> perform(Task task, String idempotencyKey);
+  CompletableFuture<Result> perform(Task task, String idempotencyKey);
 
   /** How a task ended. */
-  sealed interface Outcome {}
+  sealed interface Result {}
 
-  record Saved(ActionId action) implements Outcome {}
+  record Saved(ActionId action) implements Result {}
 
   /** With a retryable problem, the client gave up, and the write may or may not have been saved. */
-  record Refused(Problem problem, String detail) implements Outcome {}
+  record Refused(Problem problem, String detail) implements Result {}
 }

@@ -30,7 +30,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
   private final List<Thread> senders = new ArrayList<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-  private volatile boolean stopping;
+  private volatile long endMicros = Long.MAX_VALUE;
 
   /** To watch each task and its outcome, wrap the gateway. */
   public LoadGenerator(Gateway gateway, Acknowledgements acknowledgements) {
@@ -52,6 +52,22 @@ public final class LoadGenerator implements AutoCloseable {
     return this;
   }
 
+  /** Sends exactly what is due in a span, and waits for every answer. */
+  public LoadGenerator play(Schedule schedule, Span span, int threads) {
+    endMicros = span.toMicros();
+    start(schedule, span.fromMicros(), threads);
+    parkUntil(span.toMicros());
+    close();
+    return this;
+  }
+
+  /** Returns once the wall clock has reached a time. */
+  public static void parkUntil(long micros) {
+    for (long wait = micros - Span.nowMicros(); wait > 0; wait = micros - Span.nowMicros()) {
+      LockSupport.parkNanos(wait * 1000);
+    }
+  }
+
   public Latencies latencies() {
     return latencies;
   }
@@ -63,10 +79,15 @@ public final class LoadGenerator implements AutoCloseable {
     return counts;
   }
 
-  /** Stops sending, and waits for every answer. */
+  /** Stops sending at once, and waits for nothing. */
+  public void abandon() {
+    endMicros = 0;
+  }
+
+  /** Sends what was due before now and is still unsent, and waits for every answer. */
   @Override
   public void close() {
-    stopping = true;
+    endMicros = Math.min(endMicros, Span.nowMicros());
     try {
       for (Thread sender : senders) {
         sender.join();
@@ -83,11 +104,9 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private void send(Schedule schedule, long firstMicros, long strideMicros) {
-    for (long from = firstMicros; !stopping; from += strideMicros) {
+    for (long from = firstMicros; from < endMicros; from += strideMicros) {
       long to = from + WINDOW_MICROS;
-      for (long wait = to - Span.nowMicros(); wait > 0; wait = to - Span.nowMicros()) {
-        LockSupport.parkNanos(wait * 1000);
-      }
+      parkUntil(to);
       schedule.between(from, to, this::send);
     }
   }
@@ -108,7 +127,7 @@ public final class LoadGenerator implements AutoCloseable {
                 });
   }
 
-  private void record(long request, long dueMicros, Task task, Gateway.Outcome outcome) {
+  private void record(long request, long dueMicros, Task task, Gateway.Result outcome) {
     switch (outcome) {
       case Gateway.Saved saved -> acknowledgements.acknowledge(request, saved.action());
       case Gateway.Refused refused ->

@@ -1,7 +1,6 @@
 package dev.unpick.lab.tidewell;
 
 import dev.unpick.examples.tidewell.Orders;
-import dev.unpick.examples.tidewell.Tariffs;
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Series;
 import dev.unpick.lab.load.Skew;
@@ -29,6 +28,7 @@ public final class BadNight {
   public static final int FULL_TARIFF_READERS = 200_000;
 
   private static final int STEPS = 7;
+  private static final int ACTIONS_PER_ORDER = 26;
   private static final int GOOD_PRICE_CHANGES = 500;
 
   /** Shares of live traffic: work on damaged orders, and new readers of the bad tariff. */
@@ -79,27 +79,20 @@ public final class BadNight {
   }
 
   public Schedule night(Span span) {
-    Tariffs tariffs = firm.regions().getFirst().tariffs();
     Span afterTariff = new Span(Span.starting(span.fromMicros(), GAP).toMicros(), span.toMicros());
     // A billed order in the bad zone reads the tariff at checkout, and again when it is booked.
     long inOrders = (long) (2 * book.size() * NightOrder.BILLED_SHARE * NightOrder.BAD_ZONE_SHARE);
     return Schedule.all(
-        firm.series("bad-tariff", 1, span)
-            .each(
-                (_, _) ->
-                    Task.readAndSet(Firm.PRICING_AGENT, tariffs.perKilo, Firm.BAD_ZONE, 900L)),
+        firm.series("bad-tariff", 1, span).each((_, _) -> firm.spoilTariff(900)),
         readers(firm.series("readers", Math.max(0, tariffReaders - inOrders), afterTariff)),
         orders(span.shortenedBy(GAP.multipliedBy(STEPS))),
         book.adjustments(span));
   }
 
-  /** This many requests a second, of which {@link #onDamage} is a part. */
-  public Schedule morning(double rate, long startMicros) {
-    double ordinary = rate * (1 - LIVE_ORDER_SHARE - LIVE_TARIFF_SHARE);
-    return Schedule.all(
-        new Everyday(firm, "live-" + Long.toString(startMicros / 1_000_000, Character.MAX_RADIX))
-            .live(ordinary, startMicros),
-        onDamage(rate, startMicros).onDamage());
+  /** How much ordinary traffic brings the whole history to about this many actions. */
+  public long ordinaryActionsIn(long history) {
+    long own = firm.setUpActions() + tariffReaders + (long) ACTIONS_PER_ORDER * book.size();
+    return Math.max(0, history - own);
   }
 
   /** How many lines the agent rewrites. */
@@ -134,10 +127,11 @@ public final class BadNight {
   }
 
   private Series readers(Series series) {
-    return series.each((_, random) -> everyday.readTariff(random, Firm.BAD_ZONE));
+    return series.each((_, random) -> everyday.readBadTariff(random));
   }
 
-  private Schedule onDamage(double rate, long startMicros) {
+  /** What is aimed at the damage while ordinary traffic runs at a rate. */
+  public Schedule morning(double rate, long startMicros) {
     double orderRate = rate * LIVE_ORDER_SHARE;
     return Schedule.all(
         readers(Series.atRate(firm.seed("live-readers"), rate * LIVE_TARIFF_SHARE, startMicros)),

@@ -130,8 +130,12 @@ public final class Everyday {
         new Billing.Amount(buyer.key(), random.nextInt(100_00, 350_00)));
   }
 
+  public Task readBadTariff(SplittableRandom random) {
+    return readTariff(random, Firm.BAD_ZONE);
+  }
+
   /** One of the four handlers, in four services, that price something by a zone's tariff. */
-  Task readTariff(SplittableRandom random, String zone) {
+  private Task readTariff(SplittableRandom random, String zone) {
     String agent = Firm.agent(random);
     long grams = Firm.grams(random);
     int kind = random.nextInt(8);

@@ -130,6 +130,19 @@ public final class Firm {
         new Carrier.DropOff(parcel.key(), "DO" + (100_000_000 + number)));
   }
 
+  /** How many actions {@link #setUp} makes. Opening an account takes two. */
+  long setUpActions() {
+    return 2L * size.accounts()
+        + (long) size.products() * regions.size()
+        + size.standingOrders()
+        + size.parcels();
+  }
+
+  /** The pricing agent sets the bad zone's price for a kilo. */
+  public Task spoilTariff(long pence) {
+    return Task.readAndSet(PRICING_AGENT, regions.getFirst().tariffs().perKilo, BAD_ZONE, pence);
+  }
+
   /** A seed of its own for each use. */
   long seed(String use) {
     return Hashes.of(seed, use);
@@ -208,7 +221,7 @@ public final class Firm {
     return "depot-" + random.nextInt(80);
   }
 
-  static String agent(SplittableRandom random) {
+  public static String agent(SplittableRandom random) {
     return AGENTS.get(random.nextInt(AGENTS.size()));
   }
 

@@ -11,10 +11,13 @@ import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.load.Task;
 import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Words;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -39,7 +42,18 @@ public final class RealOrders implements OrderBook {
   /** What a file held. Its lines are those of the orders, and the returns and write-offs. */
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   public record Contents(
-      int lines, int orders, int returnsAndWriteOffs, int products, int customers, long pence) {}
+      int lines, int orders, int returnsAndWriteOffs, int products, int customers, long pence) {
+    public String sentence() {
+      return "The file has %s: %s worth £%s, and %s returned or written off. It names %s and %s."
+          .formatted(
+              Words.count(lines, "line"),
+              Words.count(orders, "order"),
+              String.format(Locale.ROOT, "%,.2f", BigDecimal.valueOf(pence, 2)),
+              Words.count(returnsAndWriteOffs, "line"),
+              Words.count(products, "product"),
+              Words.count(customers, "account"));
+    }
+  }
 
   public RealOrders(Firm firm, List<OrdersFile.Line> lines) {
     this.firm = firm;

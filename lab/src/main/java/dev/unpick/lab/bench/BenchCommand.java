@@ -1,0 +1,10 @@
+package dev.unpick.lab.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code unpick lab bench}. */
+@Command(
+    name = "bench",
+    description = "Time a scenario on a cluster of this machine, and check its result.",
+    subcommands = {Night.class, Old.class, FanOut.class, HotRow.class, Chain.class, Live.class})
+public final class BenchCommand {}

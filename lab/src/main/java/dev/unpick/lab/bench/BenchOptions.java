@@ -1,0 +1,93 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.terminal.CommandFailure;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What every scenario can be told. */
+final class BenchOptions {
+  private static final double MAX_SCALE = 1000;
+  private static final int MAX_RATE = 2_000_000;
+  private static final int MAX_PARTITIONS = 64;
+
+  @Option(
+      names = "--shape",
+      description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  Shape shape = Shape.TIDEWELL;
+
+  @Option(names = "--scale", paramLabel = "X", description = "Multiplies the damage. Default: 1.")
+  double scale = 1;
+
+  @Option(
+      names = "--history",
+      paramLabel = "N",
+      description =
+          "About how many actions of history to load; the damage is never cut to fit."
+              + " Default: 100000000 for night and old, and otherwise only the damage.")
+  @Nullable Long history;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Live writes a second. Default: ${DEFAULT-VALUE}.")
+  int rate = 25_000;
+
+  @Option(
+      names = "--kill-every",
+      paramLabel = "S",
+      description = "During the repair, kill a leader this often, and keep one service restarting.")
+  @Nullable Double killEverySeconds;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
+  long seed = ThreadLocalRandom.current().nextLong(1L << 48);
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "For each service. Default: what suits the shape and this machine.")
+  @Nullable Integer partitions;
+
+  @Option(names = "--no-references", description = "Skip the runs that a scenario is compared to.")
+  boolean noReferences;
+
+  @Option(
+      names = "--plant",
+      paramLabel = "FAULT",
+      description = "Make the check fail, to test it: ${COMPLETION-CANDIDATES}.")
+  @Nullable PlantedFault plant;
+
+  @Mixin SiteOptions site = new SiteOptions();
+
+  void validate() {
+    require(scale > 0 && scale <= MAX_SCALE, "--scale must be above 0 and at most " + MAX_SCALE);
+    require(history == null || history >= 0, "--history must not be negative");
+    require(rate >= 1 && rate <= MAX_RATE, "--rate must be from 1 to " + MAX_RATE);
+    require(
+        killEverySeconds == null || killEverySeconds >= 0.1, "--kill-every must be 0.1 or more");
+    require(
+        partitions == null || (partitions >= 1 && partitions <= MAX_PARTITIONS),
+        "--partitions must be from 1 to " + MAX_PARTITIONS);
+  }
+
+  /** Runs with a fraction of the damage get a firm to match, so that they load quickly. */
+  Firm firm() {
+    return new Firm(shape.regions(), scale < 0.5 ? Firm.Size.SMALL : Firm.Size.FULL, seed);
+  }
+
+  Layout layout() {
+    return Layout.tidewell(shape, partitions);
+  }
+
+  long scaled(long count) {
+    return Math.max(1, (long) (count * scale));
+  }
+
+  private static void require(boolean holds, String rule) {
+    if (!holds) {
+      throw new CommandFailure(rule + ".");
+    }
+  }
+}

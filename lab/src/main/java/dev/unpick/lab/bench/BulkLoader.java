@@ -1,0 +1,205 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.core.Settings;
+import dev.unpick.lab.load.Task;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.storage.Checkpoint;
+import dev.unpick.storage.DiskStore;
+import dev.unpick.storage.StoreOptions;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs every group's real machine on its real store, in parallel and on a simulated clock. It
+ * leaves out only Raft and the network, so its stores are what a cluster would have written.
+ */
+final class BulkLoader implements Rounds.Stage, AutoCloseable {
+  private static final long TICK_MICROS = 10_000;
+  private static final int MAX_TICKS_PER_ROUND = 3000;
+  private static final long POLL_NANOS = 100_000;
+  private static final long MAX_STORE_BYTES = 128 << 20;
+
+  private final Catalog catalog;
+  private final List<LoadingGroup> groups = new CopyOnWriteArrayList<>();
+  private final BiConsumer<Attempt, Consumer<OutboxCommand.Attempted>> outside;
+  private final AtomicLong clock;
+
+  /** Inputs and outside attempts that have not been dealt with. At zero, nothing is running. */
+  private final AtomicLong open = new AtomicLong();
+
+  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+  /**
+   * Opens an empty store for each group, in the folder's subfolder of that number.
+   *
+   * @param clock in microseconds; this loader moves it
+   * @param outside carries out an attempt that goes to a connector
+   */
+  BulkLoader(
+      Catalog catalog,
+      String cluster,
+      Path folder,
+      AtomicLong clock,
+      BiConsumer<Attempt, Consumer<OutboxCommand.Attempted>> outside) {
+    this.catalog = catalog;
+    this.clock = clock;
+    this.outside = outside;
+    int count = catalog.partitionCount() + 1;
+    StoreOptions options =
+        StoreOptions.ofMemory(
+            Math.min(MAX_STORE_BYTES, Runtime.getRuntime().maxMemory() / 4 / count));
+    for (int group = 0; group < count; group++) {
+      DiskStore store = DiskStore.open(folder.resolve(Integer.toString(group)), options);
+      groups.add(new LoadingGroup(this, group, catalog, Settings.defaults(cluster), store));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Result> perform(Task task, String idempotencyKey) {
+    var outcome = new CompletableFuture<Result>();
+    Task.RowName basis = task.basis();
+    if (basis == null) {
+      write(task, idempotencyKey, List.of(), outcome);
+    } else {
+      groupOf(basis.table().service(), basis.key())
+          .submit(
+              new Command.Get(basis.table().name(), basis.key(), List.of()),
+              reply -> {
+                if (reply instanceof Reply.Read read) {
+                  write(task, idempotencyKey, List.of(read.receipt()), outcome);
+                } else {
+                  outcome.complete(outcomeOf(reply));
+                }
+              });
+    }
+    return outcome;
+  }
+
+  @Override
+  public void advanceTo(long micros) {
+    clock.accumulateAndGet(micros, Math::max);
+  }
+
+  /** Time stands still while anything runs, so no attempt or message is ever taken for lost. */
+  @Override
+  public void settle(BooleanSupplier answered) {
+    awaitQuiet();
+    int ticks = 0;
+    do {
+      if (++ticks > MAX_TICKS_PER_ROUND) {
+        throw new IllegalStateException(
+            "The machines are idle, and have not answered every request");
+      }
+      clock.addAndGet(TICK_MICROS);
+      groups.forEach(LoadingGroup::tick);
+      awaitQuiet();
+    } while (!answered.getAsBoolean());
+  }
+
+  /** Ends the load. Returns each group's checkpoint, by its number. */
+  List<Checkpoint> finish() {
+    List<Checkpoint> checkpoints =
+        groups.parallelStream()
+            .map(
+                group -> {
+                  try (DiskStore store = group.stop()) {
+                    store.settle();
+                    return store.checkpoint(0).join();
+                  }
+                })
+            .toList();
+    groups.clear();
+    return checkpoints;
+  }
+
+  @Override
+  public void close() {
+    groups.stream().map(LoadingGroup::stop).toList().forEach(DiskStore::close);
+  }
+
+  long now() {
+    return clock.get();
+  }
+
+  LoadingGroup group(int number) {
+    return groups.get(number);
+  }
+
+  void begin() {
+    open.incrementAndGet();
+  }
+
+  void end(int count) {
+    open.addAndGet(-count);
+  }
+
+  void fail(String group, Throwable error) {
+    failure.compareAndSet(
+        null, new IllegalStateException(group + " failed in the bulk load", error));
+  }
+
+  void dispatch(Attempt attempt, Consumer<OutboxCommand.Attempted> report) {
+    if (attempt.target() instanceof Attempt.Inside inside) {
+      group(inside.partition())
+          .submit(
+              attempt.invocation(inside), reply -> report.accept(attempt.ended(Outcome.of(reply))));
+    } else {
+      begin();
+      outside.accept(attempt, report.andThen(_ -> end(1)));
+    }
+  }
+
+  private void write(
+      Task task, String key, List<Receipt> receipts, CompletableFuture<Result> outcome) {
+    Caller caller = Caller.of(task.principal());
+    Command command =
+        switch (task.write()) {
+          case Task.Invoke(Endpoint<?> endpoint, Record input) ->
+              new Command.Invoke(caller, key, endpoint.name(), Json.write(input), receipts);
+          case Task.Edit(_, EditInput edit) -> new Command.Edit(caller, key, edit, receipts);
+        };
+    groupOf(task.write().service(), task.write().key())
+        .submit(command, reply -> outcome.complete(outcomeOf(reply)));
+  }
+
+  private static Result outcomeOf(Reply reply) {
+    return switch (reply) {
+      case Reply.Done done -> new Saved(done.action());
+      case Reply.Refused refused -> new Refused(refused.problem(), refused.detail());
+      default -> throw new IllegalStateException("A write was answered with " + reply);
+    };
+  }
+
+  private LoadingGroup groupOf(String service, String key) {
+    return group(catalog.serviceOrThrow(service).partitionOf(key));
+  }
+
+  private void awaitQuiet() {
+    while (open.get() > 0) {
+      RuntimeException error = failure.get();
+      if (error != null) {
+        throw error;
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+  }
+}

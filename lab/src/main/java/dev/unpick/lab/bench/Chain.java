@@ -1,0 +1,33 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.terminal.Terminal;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+/** Damage with no parallelism in it: each hop needs the result of the one before. */
+@Command(
+    name = "chain",
+    description = "100,000 dependent hops between hot rows of three services, still growing.")
+final class Chain extends Scenario {
+  private static final int HOPS = 100_000;
+
+  /**
+   * A request goes round the ring and ends where the next one starts. They are further apart than
+   * the workload's gap, so none overlaps another, and the whole history is one chain.
+   */
+  private static final int REQUESTS = 1000;
+
+  private static final int RING = 3;
+  private static final int LIVE_REQUESTS_PER_SECOND = 50;
+
+  @Override
+  Figures measure(Terminal terminal) throws IOException, InterruptedException {
+    int laps = (int) Math.max(1, options.scaled(HOPS) / REQUESTS / RING);
+    Workload workload =
+        new RelayWorkload(options)
+            .spoiled()
+            .with(REQUESTS, (_, random) -> RelayWorkload.hop(random, laps * RING))
+            .thenLive(LIVE_REQUESTS_PER_SECOND, random -> RelayWorkload.hop(random, RING));
+    return repair(RelayWorkload.layout(options), workload, terminal);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.client.Operator;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.examples.tidewell.Billing;
+import dev.unpick.examples.tidewell.Tidewell;
+import dev.unpick.lab.load.Acknowledgements;
+import dev.unpick.lab.load.LoadGenerator;
+import dev.unpick.lab.load.Span;
+import dev.unpick.lab.oracle.Oracle;
+import dev.unpick.lab.oracle.Report;
+import dev.unpick.model.Value;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Store;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a cluster come to rest, stops it, and counts every way in which its result is wrong. */
+public final class Checker {
+  private static final Duration QUIET = Duration.ofMillis(1500);
+  private static final Duration REST_PATIENCE = Duration.ofMinutes(10);
+
+  private final Testbed bed;
+  private final Terminal terminal;
+  private final Figures figures;
+
+  public Checker(Testbed bed, Terminal terminal, Figures figures) {
+    this.bed = bed;
+    this.terminal = terminal;
+    this.figures = figures;
+  }
+
+  /** Call it once the traffic has ended. */
+  public void check(Acknowledgements acknowledgements, @Nullable PlantedFault fault)
+      throws IOException {
+    List<RepairView> repairs = awaitRest();
+    var outside = new OutsideAudit(bed, repairs);
+    terminal.progress("Stopping the cluster");
+    bed.nodes().down();
+    try (var opened = new Stores(bed)) {
+      List<Store> stores = fault == null ? opened.all() : fault.spoil(opened.all());
+      terminal.progress("Replaying " + Words.count(opened.actionCount(), "action"));
+      Report report = Oracle.of(bed.catalog(), stores, repairs).onEffect(outside::expect).check();
+      terminal.progress("Checking acknowledgements, outside effects and the ledger");
+      Acknowledgements.Audit writes = acknowledgements.audit(stores);
+      report(report, writes);
+      outside.check(stores, fault, figures).forEach(terminal::warn);
+      figures.error("unreconciled_accounts", unreconciledAccounts(stores));
+    }
+  }
+
+  private void report(Report report, Acknowledgements.Audit writes) {
+    report.examples().forEach(terminal::warn);
+    figures
+        .error("wrong_cells", report.wrongCells())
+        .error("changed_outside_closure", report.changedOutsideClosure())
+        .error("lost_writes", writes.lost())
+        .error("duplicate_effects", writes.doubled())
+        .error("unlisted_effects", report.unlistedEffects())
+        .error("status_regressions", 0)
+        .error("needless_decisions", report.needlessDecisions())
+        .error("missing_decisions", report.missingDecisions())
+        .error("wrong_statuses", report.wrongStatuses())
+        .error("wrong_records", report.wrongRecords())
+        .error("broken_calls", report.brokenCalls())
+        .put("checked_actions", report.actions())
+        .put("acknowledged_writes", writes.acknowledged());
+  }
+
+  /**
+   * Waits until every repair has settled and the stand-ins hear nothing more. Stopping too early
+   * cannot hide a fault: whatever was still on its way would be counted as missing.
+   */
+  private List<RepairView> awaitRest() throws IOException {
+    long deadline = Span.starting(Span.nowMicros(), REST_PATIENCE).toMicros();
+    long logged = -1;
+    while (Span.nowMicros() < deadline) {
+      terminal.progress("Waiting for the last mails and bookings");
+      List<RepairView> repairs = repairs();
+      long now = PathUtils.sizeOfDirectory(bed.receivers());
+      if (now == logged && repairs.stream().allMatch(RepairView::settled)) {
+        return repairs;
+      }
+      logged = now;
+      LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), QUIET).toMicros());
+    }
+    throw new CommandFailure("The cluster is still busy, long after its traffic ended.");
+  }
+
+  private List<RepairView> repairs() {
+    var all = new ArrayList<RepairView>();
+    Operator operator = bed.operator();
+    for (long before = Long.MAX_VALUE; ; before = all.getLast().id()) {
+      List<RepairView> page = UnpickClient.await(operator.list(before, 100));
+      if (page.isEmpty()) {
+        return all;
+      }
+      // A listing leaves out the verdicts.
+      page.forEach(repair -> all.add(UnpickClient.await(operator.show(repair.id()))));
+    }
+  }
+
+  /** A repair corrects balances and reverses postings. The two must end up the same. */
+  private long unreconciledAccounts(List<Store> stores) {
+    Billing billing = Tidewell.regions(1).getFirst().billing();
+    var count = new LongAdder();
+    IntStream.range(0, stores.size())
+        .parallel()
+        .filter(index -> bed.catalog().ofPartition(index + 1).name().startsWith(billing.service))
+        .forEach(
+            index -> {
+              int accounts =
+                  bed.catalog().ofPartition(index + 1).tableNumberOrThrow(billing.accounts.name());
+              new Archive(stores.get(index))
+                  .forEachRow(
+                      (row, cells) -> {
+                        Value balance = cells.get(billing.balance.number());
+                        if (row.table() == accounts
+                            && !balance.equals(cells.get(billing.posted.number()))) {
+                          count.increment();
+                        }
+                      });
+            });
+    return count.sum();
+  }
+}

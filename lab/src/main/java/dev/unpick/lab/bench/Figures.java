@@ -1,0 +1,66 @@
+package dev.unpick.lab.bench;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.unpick.terminal.TerminalCommand;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What a run reports, by name and in order. It is right only if all its errors are zero. */
+public final class Figures implements TerminalCommand.Judged {
+  private final Map<String, Long> errors = new LinkedHashMap<>();
+  private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
+
+  public Figures put(String name, @Nullable Object value) {
+    values.put(name, value);
+    return this;
+  }
+
+  /** Adds to a count that must be zero. */
+  public Figures error(String name, long count) {
+    errors.merge(name, count, Long::sum);
+    return this;
+  }
+
+  /** Counts another run's errors as this one's too. */
+  Figures withErrorsOf(Figures other) {
+    other.errors.forEach(this::error);
+    return this;
+  }
+
+  public double number(String name) {
+    return ((Number) Objects.requireNonNull(all().get(name), name)).doubleValue();
+  }
+
+  @Override
+  public int exitCode() {
+    return errors.values().stream().allMatch(count -> count == 0) ? 0 : 1;
+  }
+
+  @JsonValue
+  public Map<String, @Nullable Object> all() {
+    var all = new LinkedHashMap<String, @Nullable Object>(errors);
+    all.putAll(values);
+    return all;
+  }
+
+  /** One line for each error. */
+  public String errorLines() {
+    return lines(errors);
+  }
+
+  /** One line for each figure but the lists, which only JSON has. */
+  public String lines() {
+    return lines(all());
+  }
+
+  private static String lines(Map<String, ?> figures) {
+    return figures.entrySet().stream()
+        .filter(figure -> !(figure.getValue() instanceof List))
+        .map(figure -> "  %-28s %s".formatted(figure.getKey(), figure.getValue()))
+        .collect(Collectors.joining("\n"));
+  }
+}

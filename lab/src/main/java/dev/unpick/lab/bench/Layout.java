@@ -1,0 +1,119 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.examples.tidewell.Tidewell;
+import dev.unpick.model.Json;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.ServiceProvider;
+import dev.unpick.terminal.CommandFailure;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of this machine, as the harness wants it.
+ *
+ * @param partitions by service, in the cluster's order
+ */
+public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partitions) {
+  private static final int REPLICAS = 3;
+  private static final int PORTS_PER_PROCESS = 3;
+  private static final int STAND_IN_PORTS = 2;
+  private static final int LAST_PORT = 32_767;
+
+  /** The jar that holds a provider, with its settings. */
+  public record Jar(ServiceProvider provider, Map<String, String> settings) {
+    Path path() {
+      try {
+        return Path.of(
+            provider.getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
+      } catch (URISyntaxException e) {
+        throw new IllegalStateException("Cannot locate the jar of " + provider.getClass(), e);
+      }
+    }
+  }
+
+  /**
+   * Tidewell in a shape.
+   *
+   * @param partitions of each service; null for what suits the shape and this machine
+   */
+  public static Layout tidewell(Shape shape, @Nullable Integer partitions) {
+    var jar = new Jar(new Tidewell(), Map.of(Tidewell.REGIONS, Integer.toString(shape.regions())));
+    int each = Objects.requireNonNullElse(partitions, shape.partitions());
+    var layout = new Layout(shape, List.of(), Map.of()).with(jar, each);
+    if (shape != Shape.TIDEWELL || each == 1) {
+      return layout;
+    }
+    var counts = new LinkedHashMap<>(layout.partitions());
+    counts.put("orders", 2 * each);
+    return new Layout(shape, layout.jars(), counts);
+  }
+
+  Layout with(Jar jar, int partitionsEach) {
+    var counts = new LinkedHashMap<>(partitions);
+    jar.provider().services(jar.settings()).forEach(one -> counts.put(one.name(), partitionsEach));
+    return new Layout(shape, Stream.concat(jars.stream(), Stream.of(jar)).toList(), counts);
+  }
+
+  List<Service> services() {
+    return jars.stream().flatMap(jar -> jar.provider().services(jar.settings()).stream()).toList();
+  }
+
+  /** Writes a cluster file on the first free run of ports. The two stand-ins get the lowest. */
+  Path write(Path folder, int lowestPort, boolean tls, @Nullable String memory) throws IOException {
+    int groups = 1 + partitions.values().stream().mapToInt(Integer::intValue).sum();
+    int processes = REPLICAS * (shape.processPerReplica() ? groups : 1);
+    int port = freeRun(lowestPort, STAND_IN_PORTS + PORTS_PER_PROCESS * processes);
+    var text = new StringBuilder("name: tidewell\ntls: " + tls + "\njars:\n");
+    for (Jar jar : jars) {
+      text.append(
+          "  - {path: %s, settings: %s}\n"
+              .formatted(Json.write(jar.path().toString()), Json.write(jar.settings())));
+    }
+    text.append("services:\n");
+    partitions.forEach(
+        (name, count) -> text.append("  - {name: " + name + ", partitions: " + count + "}\n"));
+    text.append(
+        """
+        nodes:
+          - {name: n, count: %s, port: %s, memory: %s, processPerReplica: %s}
+        connectors:
+          mail: {type: smtp, host: 127.0.0.1, port: %s, from: post@tidewell.example}
+          carrier: {type: http, url: "http://127.0.0.1:%s"}
+        """
+            .formatted(
+                REPLICAS,
+                port + STAND_IN_PORTS,
+                Objects.requireNonNullElse(memory, shape.heapMegabytes() + "m"),
+                shape.processPerReplica(),
+                port,
+                port + 1));
+    return Files.writeString(folder.resolve("cluster.yaml"), text);
+  }
+
+  private static int freeRun(int lowest, int count) {
+    int first = lowest;
+    for (int port = lowest; port < first + count; port++) {
+      if (first + count > LAST_PORT) {
+        throw new CommandFailure(
+            "There are no %d free ports in a row from %d to %d."
+                .formatted(count, lowest, LAST_PORT));
+      }
+      try {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      } catch (IOException taken) {
+        first = port + 1;
+      }
+    }
+    return first;
+  }
+}

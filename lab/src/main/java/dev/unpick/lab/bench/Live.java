@@ -1,0 +1,99 @@
+package dev.unpick.lab.bench;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import dev.unpick.lab.load.LoadGenerator;
+import dev.unpick.lab.load.Span;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+
+/** The live path alone, with no repair. */
+@Command(
+    name = "live",
+    description = "The most writes a second at a p99 of 50 ms or less, beside PostgreSQL's.")
+final class Live extends Scenario {
+  private static final double P99_LIMIT_MILLIS = 50;
+  private static final Duration STEP = Duration.ofSeconds(5);
+  private static final double GROWTH = 1.5;
+
+  /** The search ends when the rates that passed and failed are this close. */
+  private static final double PRECISION = 1.06;
+
+  private static final int LOWEST_RATE = 100;
+
+  /** One rate, held for one step. */
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  record Step(int rate, double p50Ms, double p99Ms, long refused) {
+    boolean passes() {
+      return refused == 0 && p99Ms <= P99_LIMIT_MILLIS;
+    }
+  }
+
+  @Override
+  Figures measure(Terminal terminal) throws IOException, InterruptedException {
+    var workload =
+        new QuietWorkload(options.firm(), Objects.requireNonNullElse(options.history, 0L));
+    try (var trial = new Trial(options.layout(), options.site, workload, terminal)) {
+      trial.loadHistory();
+      Traffic traffic = trial.startCluster(References.BURST_RATE);
+      traffic.warmUp(options.rate, terminal::progress);
+      List<Step> steps = search(traffic, terminal);
+      Step peak =
+          steps.stream()
+              .filter(Step::passes)
+              .max(Comparator.comparingInt(Step::rate))
+              .orElse(new Step(0, 0, 0, 0));
+      Figures figures = trial.figures().put("peak_rate", peak.rate()).put("steps", steps);
+      figures.put("live_rate", peak.rate()).put("live_p99_ms_before", peak.p99Ms());
+      // No repair runs here, so these have no value.
+      Stream.of("repair_s", "blocked_s", "drained_s", "live_p99_ms_during")
+          .forEach(name -> figures.put(name, null));
+      Stream.of("actions_repaired", "executions", "decisions")
+          .forEach(name -> figures.put(name, 0));
+      traffic.reportRefusals(figures);
+      return trial.check(options.plant);
+    }
+  }
+
+  /**
+   * Raises the rate until it fails, then halves the gap. A rate may fail once, while code warms.
+   */
+  private List<Step> search(Traffic traffic, Terminal terminal) {
+    var steps = new ArrayList<Step>();
+    double passed = 0;
+    double failed = Double.POSITIVE_INFINITY;
+    for (int rate = options.rate; rate >= LOWEST_RATE && failed > PRECISION * passed; ) {
+      if (hold(rate, traffic, steps, terminal) || hold(rate, traffic, steps, terminal)) {
+        passed = rate;
+      } else {
+        failed = rate;
+      }
+      rate = (int) (Double.isInfinite(failed) ? GROWTH * passed : (passed + failed) / 2);
+    }
+    return steps;
+  }
+
+  private static boolean hold(int rate, Traffic traffic, List<Step> steps, Terminal terminal) {
+    Span span = Span.starting(Span.nowMicros(), STEP);
+    LoadGenerator sent = traffic.plainWrites(rate, span);
+    var step =
+        new Step(
+            rate,
+            sent.latencies().percentileMillis(span, 50),
+            sent.latencies().percentileMillis(span, 99),
+            sent.refusals().values().stream().mapToLong(Long::longValue).sum());
+    steps.add(step);
+    terminal.say(
+        "%s writes a second: p50 %s ms, p99 %s ms, %d refused"
+            .formatted(Words.number(rate), step.p50Ms(), step.p99Ms(), step.refused()));
+    return step.passes();
+  }
+}

@@ -1,0 +1,34 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.lab.load.Span;
+import dev.unpick.lab.tidewell.BadNight;
+import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.terminal.Terminal;
+import java.io.IOException;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+
+/** The main job. */
+@Command(
+    name = "night",
+    description =
+        "90,000 order lines rewritten over six hours, and a bad tariff with 200,000 readers.")
+final class Night extends Scenario {
+  static final long DEFAULT_HISTORY = 100_000_000;
+
+  @Override
+  Figures measure(Terminal terminal) throws IOException, InterruptedException {
+    Firm firm = options.firm();
+    BadNight night = BadNight.scaled(firm, options.scale);
+    long ordinary =
+        night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, DEFAULT_HISTORY));
+    var workload = new NightWorkload(firm, night, ordinary, Span.nowMicros());
+    Figures figures = repair(options.layout(), workload, terminal);
+    if (!options.noReferences) {
+      figures.put(
+          "full_replay_s",
+          References.fullReplaySeconds(options.layout(), workload, options.site.folder, terminal));
+    }
+    return figures;
+  }
+}

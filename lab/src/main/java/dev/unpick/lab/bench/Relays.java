@@ -1,0 +1,88 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.ServiceProvider;
+import dev.unpick.sdk.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Three small services whose only purpose is to make awkward shapes of damage. Each has one table
+ * of gauges, and each passes a hop on to the next, in a ring.
+ */
+public final class Relays implements ServiceProvider {
+  static final List<Relay> RING =
+      Stream.of("relay-a", "relay-b", "relay-c").map(Relay::new).toList();
+
+  public record Amount(String gauge, long amount) {}
+
+  public record Hop(String gauge, long carried, int hopsLeft) {}
+
+  /** One of the three. */
+  static final class Relay {
+    final Table gauges;
+    final Field<Long> value;
+    final Field<Long> stock;
+    final Field<Long> misses;
+    final Endpoint<Hop> hop;
+    final Endpoint<Amount> add;
+    final Endpoint<Amount> take;
+
+    private Relay(String service) {
+      gauges = Table.of(service, "gauges");
+      value = gauges.integer("value");
+      stock = gauges.counter("stock");
+      misses = gauges.counter("misses");
+      hop = new Endpoint<>(service, "hop", Hop.class, "gauge");
+      add = new Endpoint<>(service, "add", Amount.class, "gauge");
+      take = new Endpoint<>(service, "take", Amount.class, "gauge");
+    }
+
+    private Service service(Relay next) {
+      return Service.named(gauges.service())
+          .tables(gauges)
+          .handler(Handler.of(hop, 1, (context, input) -> hop(context, input, next)))
+          .handler(Handler.of(add, 1, (context, input) -> row(context).add(stock, input.amount())))
+          .handler(Handler.of(take, 1, this::take))
+          .build();
+    }
+
+    /** Neither commutes nor forgets, so every later value depends on every earlier one. */
+    private void hop(Context context, Hop input, Relay next) {
+      Row gauge = row(context);
+      long mixed =
+          Math.floorMod(gauge.get(value) * 31 + input.carried() * 17 + 1, 999_999_999_989L);
+      gauge.set(value, mixed);
+      if (input.hopsLeft() > 0) {
+        context.call("next", next.hop, new Hop(input.gauge(), mixed, input.hopsLeft() - 1));
+      }
+    }
+
+    private void take(Context context, Amount input) {
+      Row gauge = row(context);
+      if (gauge.atLeast(stock, input.amount())) {
+        gauge.add(stock, -input.amount());
+      } else {
+        gauge.add(misses, 1);
+      }
+    }
+
+    private Row row(Context context) {
+      return context.row(gauges, context.key());
+    }
+  }
+
+  @Override
+  public List<Service> services(Map<String, String> settings) {
+    return IntStream.range(0, RING.size())
+        .mapToObj(index -> RING.get(index).service(RING.get((index + 1) % RING.size())))
+        .toList();
+  }
+}

@@ -1,0 +1,96 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.client.Operator;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.lab.load.Span;
+import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.RepairText;
+import dev.unpick.terminal.Terminal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+
+/**
+ * Revokes the pricing agent and times what follows, as the operator's client sees it: each figure
+ * includes the poll that learned of it.
+ */
+public final class RepairClock {
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** A repair that shows no change for this long has hung. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private final Operator operator;
+  private final Terminal terminal;
+  private final long startMicros;
+  private volatile RepairView view;
+  private long blockedMicros;
+  private long doneMicros;
+  private long settledMicros;
+
+  RepairClock(Operator operator, Terminal terminal, long sinceMicros, boolean apply) {
+    this.operator = operator;
+    this.terminal = terminal;
+    String since = Instant.EPOCH.plus(sinceMicros, ChronoUnit.MICROS).toString();
+    var target = new Orders.Target(Firm.PRICING_AGENT, since, null);
+    var order = new Orders.Revoke(List.of(target), "It wrote wrong prices all night", apply);
+    this.startMicros = Span.nowMicros();
+    this.view = UnpickClient.await(operator.revoke(order));
+  }
+
+  public RepairView view() {
+    return view;
+  }
+
+  /** Polls until the goal holds. */
+  public RepairView await(Predicate<RepairView> goal) {
+    long lastChange = Span.nowMicros();
+    for (note(); !goal.test(view); note()) {
+      LockSupport.parkNanos(POLL.toNanos());
+      RepairView next = UnpickClient.await(operator.show(view.id()));
+      if (!next.equals(view)) {
+        lastChange = Span.nowMicros();
+      } else if (Span.since(lastChange).seconds() > PATIENCE.toSeconds()) {
+        throw new CommandFailure("The repair has stopped moving: " + RepairText.progress(view));
+      }
+      view = next;
+      terminal.progress(RepairText.progress(view));
+    }
+    return view;
+  }
+
+  public static boolean isDone(RepairView repair) {
+    return repair.state() == RepairView.State.DONE;
+  }
+
+  public Span untilBlocked() {
+    return new Span(startMicros, blockedMicros);
+  }
+
+  public Span untilDone() {
+    return new Span(startMicros, doneMicros);
+  }
+
+  public Span untilDrained() {
+    return new Span(startMicros, settledMicros);
+  }
+
+  private void note() {
+    long now = Span.nowMicros();
+    if (blockedMicros == 0 && view.blockedMicros() != 0) {
+      blockedMicros = now;
+    }
+    if (doneMicros == 0 && isDone(view)) {
+      doneMicros = now;
+    }
+    if (settledMicros == 0 && view.settled()) {
+      settledMicros = now;
+    }
+  }
+}

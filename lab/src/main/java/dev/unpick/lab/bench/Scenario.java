@@ -1,0 +1,75 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TerminalCommand;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Mixin;
+
+/** A benchmark: one subcommand of {@code lab bench}. */
+abstract class Scenario extends TerminalCommand {
+  @Mixin BenchOptions options = new BenchOptions();
+
+  /** Runs it, and checks the result. */
+  abstract Figures measure(Terminal terminal) throws IOException, InterruptedException;
+
+  @Override
+  protected final Object run(Terminal terminal) throws IOException, InterruptedException {
+    options.validate();
+    terminal.say("Shape " + options.shape + ", seed " + options.seed);
+    Figures figures =
+        measure(terminal)
+            .put("shape", options.shape.toString())
+            .put("scale", options.scale)
+            .put("seed", options.seed)
+            .put("cores", Runtime.getRuntime().availableProcessors());
+    terminal.say(figures.lines());
+    terminal.say(figures.exitCode() == 0 ? "The run is right." : "The run is WRONG.");
+    return figures;
+  }
+
+  /** What to do between the load and the cluster's start. */
+  void afterLoading(Testbed bed) throws IOException, InterruptedException {}
+
+  /** The usual course: one revocation, applied at once, under live traffic. */
+  final Figures repair(Layout layout, Workload workload, Terminal terminal)
+      throws IOException, InterruptedException {
+    try (var trial = new Trial(layout, options.site, workload, terminal)) {
+      Figures figures = trial.figures();
+      trial.loadHistory();
+      afterLoading(trial.bed());
+      Traffic traffic =
+          trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
+      trial.startTraffic(options.rate);
+      RepairClock clock = trial.revoke(true);
+      awaitDone(clock, trial, terminal);
+      terminal.say("Repaired in " + clock.untilDone().seconds() + " s");
+      trial.finishRepair(clock);
+      long repaired = (long) figures.number("actions_repaired");
+      figures
+          .put("actions_per_s", Math.round(repaired / figures.number("repair_s")))
+          .put(
+              "executions_per_action",
+              Math.round(100 * figures.number("executions") / Math.max(1, repaired)) / 100.0);
+      if (!options.noReferences) {
+        figures.put("fresh_write_s", References.freshWriteSeconds(traffic, repaired, terminal));
+      }
+      return trial.check(options.plant);
+    }
+  }
+
+  private void awaitDone(RepairClock clock, Trial trial, Terminal terminal) {
+    if (options.killEverySeconds == null) {
+      clock.await(RepairClock::isDone);
+      return;
+    }
+    Duration pace = Duration.ofMillis(Math.round(1000 * options.killEverySeconds));
+    var killer = new Killer(trial.bed(), pace, clock::view, options.seed);
+    try {
+      clock.await(RepairClock::isDone);
+    } finally {
+      killer.stop(trial.figures());
+    }
+    trial.bed().nodes().awaitReady(terminal::progress);
+  }
+}

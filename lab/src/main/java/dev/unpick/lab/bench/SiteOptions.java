@@ -1,0 +1,39 @@
+package dev.unpick.lab.bench;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Where a run keeps its files and ports. Commands that start a cluster mix these in. */
+public final class SiteOptions {
+  @Option(
+      names = "--folder",
+      paramLabel = "DIR",
+      description = "Where to make the run's own folder. Default: ${DEFAULT-VALUE}.")
+  Path folder = Path.of(".unpick");
+
+  @Option(
+      names = "--port",
+      paramLabel = "N",
+      description = "Use the first free ports from this one up. Default: ${DEFAULT-VALUE}.")
+  int port = 7100;
+
+  @Option(names = "--tls", description = "Use TLS, although the cluster is on loopback.")
+  boolean tls;
+
+  @Option(
+      names = "--node-memory",
+      paramLabel = "SIZE",
+      description = "Each node's heap, like 512m.")
+  @Nullable String memory;
+
+  @Option(names = "--keep-files", description = "Leave the run's folder, with its stores and logs.")
+  boolean keepFiles;
+
+  public static SiteOptions in(Path folder, int lowestPort) {
+    var options = new SiteOptions();
+    options.folder = folder;
+    options.port = lowestPort;
+    return options;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.model.store.Store;
+import dev.unpick.storage.DiskStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The stores of a stopped cluster: for each partition, that of the replica which got furthest. */
+public final class Stores implements AutoCloseable {
+  private final List<Opened> partitions;
+
+  private record Opened(Path folder, DiskStore store) {}
+
+  public Stores(Testbed bed) {
+    partitions =
+        bed.cluster().groups().parallelStream()
+            .skip(1)
+            .map(group -> furthest(bed.storeFolders(group)))
+            .toList();
+  }
+
+  /** From partition 1 on. */
+  public List<Store> all() {
+    return partitions.stream().<Store>map(Opened::store).toList();
+  }
+
+  long actionCount() {
+    return all().stream().mapToLong(Store::recordCount).sum();
+  }
+
+  /** Of one replica of each: history, its index, and the rows. */
+  long bytes() throws IOException {
+    var sizes = new HashMap<Object, Long>();
+    for (Opened partition : partitions) {
+      try (Stream<Path> files = Files.walk(partition.folder())) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          // A checkpoint links to the store's own files, which must count once.
+          var about = Files.readAttributes(file, BasicFileAttributes.class);
+          sizes.put(Objects.requireNonNullElse(about.fileKey(), file), about.size());
+        }
+      }
+    }
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  @Override
+  public void close() {
+    partitions.forEach(partition -> partition.store().close());
+  }
+
+  private static Opened furthest(List<Path> folders) {
+    List<Opened> replicas =
+        folders.stream()
+            .map(folder -> new Opened(folder, DiskStore.openReadOnly(folder)))
+            .sorted(Comparator.comparingLong(replica -> -replica.store().lastBatch()))
+            .toList();
+    replicas.stream().skip(1).forEach(replica -> replica.store().close());
+    return replicas.getFirst();
+  }
+}

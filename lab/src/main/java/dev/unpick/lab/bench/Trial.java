@@ -1,0 +1,160 @@
+package dev.unpick.lab.bench;
+
+import dev.unpick.lab.load.Latencies;
+import dev.unpick.lab.load.LoadGenerator;
+import dev.unpick.lab.load.Span;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.terminal.RepairText;
+import dev.unpick.terminal.Terminal;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a workload, step by step: load its history, start the cluster and the traffic, revoke
+ * and repair, then stop and check. Scenarios and the demo call the steps and add their own.
+ */
+public final class Trial implements AutoCloseable {
+  private static final Duration BEFORE = Duration.ofSeconds(5);
+  private static final Duration LEAD_IN = Duration.ofSeconds(3);
+  private static final Duration AFTER = Duration.ofSeconds(2);
+
+  private final Testbed bed;
+  private final Workload workload;
+  private final Terminal terminal;
+  private final Figures figures = new Figures();
+  private final Memory memory = new Memory();
+  private @Nullable Traffic traffic;
+  private @Nullable LoadGenerator live;
+  private @Nullable StatusWatch statuses;
+  private long liveSinceMicros;
+  private boolean right;
+
+  public Trial(Layout layout, SiteOptions site, Workload workload, Terminal terminal)
+      throws IOException {
+    this.bed = new Testbed(layout, site);
+    this.workload = workload;
+    this.terminal = terminal;
+    figures.put("processes", bed.cluster().nodes().size());
+  }
+
+  public Testbed bed() {
+    return bed;
+  }
+
+  public Figures figures() {
+    return figures;
+  }
+
+  public void loadHistory() throws IOException {
+    long start = Span.nowMicros();
+    figures.put("history_refusals", bed.load(workload.history(), terminal::progress));
+    figures.put("load_s", Span.since(start).seconds());
+    try (var stores = new Stores(bed)) {
+      long actions = stores.actionCount();
+      figures.put("history_actions", actions).put("bytes_per_action", stores.bytes() / actions);
+    }
+    // The loader's heap is garbage now, and the nodes can use the memory.
+    System.gc();
+  }
+
+  /** Starts the nodes and the clients, for traffic up to a rate. */
+  public Traffic startCluster(int peakRate) {
+    bed.nodes().up(terminal::progress);
+    traffic = new Traffic(bed, workload.firm(), peakRate);
+    return traffic;
+  }
+
+  /** Returns once traffic has run for long enough to know its latency before the repair. */
+  public void startTraffic(int rate) {
+    traffic().warmUp(rate, terminal::progress);
+    liveSinceMicros = Span.nowMicros();
+    live = traffic().start(workload, rate);
+    LoadGenerator.parkUntil(Span.starting(liveSinceMicros, LEAD_IN.plus(BEFORE)).toMicros());
+  }
+
+  public RepairClock revoke(boolean apply) {
+    var clock = new RepairClock(bed.operator(), terminal, workload.sinceMicros(), apply);
+    statuses = new StatusWatch(bed.inspector(), clock.view().id(), bed.catalog());
+    return clock;
+  }
+
+  /** Waits for the providers, stops the traffic, and notes the repair's figures. */
+  public void finishRepair(RepairClock clock) throws InterruptedException {
+    clock.await(RepairView::settled);
+    LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), AFTER).toMicros());
+    Span whole = Span.since(liveSinceMicros);
+    LoadGenerator generator = Objects.requireNonNull(live);
+    generator.close();
+    RepairView repair = clock.view();
+    figures
+        .put("repair_s", clock.untilDone().seconds())
+        .put("blocked_s", clock.untilBlocked().seconds())
+        .put("drained_s", clock.untilDrained().seconds())
+        .put("actions_repaired", RepairText.sum(repair, Tally::actionCount))
+        .put("executions", RepairText.sum(repair, Tally::executions))
+        .put("fences", repair.fences());
+    reportLatency(generator, clock.untilDone(), whole);
+    List<DecisionGroup> groups = bed.inspector().decisionGroups(DecisionFilter.OPEN);
+    figures
+        .put("decisions", groups.stream().mapToLong(DecisionGroup::count).sum())
+        .put("decision_groups", groups.size())
+        .put(
+            "decisions_by_group",
+            groups.stream().map(one -> one.count() + " " + one.id()).toList());
+    workload.describe(bed.inspector().summary(repair.id()), figures);
+    terminal.progress("Reading the repair's listings");
+    Objects.requireNonNull(statuses).finish(figures);
+  }
+
+  /** Stops the cluster and checks its stores and what the stand-ins got. */
+  public Figures check(@Nullable PlantedFault fault) throws IOException {
+    long start = Span.nowMicros();
+    memory.report(figures);
+    traffic().close();
+    new Checker(bed, terminal, figures).check(traffic().acknowledgements(), fault);
+    right = figures.exitCode() == 0 || fault != null;
+    return figures.put("check_s", Span.since(start).seconds());
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+    if (statuses != null) {
+      statuses.close();
+    }
+    if (live != null) {
+      live.abandon();
+    }
+    if (traffic != null) {
+      traffic.close();
+    }
+    if (!right) {
+      bed.keepForInspection();
+      terminal.warn("The stores and logs of this run are in " + bed.folder());
+    }
+    bed.close();
+  }
+
+  private void reportLatency(LoadGenerator generator, Span during, Span whole) {
+    Latencies latencies = generator.latencies();
+    Span before = Span.ending(during.fromMicros(), BEFORE);
+    figures
+        .put("live_rate", latencies.writesPerSecond(during))
+        .put("live_rate_before", latencies.writesPerSecond(before))
+        .put("live_p99_ms_before", latencies.percentileMillis(before, 99))
+        .put("live_p99_ms_during", latencies.percentileMillis(during, 99))
+        .put("live_refusals", generator.refusals())
+        .put("latency_series", latencies.series(whole, during.fromMicros()));
+    traffic().reportRefusals(figures);
+  }
+
+  private Traffic traffic() {
+    return Objects.requireNonNull(traffic, "The cluster has not been started");
+  }
+}
