@@ -5,5 +5,6 @@
   <artifactId>unpick-tidewell</artifactId>
   <dependencies>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-sdk</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -9,6 +9,9 @@ import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.oracle.Report;
+import dev.unpick.lab.standin.EffectCheck;
+import dev.unpick.lab.standin.OutsideAudit;
+import dev.unpick.lab.standin.StandIns;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Archive;
@@ -44,17 +47,24 @@ public final class Checker {
   public void check(Acknowledgements acknowledgements, @Nullable PlantedFault fault)
       throws IOException {
     List<RepairView> repairs = awaitRest();
-    var outside = new OutsideAudit(bed, repairs);
+
     terminal.progress("Stopping the cluster");
     bed.nodes().down();
     try (var opened = new Stores(bed)) {
       List<Store> stores = fault == null ? opened.all() : fault.spoil(opened.all());
       terminal.progress("Replaying " + Words.count(opened.actionCount(), "action"));
-      Report report = Oracle.of(bed.catalog(), stores, repairs).onEffect(outside::expect).check();
+      var outside = new OutsideAudit();
+      var excuses = new Excuses();
+      Report report =
+          Oracle.of(bed.catalog(), stores, repairs).onEffect(outside.andThen(excuses)).check();
       terminal.progress("Checking acknowledgements, outside effects and the ledger");
       Acknowledgements.Audit writes = acknowledgements.audit(stores);
       report(report, writes);
-      outside.check(stores, fault, figures).forEach(terminal::warn);
+      var received = new ArrayList<>(StandIns.received(bed.receivers()));
+      if (fault != null) {
+        fault.spoilLog(received);
+      }
+      report(outside.check(bed.catalog(), stores, repairs, received), excuses);
       figures.error("unreconciled_accounts", unreconciledAccounts(stores));
     }
   }
@@ -75,6 +85,18 @@ public final class Checker {
         .error("broken_calls", report.brokenCalls())
         .put("checked_actions", report.actions())
         .put("acknowledged_writes", writes.acknowledged());
+  }
+
+  private void report(OutsideAudit.Report report, Excuses excuses) {
+    report.examples().forEach(terminal::warn);
+    EffectCheck.Result receivers = report.receivers();
+    figures
+        .error("duplicate_effects", receivers.duplicates())
+        .error("wrong_outside_effects", receivers.missing() + receivers.wrong() + report.pending())
+        .error("unlisted_effects", report.unlisted())
+        .error("needless_decisions", excuses.needless(report.decisions(), bed.hasLostLeaders()))
+        .put("outside_effects_received", receivers.received())
+        .put("compensations_received", receivers.compensations());
   }
 
   /**

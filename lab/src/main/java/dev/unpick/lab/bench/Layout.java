@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partitions) {
   private static final int REPLICAS = 3;
-  private static final int PORTS_PER_PROCESS = 3;
+  private static final int PORTS_PER_PROCESS = 2;
   private static final int STAND_IN_PORTS = 2;
   private static final int LAST_PORT = 32_767;
 

@@ -4,15 +4,18 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Span;
+import dev.unpick.lab.postgres.PostgresReference;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** The live path alone, with no repair. */
@@ -39,6 +42,25 @@ final class Live extends Scenario {
 
   @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
+
+    Figures figures = measureUnpick(terminal);
+    if (!options.noReferences) {
+      figures.put("postgres_rate", postgresRate(terminal));
+    }
+    return figures;
+  }
+
+  /** Null if PostgreSQL is not installed. */
+  private @Nullable Long postgresRate(Terminal terminal) throws IOException, InterruptedException {
+    if (!PostgresReference.isInstalled()) {
+      terminal.warn("PostgreSQL is not installed, so there is no postgres_rate.");
+      return null;
+    }
+    Path folder = options.site.folder.toAbsolutePath().resolve("postgres-" + Span.nowMicros());
+    return PostgresReference.tuned(STEP).peakRate(folder, options.site.port, terminal::say);
+  }
+
+  private Figures measureUnpick(Terminal terminal) throws IOException, InterruptedException {
     var workload =
         new QuietWorkload(options.firm(), Objects.requireNonNullElse(options.history, 0L));
     try (var trial = new Trial(options.layout(), options.site, workload, terminal)) {
