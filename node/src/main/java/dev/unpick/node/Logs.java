@@ -36,6 +36,8 @@ final class Logs {
         .getLogger(Logger.ROOT_LOGGER_NAME)
         .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.WARN : Level.INFO);
     context.getLogger("dev.unpick").setLevel(level);
+    // The MCP SDK warns of each mistake that it has already told its client about.
+    context.getLogger("io.modelcontextprotocol").setLevel(Level.ERROR);
     // The Raft library reports each failed dial. Replication logs what matters itself.
     context
         .getLogger("com.alipay")

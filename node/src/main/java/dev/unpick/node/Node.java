@@ -16,6 +16,7 @@ import dev.unpick.node.config.TlsFiles;
 import dev.unpick.node.http.HttpApi;
 import dev.unpick.node.http.Routes;
 import dev.unpick.node.inspect.InspectRoutes;
+import dev.unpick.node.mcp.McpRoutes;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.node.replica.Placement;
@@ -57,6 +58,9 @@ public final class Node implements AutoCloseable {
     this.groups = groups;
     api = new HttpApi(() -> this.cluster, self, catalog, groups, credentials);
     InspectRoutes.mount(api.routes(), catalog, groups);
+    new McpRoutes(
+            catalog, api.data(), identity -> InspectRoutes.inspection(catalog, groups, identity))
+        .mount(api.routes());
   }
 
   /**

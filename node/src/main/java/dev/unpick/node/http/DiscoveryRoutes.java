@@ -13,20 +13,14 @@ import dev.unpick.node.auth.Scope;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.replica.Groups;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** What any holder of a token may learn: who it is, the schema and the routes. Also delegation. */
 final class DiscoveryRoutes {
@@ -50,19 +44,8 @@ final class DiscoveryRoutes {
         Permission.SIGN_IN,
         exchange -> Schemas.describe(cluster.get().name(), catalog, exchange.identity()));
     routes.get("/v1/routes", Permission.SIGN_IN, _ -> topology());
-    routes.get("/v1/openapi.yaml", Permission.SIGN_IN, DiscoveryRoutes::openApi);
+    routes.get("/v1/openapi.json", Permission.SIGN_IN, _ -> OpenApi.document());
     routes.post("/v1/grants", Permission.DELEGATE, this::delegate);
-  }
-
-  private static @Nullable Object openApi(Exchange exchange) throws IOException {
-    try (InputStream file =
-        Objects.requireNonNull(DiscoveryRoutes.class.getResourceAsStream("/openapi.yaml"))) {
-      exchange
-          .response()
-          .putHeader(HttpHeaders.CONTENT_TYPE, "application/yaml")
-          .end(Buffer.buffer(file.readAllBytes()));
-      return null;
-    }
   }
 
   private Topology topology() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.ProblemDetails;
+import dev.unpick.core.inspect.InspectionException;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -50,6 +51,7 @@ public final class Responses {
     Throwable cause = failure.getCause();
     return switch (wraps && cause != null ? cause : failure) {
       case RefusedException e -> e.refusal();
+      case InspectionException e -> Reply.refuse(e.problem(), String.valueOf(e.getMessage()));
       case StreamConstraintsException e -> Reply.refuse(Problem.TOO_LARGE, e.getOriginalMessage());
       case JsonProcessingException e -> Reply.refuse(Problem.BAD_REQUEST, e.getOriginalMessage());
       case IllegalArgumentException e ->

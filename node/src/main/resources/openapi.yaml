@@ -1,0 +1,781 @@
+# A node serves this at /v1/openapi.json, with each x-record replaced by the schema of that Java
+# record. x-roles lists who may call an operation. Tests hold both to what the server does.
+openapi: 3.1.0
+info:
+  title: Unpick
+  version: "1"
+security:
+  - token: []
+paths:
+  /v1/invoke:
+    post:
+      operationId: invoke
+      summary: Run a handler
+      x-roles: [agent, staff, operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Invoke"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/get:
+    post:
+      operationId: get
+      summary: Read a row, linearizably
+      x-roles: [agent, staff, operator, auditor]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Get"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Found"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/set:
+    post:
+      operationId: set
+      summary: Write the named fields of a row that exists
+      x-roles: [agent, staff, operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Edit"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/insert:
+    post:
+      operationId: insert
+      summary: Create a row
+      x-roles: [agent, staff, operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Edit"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/save:
+    post:
+      operationId: save
+      summary: Write what differs from a whole row's receipt
+      x-roles: [agent, staff, operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Edit"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/delete:
+    post:
+      operationId: delete
+      summary: Remove a row
+      x-roles: [agent, staff, operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Edit"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/batch:
+    post:
+      operationId: batch
+      summary: Run many requests, one a line, each authenticated by its own token or by the header
+      security: []
+      requestBody:
+        required: true
+        content: {application/jsonl: {schema: {$ref: "#/components/schemas/BatchRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/jsonl: {schema: {$ref: "#/components/schemas/BatchResult"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/whoami:
+    get:
+      operationId: whoami
+      summary: What the token says
+      x-roles: [agent, staff, operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/schema:
+    get:
+      operationId: schema
+      summary: The tables and handlers that the token reaches
+      x-roles: [agent, staff, operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/routes:
+    get:
+      operationId: routes
+      summary: Which nodes hold which keys
+      x-roles: [agent, staff, operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Topology"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/openapi.json:
+    get:
+      operationId: openApi
+      summary: This description
+      x-roles: [agent, staff, operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/grants:
+    post:
+      operationId: delegate
+      summary: Make a token for an agent that acts for the caller
+      x-roles: [agent, staff, operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Delegate"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/revocations:
+    post:
+      operationId: revoke
+      summary: Block principals or grants, and draft their repair
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Revoke"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/reinstatements:
+    post:
+      operationId: reinstate
+      summary: Draft the return of a principal's work
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Reinstate"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs:
+    get:
+      operationId: listRepairs
+      summary: Repairs, newest first
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/before"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RepairListing"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}:
+    get:
+      operationId: showRepair
+      summary: One repair
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/apply:
+    post:
+      operationId: apply
+      summary: Approve a plan, or raise its limit
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Apply"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/discard:
+    post:
+      operationId: discard
+      summary: Drop a plan
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Discard"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/summary:
+    get:
+      operationId: summary
+      summary: A repair by service, with examples
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/examples"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RepairSummary"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/effects:
+    get:
+      operationId: effects
+      summary: The actions that a repair affects
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/serviceFilter"
+        - $ref: "#/components/parameters/handler"
+        - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/drafts"
+        - $ref: "#/components/parameters/detail"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/AffectedActionPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/outside:
+    get:
+      operationId: outside
+      summary: The outside effects that a repair affects
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/serviceFilter"
+        - $ref: "#/components/parameters/handler"
+        - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/drafts"
+        - $ref: "#/components/parameters/detail"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutsideEffectPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/outside/counts:
+    get:
+      operationId: outsideCounts
+      summary: A repair's outside effects, counted
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/OutsideCount"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/decisions/groups:
+    get:
+      operationId: decisionGroups
+      summary: Open decisions by cause. Agents and staff see only their own
+      x-roles: [agent, staff, operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/plan"
+        - $ref: "#/components/parameters/decisionGroup"
+        - $ref: "#/components/parameters/principalFilter"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/DecisionGroup"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/decisions:
+    get:
+      operationId: decisions
+      summary: Open decisions. Agents and staff see only their own
+      x-roles: [agent, staff, operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/plan"
+        - $ref: "#/components/parameters/decisionGroup"
+        - $ref: "#/components/parameters/principalFilter"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DecisionPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: decide
+      summary: Decide. Agents and staff decide only their own
+      x-roles: [agent, staff, operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DecisionOrder"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Decided"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/actions/{id}:
+    get:
+      operationId: action
+      summary: An action's whole record
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/actionId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ActionRecord"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/actions/{id}/why:
+    get:
+      operationId: whyAction
+      summary: The path from an action back to a ruling
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/actionId"
+        - $ref: "#/components/parameters/repair"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cells/why:
+    get:
+      operationId: whyCell
+      summary: The path from a cell back to a ruling
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/table"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/field"
+        - $ref: "#/components/parameters/repair"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cells/history:
+    get:
+      operationId: history
+      summary: The writes of a cell or a row
+      x-roles: [staff, operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/table"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/field"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/VersionPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/principals:
+    get:
+      operationId: principals
+      summary: The most active principals
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/contains"
+        - $ref: "#/components/parameters/sinceMicros"
+        - $ref: "#/components/parameters/untilMicros"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/PrincipalShare"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/principals/activity:
+    get:
+      operationId: activity
+      summary: A principal's requests over time
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/principal"
+        - $ref: "#/components/parameters/buckets"
+        - $ref: "#/components/parameters/sinceMicros"
+        - $ref: "#/components/parameters/untilMicros"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/principals/requests:
+    get:
+      operationId: requests
+      summary: A principal's requests
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/principal"
+        - $ref: "#/components/parameters/sinceMicros"
+        - $ref: "#/components/parameters/untilMicros"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ActionRecordPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/export/rows:
+    get:
+      operationId: exportRows
+      summary: A table's rows
+      x-roles: [staff, operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/table"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RowPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/export/history:
+    get:
+      operationId: exportHistory
+      summary: A service's actions
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/sinceMicros"
+        - $ref: "#/components/parameters/untilMicros"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ActionRecordPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: Every node and group
+      x-roles: [operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/node:
+    get:
+      operationId: node
+      summary: This node and its replicas
+      x-roles: [operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/admin/groups/{group}:
+    get:
+      operationId: replicas
+      summary: A group's replicas, as each sees itself
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/group"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/admin/groups/{group}/move:
+    post:
+      operationId: move
+      summary: Move a group to the nodes that the cluster file now gives it
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/group"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/admin/groups/{group}/resume:
+    post:
+      operationId: resume
+      summary: Resume a group without replicas that are gone for good
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/group"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Resume"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /mcp:
+    post:
+      operationId: mcp
+      summary: The Model Context Protocol
+      x-roles: [agent, staff, operator, auditor]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics
+      x-roles: [operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /health/live:
+    get:
+      operationId: live
+      summary: Whether the process answers
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /health/ready:
+    get:
+      operationId: ready
+      summary: Whether each replica here is healthy and knows a leader
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        "503":
+          description: Not ready
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+  /health/groups/{group}:
+    get:
+      operationId: standing
+      summary: Whether this node leads a group
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/group"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}
+        "503":
+          description: It does not
+          content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, bearerFormat: JWT}
+  responses:
+    Refused:
+      description: A refusal. A retryable one comes with Retry-After.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  parameters:
+    Idempotency-Key: {name: Idempotency-Key, in: header, schema: {type: string}, description: "A repeat within 24 hours gets the first answer"}
+    repairId: {name: id, in: path, required: true, schema: {type: integer}, description: "A repair"}
+    actionId: {name: id, in: path, required: true, schema: {type: string}, description: "An action"}
+    group: {name: group, in: path, required: true, schema: {type: integer}, description: "0 for the coordinator, or a partition"}
+    before: {name: before, in: query, schema: {type: integer}, description: "Only repairs with a lower id"}
+    limit: {name: limit, in: query, schema: {type: integer}, description: "The most items"}
+    cursor: {name: cursor, in: query, schema: {type: string}, description: "The next of an earlier page"}
+    service: {name: service, in: query, required: true, schema: {type: string}, description: "A service"}
+    table: {name: table, in: query, required: true, schema: {type: string}, description: "A table"}
+    key: {name: key, in: query, required: true, schema: {type: string}, description: "A row's key"}
+    field: {name: field, in: query, schema: {type: string}, description: "Only this field"}
+    serviceFilter: {name: service, in: query, schema: {type: string}, description: "Only this service"}
+    handler: {name: handler, in: query, schema: {type: string}, description: "Only this handler or kind of effect"}
+    status: {name: status, in: query, schema: {type: string}, description: "Only this status"}
+    drafts: {name: drafts, in: query, schema: {type: boolean}, description: "Only drafts, or only what is published"}
+    detail: {name: detail, in: query, schema: {type: boolean}, description: "With values before and after"}
+    examples: {name: examples, in: query, schema: {type: boolean}, description: "False for counts alone"}
+    plan: {name: plan, in: query, schema: {type: integer}, description: "What this unapplied plan would ask"}
+    decisionGroup: {name: group, in: query, schema: {type: string}, description: "Only this group of decisions"}
+    principalFilter: {name: principal, in: query, schema: {type: string}, description: "Only this principal's"}
+    repair: {name: repair, in: query, schema: {type: integer}, description: "By default the last that touched it"}
+    principal: {name: principal, in: query, required: true, schema: {type: string}, description: "A principal or grant"}
+    contains: {name: contains, in: query, schema: {type: string}, description: "Part of a name"}
+    buckets: {name: buckets, in: query, schema: {type: integer}, description: "How many steps"}
+    sinceMicros: {name: sinceMicros, in: query, schema: {type: integer}, description: "Microseconds since 1970"}
+    untilMicros: {name: untilMicros, in: query, schema: {type: integer}, description: "Microseconds since 1970, excluded"}
+  schemas:
+    Key: {type: string, maxLength: 255}
+    Names: {type: array, items: {type: string}}
+    Receipts: {type: array, maxItems: 256, items: {type: string}}
+    Invoke:
+      type: object
+      required: [service, handler, input]
+      properties:
+        service: {type: string}
+        handler: {type: string}
+        input: {type: object}
+        receipts: {$ref: "#/components/schemas/Receipts"}
+        idempotencyKey: {$ref: "#/components/schemas/Key"}
+    Get:
+      type: object
+      required: [service, table, key]
+      properties:
+        service: {type: string}
+        table: {type: string}
+        key: {$ref: "#/components/schemas/Key"}
+        select: {$ref: "#/components/schemas/Names"}
+    Edit:
+      type: object
+      required: [service, table, key]
+      properties:
+        service: {type: string}
+        table: {type: string}
+        key: {$ref: "#/components/schemas/Key"}
+        fields: {type: object, description: Not for delete}
+        clear: {$ref: "#/components/schemas/Names", description: Only for set}
+        receipts: {$ref: "#/components/schemas/Receipts"}
+        idempotencyKey: {$ref: "#/components/schemas/Key"}
+    Saved:
+      type: object
+      required: [action]
+      properties:
+        action: {type: string}
+        answer: {description: What the handler returned}
+        receipt: {type: string, description: Covers the answer}
+    Found:
+      type: object
+      required: [fields, receipt]
+      properties:
+        fields: {type: [object, "null"], description: Null if the row does not exist}
+        receipt: {type: string}
+    BatchRequest:
+      description: One line
+      type: object
+      required: [op]
+      properties:
+        op: {enum: [invoke, get, set, insert, save, delete]}
+        token: {type: string}
+      anyOf:
+        - $ref: "#/components/schemas/Invoke"
+        - $ref: "#/components/schemas/Get"
+        - $ref: "#/components/schemas/Edit"
+    BatchResult:
+      description: One line. They come in any order.
+      type: object
+      required: [index]
+      properties:
+        index: {type: integer, description: "The request's place in the batch, from 0"}
+      oneOf:
+        - $ref: "#/components/schemas/Saved"
+        - $ref: "#/components/schemas/Found"
+        - {required: [problem], properties: {problem: {$ref: "#/components/schemas/Problem"}}}
+    Health: {type: object, required: [ok], properties: {ok: {type: boolean}}}
+    AffectedActionPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/AffectedAction"}}
+        next: {type: string}
+    OutsideEffectPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/OutsideEffect"}}
+        next: {type: string}
+    DecisionPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Decision"}}
+        next: {type: string}
+    VersionPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Version"}}
+        next: {type: string}
+    ActionRecordPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/ActionRecord"}}
+        next: {type: string}
+    RowPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        next: {type: string}
+    Holder: {x-record: dev.unpick.client.wire.Grants$Holder}
+    Schema: {x-record: dev.unpick.client.wire.Schema}
+    Topology: {x-record: dev.unpick.client.wire.Topology}
+    Grant: {x-record: dev.unpick.client.wire.Grants$Grant}
+    Delegate: {x-record: dev.unpick.client.wire.Grants$Delegate}
+    Repair: {x-record: dev.unpick.model.api.RepairView}
+    Revoke: {x-record: dev.unpick.client.wire.Orders$Revoke}
+    Reinstate: {x-record: dev.unpick.client.wire.Orders$Reinstate}
+    RepairListing: {x-record: dev.unpick.client.wire.Orders$Listing}
+    Apply: {x-record: dev.unpick.client.wire.Orders$Apply}
+    Discard: {x-record: dev.unpick.client.wire.Orders$Discard}
+    RepairSummary: {x-record: dev.unpick.model.view.RepairSummary}
+    AffectedAction: {x-record: dev.unpick.model.view.AffectedAction}
+    OutsideEffect: {x-record: dev.unpick.model.view.OutsideEffect}
+    OutsideCount: {x-record: dev.unpick.model.view.OutsideCount}
+    DecisionGroup: {x-record: dev.unpick.model.view.DecisionGroup}
+    Decision: {x-record: dev.unpick.model.view.Decision}
+    Decided: {x-record: dev.unpick.model.view.Decided}
+    DecisionOrder: {x-record: dev.unpick.model.view.DecisionOrder}
+    ActionRecord: {x-record: dev.unpick.model.view.ActionRecord}
+    Why: {x-record: dev.unpick.model.view.Why}
+    Version: {x-record: dev.unpick.model.view.Version}
+    PrincipalShare: {x-record: dev.unpick.model.view.PrincipalShare}
+    Activity: {x-record: dev.unpick.model.view.Activity}
+    Row: {x-record: dev.unpick.model.api.Query$KeyedRow}
+    ClusterStatus: {x-record: dev.unpick.client.wire.ClusterStatus}
+    NodeStatus: {x-record: dev.unpick.node.http.StatusRoutes$NodeStatus}
+    Replicas: {x-record: dev.unpick.node.http.AdminRoutes$Replicas}
+    Move: {x-record: dev.unpick.client.wire.Orders$Move}
+    Resume: {x-record: dev.unpick.client.wire.Orders$Resume}
+    Probe: {x-record: dev.unpick.client.wire.Topology$Probe}
+    Problem: {x-record: dev.unpick.client.wire.ProblemDetails}

@@ -1,0 +1,261 @@
+package dev.unpick.node;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.Json;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.auth.Scope;
+import io.modelcontextprotocol.json.McpJsonDefaults;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holds a running node to its OpenAPI description: the endpoints, their bodies and their roles. */
+@SuppressWarnings("NullAway.Init")
+@Timeout(120)
+class ContractTest {
+  private static final List<Operation> OPERATIONS = new ArrayList<>();
+  private static ShopCluster shop;
+  private static JsonNode description;
+  private static String operator;
+
+  private final Set<String> succeeded = new TreeSet<>();
+
+  private record Operation(String method, String path, JsonNode spec) {
+    String id() {
+      return spec.path("operationId").asText();
+    }
+
+    String url(String pathValue) {
+      return path.replaceAll("\\{\\w+}", pathValue);
+    }
+  }
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    shop = new ShopCluster(folder, 1, "").start();
+    operator = shop.token("admin", Role.OPERATOR);
+    description =
+        Json.read(shop.send(operator, "GET", "/v1/openapi.json", "").body(), JsonNode.class);
+    for (var path : description.path("paths").properties()) {
+      for (var method : path.getValue().properties()) {
+        OPERATIONS.add(
+            new Operation(
+                method.getKey().toUpperCase(Locale.ROOT), path.getKey(), method.getValue()));
+      }
+    }
+  }
+
+  @AfterAll
+  static void stop() {
+    shop.close();
+  }
+
+  private static List<Operation> guarded() {
+    return OPERATIONS.stream().filter(operation -> operation.spec().has("x-roles")).toList();
+  }
+
+  @Test
+  void describesExactlyTheEndpointsThatAreMounted() {
+    assertThat(shop.node("n1").endpoints())
+        .extracting(route -> route.method() + " " + route.path().replaceAll(":(\\w+)", "{$1}"))
+        .containsExactlyInAnyOrderElementsOf(
+            guarded().stream().map(it -> it.method() + " " + it.path()).toList());
+  }
+
+  @Test
+  void eachRoleReachesItsEndpointsAndNoOther() throws Exception {
+    for (Operation operation : guarded()) {
+      assertThat(status(null, operation)).as(operation.id()).isEqualTo(401);
+      assertThat(status(operator + "x", operation)).as(operation.id()).isEqualTo(401);
+      for (Role role : Role.values()) {
+        boolean allowed =
+            operation
+                .spec()
+                .path("x-roles")
+                .valueStream()
+                .anyMatch(it -> it.asText().equals(role.toString()));
+        int status = status(shop.token("someone", role), operation);
+        assertThat(status).as("%s as %s", operation.id(), role).isLessThan(500).isNotEqualTo(401);
+        assertThat(status != 403).as("%s as %s", operation.id(), role).isEqualTo(allowed);
+      }
+    }
+  }
+
+  private static int status(@Nullable String token, Operation operation) throws Exception {
+    return shop.send(token, operation.method(), operation.url("999"), "").statusCode();
+  }
+
+  @Test
+  void rightsHoldInABatchAndForHistory() throws Exception {
+    String narrow =
+        shop.token(
+            Identity.of("narrow", Role.STAFF, Duration.ofHours(1))
+                .withScope(Scope.parse("sales:write")));
+    String row = "'service':'shop','table':'items','key':'k'";
+
+    for (String op : List.of("set", "insert", "save", "delete")) {
+      for (String token : List.of(narrow, shop.token("auditor", Role.AUDITOR))) {
+        assertThat(
+                call(token, "batch", "", "{'op':'%s',%s}".formatted(op, row))
+                    .at("/problem/status")
+                    .asInt())
+            .isEqualTo(403);
+      }
+    }
+    for (String path : List.of("/v1/cells/history", "/v1/export/rows")) {
+      assertThat(
+              shop.send(narrow, "GET", path + "?service=shop&table=items&key=k", "").statusCode())
+          .isEqualTo(403);
+    }
+  }
+
+  @Test
+  void everyOperationAnswersAsDescribed() throws Exception {
+    String rogue = shop.token("rogue", Role.AGENT);
+    String tea = "'service':'shop','table':'items','key':'tea'";
+    call(operator, "insert", "", "{%s,'fields':{'price':1.10}}".formatted(tea));
+    call(rogue, "set", "", "{%s,'fields':{'price':99}}".formatted(tea));
+    JsonNode receipt = call(operator, "get", "", "{%s}".formatted(tea)).path("receipt");
+    String quote =
+        call(
+                operator,
+                "invoke",
+                "",
+                "{'service':'sales','handler':'quote','input':{'id':1,'item':'tea'}}")
+            .path("action")
+            .asText();
+    call(
+        operator,
+        "save",
+        "",
+        "{%s,'fields':{'price':99,'note':'dear','sold':0},'receipts':[%s]}"
+            .formatted(tea, receipt));
+    call(operator, "batch", "", "{'op':'insert','service':'shop','table':'items','key':'gone'}");
+    call(operator, "delete", "", "{'service':'shop','table':'items','key':'gone'}");
+    call(operator, "delegate", "", "{'name':'helper'}");
+    call(operator, "mcp", "", "{'jsonrpc':'2.0','id':1,'method':'ping'}");
+
+    String repair =
+        call(
+                operator,
+                "revoke",
+                "",
+                "{'targets':[{'principal':'rogue','since':'2020-01-01T00:00:00+01:00'}],'reason':'r'}")
+            .path("id")
+            .asText();
+    call(operator, "apply", repair, "{'reason':'r','outsideLimit':5}");
+    awaitDone(repair);
+    String query = "?service=shop&table=items&key=tea&principal=admin&detail=true";
+    for (Operation operation : OPERATIONS) {
+      if (operation.method().equals("GET")) {
+        call(
+            operator,
+            operation.id(),
+            (operation.path().startsWith("/v1/actions") ? quote : repair) + query,
+            "");
+      }
+    }
+    JsonNode decision = call(operator, "decisions", "", "").at("/items/0/id");
+    awaitDone(
+        call(
+                operator,
+                "decide",
+                "",
+                "{'choice':'keep','reason':'r','ids':[%s]}".formatted(decision))
+            .path("repair")
+            .asText());
+    call(
+        operator,
+        "discard",
+        call(operator, "reinstate", "", "{'principal':'rogue','reason':'r'}").path("id").asText(),
+        "{'reason':'r'}");
+    call(operator, "move", "1", "{'reason':'r'}");
+
+    // A healthy group must not be resumed, so that one is seen only as a refusal.
+    JsonNode refusal = exchange(operator, "resume", "1", "{'gone':['n1'],'reason':'r'}");
+    assertThat(refusal.path("status").asInt()).isBetween(400, 409);
+    assertThat(OPERATIONS.stream().map(Operation::id).filter(id -> !succeeded.contains(id)))
+        .containsExactly("resume");
+  }
+
+  private void awaitDone(String repair) throws Exception {
+    String state = "";
+    while (!state.equals("done")) {
+      state = call(operator, "showRepair", repair, "").path("state").asText();
+    }
+  }
+
+  private JsonNode call(String token, String id, String target, String body) throws Exception {
+    JsonNode answer = exchange(token, id, target, body);
+    assertThat(answer.has("retryable")).as("%s: %s", id, answer).isFalse();
+    return answer;
+  }
+
+  /** The target is the path's parameter and then any query. Both bodies are checked. */
+  private JsonNode exchange(String token, String id, String target, String quoted)
+      throws Exception {
+    Operation operation =
+        OPERATIONS.stream().filter(it -> it.id().equals(id)).findFirst().orElseThrow();
+    String body = quoted.replace('\'', '"');
+    String pathValue = target.replaceFirst("\\?.*", "");
+    HttpResponse<String> response =
+        shop.send(
+            token,
+            operation.method(),
+            operation.url(pathValue) + target.substring(pathValue.length()),
+            body);
+    if (!body.isEmpty()) {
+      conform(
+          id,
+          operation.spec().at("/requestBody/content").iterator().next(),
+          Json.read(body, JsonNode.class));
+    }
+    String type =
+        response.headers().firstValue("Content-Type").orElseThrow().replaceFirst(";.*", "");
+    JsonNode answer =
+        type.equals("text/plain")
+            ? Json.MAPPER.valueToTree(List.of(response.body())).get(0)
+            : Json.read(response.body(), JsonNode.class);
+    JsonNode described =
+        response.statusCode() == 200
+            ? operation.spec().at("/responses/200")
+            : description.at("/components/responses/Refused");
+    assertThat(described.path("content").has(type)).as("%s answered with %s", id, type).isTrue();
+    if (!answer.isTextual()) {
+      conform(id, described.path("content").path(type), answer);
+    }
+    if (response.statusCode() == 200) {
+      succeeded.add(id);
+    }
+    return answer;
+  }
+
+  private static void conform(String id, JsonNode media, JsonNode value) {
+    ObjectNode schema = ((ObjectNode) requireNonNull(media.get("schema"))).deepCopy();
+    schema.set("components", description.get("components"));
+    var result =
+        McpJsonDefaults.getSchemaValidator()
+            .validate(
+                Json.MAPPER.convertValue(schema, new TypeReference<Map<String, Object>>() {}),
+                value);
+    assertThat(result.valid()).as("%s: %s in %s", id, result.errorMessage(), value).isTrue();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.unpick.node;
+
+import static dev.unpick.client.UnpickClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.Request;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.node.auth.Certificates;
+import dev.unpick.node.auth.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+  @Test
+  void onlyAClientThatTrustsTheClustersAuthorityGetsThrough(@TempDir Path folder)
+      throws IOException {
+    try (var shop = new ShopCluster(folder, 3, "tls: true");
+        var other =
+            new ShopCluster(Files.createDirectory(folder.resolve("other")), 1, "tls: true")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(shop::start)
+          .withMessageContaining("certificates");
+      assertThat(folder.resolve("data")).doesNotExist();
+      Certificates.issue(shop.cluster, false);
+      Certificates.issue(other.cluster, false);
+      shop.start();
+      String token = shop.token("admin", Role.OPERATOR);
+
+      try (UnpickClient client = shop.client()) {
+        await(client.write(token, Request.invoke(Shop.SELL, new Shop.Sell("tea", 2, null))));
+        assertThat(await(client.get(token, Request.get("shop", "items", "tea", "sold"))).fields())
+            .hasToString("{\"sold\":2}");
+        assertThat(await(client.operator(token).status()).nodes()).allMatch(ClusterStatus.Node::up);
+      }
+      URI secure = shop.cluster.urls().getFirst();
+      URI plain = URI.create(secure.toString().replace("https", "http"));
+      for (UnpickClient.Builder stranger :
+          List.of(
+              UnpickClient.builder(List.of(plain), token),
+              UnpickClient.builder(List.of(secure), token),
+              UnpickClient.builder(List.of(secure), token).trust(other.cluster.authority()))) {
+        assertThatThrownBy(stranger::connect)
+            .isInstanceOf(RefusedException.class)
+            .hasMessageContaining("did not answer");
+      }
+    }
+  }
+}

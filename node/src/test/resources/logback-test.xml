@@ -1,0 +1,7 @@
+<configuration>
+  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder><pattern>%d{HH:mm:ss.SSS} %level [%thread] %logger{0}: %msg%n</pattern></encoder>
+  </appender>
+  <logger name="com.alipay" level="OFF"/>
+  <root level="WARN"><appender-ref ref="console"/></root>
+</configuration>
