@@ -36,6 +36,11 @@ final class Desk {
     this.reconciler = reconciler;
   }
 
+  /** Shows an entry that waits for a person, under its latest repair. */
+  EffectView view(Entry entry) {
+    return view(entry, entry.listings.isEmpty() ? null : entry.listings.getLast());
+  }
+
   /** Shows an entry as one repair lists it, or as it stands if there is no listing. */
   EffectView view(Entry entry, Entry.@Nullable Listing listing) {
     boolean open = listing == null || listing.isOpen();

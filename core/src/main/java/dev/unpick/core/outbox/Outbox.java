@@ -263,8 +263,14 @@ public final class Outbox {
   public List<EffectView> awaitingDecision(@Nullable EffectId after, int limit) {
     return book.page(Stage.PARKED, 0, after, limit).stream()
         .map(book::get)
-        .map(entry -> desk.view(entry, entry.listings.isEmpty() ? null : entry.listings.getLast()))
+        .map(desk::view)
         .toList();
+  }
+
+  /** One effect, or null unless it waits for a person. */
+  public @Nullable EffectView awaiting(EffectId id) {
+    Entry entry = book.find(id);
+    return entry == null || entry.stage != Stage.PARKED ? null : desk.view(entry);
   }
 
   public long awaitingDecisionCount() {
