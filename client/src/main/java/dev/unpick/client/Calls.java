@@ -4,6 +4,8 @@ import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.net.URI;
@@ -16,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests that any node can answer. It stays with one node until that one fails. */
 final class Calls {
-  private static final long READ_SILENCE_MILLIS = 5_000;
-  private static final long ORDER_SILENCE_MILLIS = 15_000;
+  private static final long CHECK_AFTER_MILLIS = 500;
+  private static final long LIVENESS_MILLIS = 1500;
+  private static final Duration LEAST_WAIT = Duration.ofSeconds(10);
   private static final long PAUSE_MILLIS = 20;
 
   private final Link link;
@@ -52,19 +55,7 @@ final class Calls {
     List<URI> known = nodes;
     int turn = current;
     URI node = known.get(Math.floorMod(turn, known.size()));
-    link.open(
-            node,
-            call.method(),
-            call.path(),
-            call.body() == null ? READ_SILENCE_MILLIS : ORDER_SILENCE_MILLIS)
-        .compose(
-            request ->
-                Link.exchange(
-                    request
-                        .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + call.token())
-                        .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-                        .putHeader("Idempotency-Key", call.idempotencyKey()),
-                    call.body()))
+    exchange(node, call, deadline)
         .onComplete(
             outcome -> {
               if (outcome.succeeded() && outcome.result().status() / 100 == 2) {
@@ -86,6 +77,42 @@ final class Calls {
               current = turn + 1;
               link.later(left > 0 ? 0 : PAUSE_MILLIS, () -> attempt(call, deadline, left, result));
             });
+  }
+
+  private Future<Link.Answer> exchange(URI node, Call call, long deadline) {
+    long now = System.nanoTime();
+    long giveUp = now + Math.max(deadline - now, LEAST_WAIT.toNanos());
+    Promise<Link.Answer> answer = Promise.promise();
+    link.open(node, call.method(), call.path(), 0)
+        .compose(
+            request -> {
+              answer.future().onFailure(_ -> request.reset());
+              request
+                  .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + call.token())
+                  .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                  .putHeader("Idempotency-Key", call.idempotencyKey());
+              return Link.exchange(request, call.body());
+            })
+        .onSuccess(answer::tryComplete)
+        .onFailure(answer::tryFail);
+    watch(node, answer, giveUp);
+    return answer.future();
+  }
+
+  /** Slow work may take until the deadline, but only on a node that shows that it is alive. */
+  private void watch(URI node, Promise<Link.Answer> answer, long giveUp) {
+    link.later(
+        CHECK_AFTER_MILLIS,
+        () -> {
+          if (System.nanoTime() - giveUp > 0) {
+            answer.tryFail("the deadline passed");
+          } else if (!answer.future().isComplete()) {
+            link.open(node, HttpMethod.GET, "/health/live", LIVENESS_MILLIS)
+                .compose(request -> Link.exchange(request, null))
+                .onSuccess(_ -> watch(node, answer, giveUp))
+                .onFailure(_ -> answer.tryFail("it has stopped responding"));
+          }
+        });
   }
 
   /** An answer that is not a problem document comes from a proxy, and leaves the outcome open. */

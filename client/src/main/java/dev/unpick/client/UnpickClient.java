@@ -205,6 +205,12 @@ public final class UnpickClient implements AutoCloseable {
   private CompletableFuture<String> send(
       String token, String method, String path, @Nullable String body, Duration patience) {
     checkOpen();
+    if (!token.chars().allMatch(unit -> unit > ' ' && unit < 0x7F)) {
+      return CompletableFuture.failedFuture(
+          new RefusedException(
+              Problem.UNAUTHENTICATED,
+              "The token has a space, a line break or another stray character"));
+    }
     return calls.send(
         new Calls.Call(token, HttpMethod.valueOf(method), path, body, newKey()), patience);
   }
@@ -222,6 +228,11 @@ public final class UnpickClient implements AutoCloseable {
           new Pending<>(token, request, line, type, System.nanoTime() + deadline.toNanos());
       Lane lane = lanes.get(group);
       (lane != null ? lane : lanes.computeIfAbsent(group, this::newLane)).add(pending);
+      if (closed) {
+        // Its lane may have been emptied already.
+        pending.future.completeExceptionally(
+            new RefusedException(Problem.UNAVAILABLE, "The client was closed"));
+      }
       return pending.future;
     } catch (RefusedException e) {
       return CompletableFuture.failedFuture(e);
@@ -310,7 +321,9 @@ public final class UnpickClient implements AutoCloseable {
     return Base64.getUrlEncoder().encodeToString(random);
   }
 
-  /** Fails the requests that are still open, whose outcome is then unknown. */
+  /**
+   * Fails the open requests, whose outcome is then unknown. It blocks, so no callback may call it.
+   */
   @Override
   public synchronized void close() {
     if (closed) {

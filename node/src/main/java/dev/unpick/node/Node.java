@@ -121,7 +121,7 @@ public final class Node implements AutoCloseable {
       for (Path file : List.of(files.authority(), files.certificate(), files.key())) {
         if (!Files.isReadable(file)) {
           throw new IllegalArgumentException(
-              "This cluster uses TLS, and %s cannot be read. Make the certificates with `unpick certificates`"
+              "This cluster uses TLS, and %s cannot be read. Make the certificates with `unpick secrets create`"
                   .formatted(file));
         }
       }

@@ -37,7 +37,7 @@ public record KeyRing(List<OctetSequenceKey> keys) {
       return new KeyRing(keys.stream().map(JWK::toOctetSequenceKey).toList());
     } catch (NoSuchFileException e) {
       throw new IllegalArgumentException(
-          "There are no keys at %s. Make them once with `unpick up`, and give every machine the same"
+          "There are no keys at %s. Make them once with `unpick secrets create`, and give every machine the same"
               .formatted(file),
           e);
     } catch (IOException | ParseException e) {

@@ -1,0 +1,147 @@
+package dev.unpick.client;
+
+import static dev.unpick.client.UnpickClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.client.wire.Topology;
+import dev.unpick.model.api.Problem;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The service "both" is on two nodes, of which the first leads, and "lone" is on the second. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FailoverTest {
+  private final FakeNode first = new FakeNode();
+  private final FakeNode second = new FakeNode();
+  private final UnpickClient client;
+
+  FailoverTest() throws IOException {
+    var both = List.of(first.url(), second.url());
+    first.topology =
+        new Topology(
+            Map.of(
+                "both",
+                new Topology.Service(1, 1, Map.of()),
+                "lone",
+                new Topology.Service(2, 1, Map.of())),
+            List.of(both, both, List.of(second.url())));
+    second.topology = first.topology;
+    second.standing = Topology.Standing.FOLLOWER;
+    client = UnpickClient.connect(both, "token");
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    first.close();
+    second.close();
+  }
+
+  private CompletableFuture<Saved> write(String service, String key) {
+    return client.write("token", Request.delete(service, "table", key));
+  }
+
+  @Test
+  void leavesAFrozenLeaderForItsSuccessorUnderTheSameKey() throws InterruptedException {
+    first.frozen = true;
+    CompletableFuture<Saved> write = write("both", "a");
+    var original = first.received.take();
+    second.standing = Topology.Standing.LEADER;
+
+    await(write);
+
+    assertThat(second.received).containsExactly(original);
+    assertThat(original.path("idempotencyKey").asText()).isNotEmpty();
+  }
+
+  @Test
+  void leavesAFrozenNodeForOtherCallsToo() {
+    first.frozen = true;
+
+    assertThat(await(client.call("token", "GET", "/any", null, Topology.Probe.class)).standing())
+        .isEqualTo(second.standing);
+  }
+
+  @Test
+  void goesThroughAFollowerWhenItCannotReachTheLeader() {
+    first.close();
+
+    await(write("both", "a"));
+
+    assertThat(second.received).hasSize(1);
+  }
+
+  @Test
+  void aDeadPartitionStallsNoOther() {
+    second.frozen = true;
+    var stuck = IntStream.range(0, 5000).mapToObj(key -> write("lone", "k" + key)).toList();
+
+    IntStream.range(0, 20).forEach(key -> await(write("both", "k" + key)));
+
+    assertThat(stuck).noneMatch(CompletableFuture::isDone);
+    client.close();
+    assertThat(stuck).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void aRequestThatWaitsHoldsUpNoOtherInItsBatch() {
+    first.answer =
+        request ->
+            request.path("key").asText().equals("slow")
+                ? FakeNode.SILENCE
+                : FakeNode.SAVED + ",\"answer\":" + request.get("key");
+    var writes =
+        IntStream.range(0, 200)
+            .mapToObj(i -> write("both", i % 2 == 0 ? "slow" : "é" + i))
+            .toList();
+
+    for (int i = 1; i < writes.size(); i += 2) {
+      assertThat(await(writes.get(i)).answer(String.class)).isEqualTo("é" + i);
+      assertThat(writes.get(i - 1)).isNotDone();
+    }
+  }
+
+  @Test
+  void retriesWhatIsRetryableAndNothingElse() {
+    List<Problem> problems =
+        List.of(Problem.UNDER_REPAIR, Problem.OVERLOADED, Problem.UNAVAILABLE, Problem.REVOKED);
+    var attempts = new AtomicInteger();
+    first.answer = _ -> FakeNode.refusal(problems.get(attempts.getAndIncrement()));
+
+    assertThatThrownBy(() -> await(write("both", "a")))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.REVOKED));
+    assertThat(first.received).hasSize(4).containsOnly(first.received.element());
+  }
+
+  @Test
+  void aLostAnswerIsNeverReportedAsARefusal() {
+    for (Problem later : List.of(Problem.UNDER_REPAIR, Problem.UNAUTHENTICATED)) {
+      var attempts = new AtomicInteger();
+      first.answer =
+          _ -> attempts.getAndIncrement() == 0 ? FakeNode.HANG_UP : FakeNode.refusal(later);
+
+      try (var hasty =
+          UnpickClient.builder(List.of(first.url()), "token")
+              .deadline(Duration.ofSeconds(1))
+              .connect()) {
+        assertThatThrownBy(
+                () ->
+                    await(hasty.write("token", Request.delete("both", "table", "a").keyed("mine"))))
+            .hasMessageContaining("idempotency key mine")
+            .isInstanceOfSatisfying(
+                RefusedException.class,
+                e -> assertThat(e.problem()).isEqualTo(Problem.UNAVAILABLE));
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.unpick.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.unpick.client.wire.ProblemDetails;
+import dev.unpick.client.wire.Topology;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+
+/** A node that misbehaves as a test tells it to. */
+final class FakeNode implements AutoCloseable {
+  static final String SAVED = "\"action\":\"1-1\"";
+
+  /** Leaves the request unanswered, and its connection open. */
+  static final String SILENCE = "silence";
+
+  static final String HANG_UP = "hang up";
+
+  final BlockingQueue<JsonNode> received = new LinkedBlockingQueue<>();
+  volatile Topology topology = new Topology(Map.of(), List.of());
+  volatile Topology.Standing standing = Topology.Standing.LEADER;
+  volatile Function<JsonNode, String> answer = _ -> SAVED;
+  volatile boolean frozen;
+
+  private final HttpServer server;
+
+  FakeNode() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::serve);
+    server.start();
+  }
+
+  static String refusal(Problem problem) {
+    return "\"problem\":" + Json.write(ProblemDetails.of(Reply.refuse(problem, "As told")));
+  }
+
+  URI url() {
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    List<JsonNode> requests =
+        new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)
+            .lines()
+            .map(line -> Json.read(line, JsonNode.class))
+            .toList();
+    received.addAll(requests);
+    if (frozen) {
+      return;
+    }
+    exchange.sendResponseHeaders(200, 0);
+    if (!path.equals("/v1/batch")) {
+      send(
+          exchange,
+          Json.write(path.equals("/v1/routes") ? topology : new Topology.Probe(standing)));
+    }
+    boolean complete = true;
+    for (int index = requests.size() - 1; index >= 0; index--) {
+      String members = answer.apply(requests.get(index));
+      complete &= !members.equals(SILENCE);
+      if (members.equals(HANG_UP)) {
+        throw new IOException("Hanging up");
+      } else if (!members.equals(SILENCE)) {
+        send(exchange, "{\"index\":" + index + ",");
+        send(exchange, members + "}\n");
+      }
+    }
+    if (complete) {
+      exchange.close();
+    }
+  }
+
+  private static void send(HttpExchange exchange, String text) throws IOException {
+    exchange.getResponseBody().write(text.getBytes(StandardCharsets.UTF_8));
+    exchange.getResponseBody().flush();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}
