@@ -149,7 +149,19 @@ public final class DiskStore implements Store, AutoCloseable {
               folder.deleteOlderCheckpoints();
               return Checkpoint.read(committed);
             });
-    return durable.whenComplete((_, _) -> checkpointPermits.release());
+    // The caller's continuations run before the release, so that closing does not interrupt them,
+    // and on a future of their own, so that cancelling it leaks no permit.
+    var result = new CompletableFuture<Checkpoint>();
+    var _ =
+        durable.whenComplete(
+            (checkpoint, failure) -> {
+              var _ =
+                  failure == null
+                      ? result.complete(checkpoint)
+                      : result.completeExceptionally(failure);
+              checkpointPermits.release();
+            });
+    return result;
   }
 
   /** Waits until the history is in files and those are merged, as after a bulk load. */

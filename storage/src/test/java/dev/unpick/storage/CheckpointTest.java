@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -100,6 +101,18 @@ class CheckpointTest {
     }
     checkpoint.verify();
     assertThatThrownBy(() -> DiskStore.openReadOnly(root)).hasMessageContaining("no checkpoint");
+  }
+
+  @Test
+  void closingFinishesCheckpointsThatWereCancelledOrAreStillBeingLinked() {
+    CompletableFuture<Checkpoint> linked;
+    try (var store = open("store")) {
+      work.play(store, 10);
+      store.checkpoint(9).cancel(false);
+      linked = store.checkpoint(10).thenApply(done -> done.linkInto(root.resolve("kept")));
+    }
+    assertThat(linked).isCompleted();
+    linked.join().verify();
   }
 
   private DiskStore open(String name) {

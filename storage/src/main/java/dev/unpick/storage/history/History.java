@@ -161,6 +161,7 @@ public final class History implements AutoCloseable {
   /** Links files that hold exactly the present history into a folder. They are not yet synced. */
   public CompletableFuture<HistoryState> linkInto(Path checkpoint) {
     freeze();
+    archive.deleteRetired();
     return archive.linkInto(checkpoint, recordCount, lastClock, expireBefore);
   }
 
