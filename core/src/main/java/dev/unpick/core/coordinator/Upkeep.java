@@ -58,7 +58,9 @@ final class Upkeep {
         Math.min(
             Math.min(now, reports.furthestClock()) - retentionMicros,
             reports.least(Report::pinClock));
+    // A verdict that is still to be taken would fall below the horizon, and be dropped.
     if (books.open.isEmpty()
+        && reports.all(report -> report.followUps().isEmpty())
         && horizon > reports.least(Report::firstClock)
         && horizon - books.horizon > retentionMicros / RETENTION_STEPS) {
       docket.amend().horizon = horizon;

@@ -79,7 +79,9 @@ final class Trails {
       add(touch, "The action above " + fate + ".", null);
       return Query.Clue.action(call.source(), call.parent());
     }
-    if (touch.action().origin() instanceof Origin.Result result) {
+    // If the effect's own action was never touched, it is a person who ruled on the result.
+    if (touch.action().origin() instanceof Origin.Result result
+        && evidence.touch(Query.Repair.LATEST, result.action()) != null) {
       add(
           touch,
           "An outside effect of the action above was compensated, so its receiver's answer"

@@ -38,6 +38,7 @@ final class Judge {
   private final Ruling.@Nullable Verdict verdict;
   private final DraftSource source;
   private Trigger trigger = new Trigger.Ruled();
+  private Trigger.@Nullable Read blamed;
 
   /** The offered input is null if the action is a call that its parent has withdrawn. */
   Judge(Desk desk, Revised stored, @Nullable String offered) {
@@ -113,7 +114,7 @@ final class Judge {
       return stayRefused();
     }
     Run last = stored.lastExecuted();
-    List<Reads.Remote> citations = replaced ? List.of() : action.run().reads().citations();
+    List<Reads.Remote> citations = citations();
     boolean knownChanged = trigger instanceof Trigger.Read && stored.revisions().isEmpty();
     if (!knownChanged
         && !last.isCancelled()
@@ -133,7 +134,9 @@ final class Judge {
     }
     Trigger.Read cited = source.firstChange(citations);
     if (cited != null) {
-      trigger = cited;
+      blamed = cited;
+      // After an earlier repair, the citation may have been wrong long before this one.
+      trigger = stored.revisions().isEmpty() ? cited : trigger;
       return doubt(
           Doubt.Cause.CITED_READ_CHANGED,
           "Its author had read " + subject() + ", which has changed",
@@ -233,23 +236,34 @@ final class Judge {
     }
     Reads reads =
         source
-            .refresh(last.reads())
+            .refresh(withCitations(last.reads(), citations()))
             .plus(attempted)
             .plus(new Reads(existence, List.of(), List.of(), List.of()));
-    var bytes = new Encoder().text(input);
-    RunCodec.writeReads(bytes, reads);
+    // The results count too: a keep must not cover others than those that the decider saw.
+    Run results = last.withWrites(writes).withReads(input, reads);
+    var bytes = new Encoder();
+    RunCodec.write(bytes, results);
     long seen = Hashes.of(0, new String(bytes.toBytes(), StandardCharsets.ISO_8859_1));
     boolean kept =
         verdict != null && verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == seen;
-    Run run =
-        last.isCancelled()
-            ? Run.refused(Run.Status.FAILED, input, detail, reads)
-            : last.withWrites(writes).withReads(input, reads);
+    Run run = last.isCancelled() ? Run.refused(Run.Status.FAILED, input, detail, reads) : results;
     return revision(run, new Doubt(cause, subject(), detail, seen, kept), false);
   }
 
+  /** Whoever replaces an input vouches for it, so nothing is cited any more. */
+  private List<Reads.Remote> citations() {
+    return verdict != null && !verdict.input().isEmpty()
+        ? List.of()
+        : action.run().reads().citations();
+  }
+
+  private static Reads withCitations(Reads reads, List<Reads.Remote> citations) {
+    List<Reads.Remote> lookedUp = reads.remotes().stream().filter(read -> !read.cited()).toList();
+    return new Reads(reads.rows(), reads.guards(), reads.scans(), lookedUp).citing(citations);
+  }
+
   private String subject() {
-    if (trigger instanceof Trigger.Read read) {
+    if ((blamed == null ? trigger : blamed) instanceof Trigger.Read read) {
       return desk.parts()
           .catalog()
           .ofPartition(read.partition())

@@ -69,8 +69,8 @@ final class Judge {
         return Judgement.of(run);
       }
     }
-    return new Judgement(
-        keep(subject, last, input), cause, isKeptAgain(subject, cause, input), false, false);
+    Run results = keep(subject, last, input);
+    return new Judgement(results, cause, isKeptAgain(subject, cause, results), false, false);
   }
 
   private static boolean chose(Ruling.@Nullable Verdict verdict, Choice choice) {
@@ -165,13 +165,14 @@ final class Judge {
   }
 
   /** Whether a keep that was given on a plan, or before other repairs, answers this doubt. */
-  private boolean isKeptAgain(Subject subject, Cause cause, String input) {
+  private boolean isKeptAgain(Subject subject, Cause cause, Run results) {
     return subject.recorded().revisions().stream()
         .anyMatch(
             shown ->
                 shown.doubt() != null
                     && shown.doubt().cause() == cause
-                    && isKept(subject, shown, input));
+                    && Runs.sameResults(shown.run(), results)
+                    && isKept(subject, shown, results.input()));
   }
 
   private static boolean isEdit(Subject subject) {

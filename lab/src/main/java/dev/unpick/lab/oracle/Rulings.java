@@ -44,11 +44,8 @@ final class Rulings {
       case Ruling.Reinstate(String principal) ->
           revocations.replaceAll(
               old ->
-                  old.revoke.principal().equals(principal)
-                      ? new Revocation(
-                          old.revoke,
-                          old.fromClock,
-                          Math.min(old.untilClock, repair.expiredBeforeMicros()))
+                  old.untilClock == Long.MAX_VALUE && old.revoke.principal().equals(principal)
+                      ? new Revocation(old.revoke, old.fromClock, repair.expiredBeforeMicros())
                       : old);
       case Ruling.Verdict verdict -> {
         verdicts.merge(verdict.action(), verdict, Rulings::supersede);

@@ -63,7 +63,7 @@ final class Blueprint {
         List.of(
             outside("booking").voidable().deduplicatedFor(day).onResult(booked),
             outside("hold").voidable().searchable().limitedTo(dice.oneOf(200, 100_000)),
-            outside("mail").correctedBy(changes -> new Note("correction", changes.size())),
+            outside("mail").correctedBy(changes -> new Note(changes.toString(), 0)),
             outside("payment").deduplicatedFor(day),
             EffectKind.into(post, "posting").reversedBy(note -> new Note(note.key, -note.amount)));
   }

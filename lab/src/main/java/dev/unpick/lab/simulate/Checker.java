@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
 import java.util.function.Supplier;
@@ -16,11 +17,11 @@ interface Checker {
 
   default void answered(Exchange exchange) {}
 
-  /** A batch has just been applied to a group's store. */
-  default void committed(int group, Batch batch) {}
+  /** A batch has just been applied to a partition's store. */
+  default void committed(int partition, Batch batch) {}
 
   /** A repair has just become done, and the next one cannot have begun to publish. */
-  default void repairDone() {}
+  default void repairDone(RepairView repair) {}
 
   /** Everything has healed and come to rest. */
   default void ended() {}

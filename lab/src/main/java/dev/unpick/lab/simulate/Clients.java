@@ -24,6 +24,8 @@ final class Clients {
   /** The principals and the grant that the operator may revoke. Staff are never revoked. */
   static final List<String> SUSPECTS = List.of("agent0", "agent1", "agent2", "grant");
 
+  static final String STAFF = "staff";
+
   private static final List<Caller> CALLERS =
       List.of(
           Caller.of("agent0"),
@@ -183,9 +185,7 @@ final class Clients {
   }
 
   private Caller caller() {
-    return dice.percent(agentPercent)
-        ? CALLERS.get(dice.skewed(CALLERS.size()))
-        : Caller.of("staff");
+    return dice.percent(agentPercent) ? CALLERS.get(dice.skewed(CALLERS.size())) : Caller.of(STAFF);
   }
 
   private void invoke(Endpoint<Job> endpoint, Job job, List<Receipt> receipts) {

@@ -1,27 +1,55 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.api.Attempt;
-import dev.unpick.testkit.FakeReceivers;
-import java.util.HashSet;
+import dev.unpick.lab.oracle.Oracle;
+import dev.unpick.lab.standin.OutsideAudit;
+import dev.unpick.lab.standin.Received;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.testkit.MemoryCluster;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
-/** Promise 3, outside. No receiver acts twice on one key, and no send is taken back twice. */
-final class EffectsHappenOnce implements Checker {
-  private final FakeReceivers receivers;
+/**
+ * Promises 3 and 4, outside. A repair that is done lists every effect that it changed. In the end
+ * each receiver holds what the oracle says, once, unless a person has been asked.
+ *
+ * <p>It must come after the checker that runs the oracle.
+ */
+final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
+  private final MemoryCluster cluster;
+  private final Replicas replicas;
+  private final Repairs repairs;
+  private final OutsideAudit audit = new OutsideAudit();
 
-  EffectsHappenOnce(FakeReceivers receivers) {
-    this.receivers = receivers;
+  EffectsHappenOnce(MemoryCluster cluster, Replicas replicas, Repairs repairs) {
+    this.cluster = cluster;
+    this.replicas = replicas;
+    this.repairs = repairs;
+  }
+
+  /** A listing expires with its history, so an old change need not be listed any more. */
+  @Override
+  public void accept(Oracle.Effect effect) {
+    long age = cluster.timeline().now() - effect.id().action().position().clock();
+    boolean expired = age > TimeUnit.MICROSECONDS.convert(cluster.settings().retention());
+    audit.accept(expired ? new Oracle.Effect(effect.id(), effect.right(), effect.right()) : effect);
+  }
+
+  @Override
+  public void repairDone(RepairView repair) {
+    OutsideAudit.Report report = audit();
+    require(report.unlisted() == 0, () -> "Done, with effects unlisted: " + report);
   }
 
   @Override
   public void ended() {
-    var keys = new HashSet<String>();
-    var amended = new HashSet<String>();
-    for (Attempt attempt : receivers.log()) {
-      require(keys.add(attempt.key()), () -> "Carried out twice: " + attempt);
-      if (attempt.verb() == Attempt.Verb.VOID) {
-        require(keys.containsAll(attempt.amends()), () -> "Voided before it was sent: " + attempt);
-        require(amended.addAll(attempt.amends()), () -> "Voided twice: " + attempt);
-      }
-    }
+    OutsideAudit.Report report = audit();
+    require(report.isClean(), () -> report.examples().getFirst() + "\n  " + report + repairs);
+  }
+
+  private OutsideAudit.Report audit() {
+    List<Received> received =
+        cluster.receivers().log().stream().map(attempt -> Received.of(attempt, 0)).toList();
+    return audit.check(cluster.catalog(), replicas.stores(), repairs.views(), received);
   }
 }

@@ -13,6 +13,7 @@ final class FlakyReceivers implements Receiver {
   private final Dice dice;
   private final FakeReceivers receivers;
   private int troublePercent;
+  private int attempts;
 
   FlakyReceivers(Dice dice, Set<Feature> features, Application application, FakeReceivers real) {
     this.dice = dice;
@@ -27,8 +28,13 @@ final class FlakyReceivers implements Receiver {
     troublePercent = 0;
   }
 
+  int attempts() {
+    return attempts;
+  }
+
   @Override
   public Outcome attempt(Attempt attempt) {
+    attempts++;
     if (!dice.percent(troublePercent)) {
       return receivers.attempt(attempt);
     }

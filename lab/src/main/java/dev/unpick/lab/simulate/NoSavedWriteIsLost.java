@@ -1,7 +1,6 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -11,7 +10,6 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -33,9 +31,8 @@ final class NoSavedWriteIsLost implements Checker {
   }
 
   @Override
-  public void committed(int group, Batch batch) {
-    for (Batch.Append append :
-        group == Catalog.COORDINATOR ? List.<Batch.Append>of() : batch.records()) {
+  public void committed(int partition, Batch batch) {
+    for (Batch.Append append : batch.records()) {
       Action action = HistoryCodec.ACTION.decode(append.bytes());
       if (action.origin() instanceof Origin.Request request) {
         Action earlier = recorded.put(request.idempotencyKey(), action);

@@ -24,11 +24,11 @@ final class PublishedHistoryIsFinal implements Checker {
   }
 
   @Override
-  public void committed(int group, Batch batch) {
+  public void committed(int partition, Batch batch) {
     for (Batch.Put put : batch.puts()) {
       byte[] value = put.value();
       if (put.space() == Spaces.REVISED && value != null) {
-        check(group, HistoryCodec.REVISED.decode(value));
+        check(partition, HistoryCodec.REVISED.decode(value));
       }
     }
   }

@@ -10,6 +10,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,17 +57,20 @@ final class Repairs {
     return Objects.requireNonNull(lives.get(repair), () -> "There is no repair " + repair);
   }
 
-  /** Takes in a batch of the coordinator, and returns whether it completed a repair. */
-  boolean committed(Batch batch) {
+  /** Takes in a batch of the coordinator, and returns the repairs that it completed. */
+  List<RepairView> committed(Batch batch) {
     List<Long> changed =
         batch.puts().stream()
             .filter(put -> put.space() == Spaces.REPAIRS)
             .map(put -> ByteBuffer.wrap(put.key()).getLong())
             .toList();
-    boolean completed = false;
+    var completed = new ArrayList<RepairView>();
     for (Output output : changed.isEmpty() ? List.<Output>of() : show(changed)) {
       if (output instanceof Output.Respond respond) {
-        completed |= update(((Reply.Repairs) respond.reply()).repairs().getFirst());
+        RepairView view = ((Reply.Repairs) respond.reply()).repairs().getFirst();
+        if (update(view)) {
+          completed.add(view);
+        }
       }
     }
     return completed;
@@ -80,6 +84,22 @@ final class Repairs {
         Machine.open(group.number(), cluster.catalog(), cluster.settings(), group.store(), 0, now);
     ids.forEach(id -> reader.submit(id, new Control.Show(id), now));
     return reader.drain(now).outputs();
+  }
+
+  @Override
+  public String toString() {
+    var text = new StringBuilder();
+    for (RepairView view : views()) {
+      text.append(
+          "\n  repair %d, %s, order %d, expired before %d: %s"
+              .formatted(
+                  view.id(),
+                  view.state(),
+                  view.order(),
+                  view.expiredBeforeMicros(),
+                  view.rulings()));
+    }
+    return text.toString();
   }
 
   private boolean update(RepairView view) {

@@ -1,6 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.HistoryCodec;
@@ -8,7 +7,6 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
-import java.util.List;
 
 /** Once a revocation is reported complete, nothing new is recorded for its principals. */
 final class RevokedAgentsAreBlocked implements Checker {
@@ -19,9 +17,8 @@ final class RevokedAgentsAreBlocked implements Checker {
   }
 
   @Override
-  public void committed(int group, Batch batch) {
-    for (Batch.Append append :
-        group == Catalog.COORDINATOR ? List.<Batch.Append>of() : batch.records()) {
+  public void committed(int partition, Batch batch) {
+    for (Batch.Append append : batch.records()) {
       Action action = HistoryCodec.ACTION.decode(append.bytes());
       if (action.origin() instanceof Origin.Request request) {
         require(

@@ -1,8 +1,10 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
@@ -20,6 +22,11 @@ final class Simulation {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final Duration POLL = Duration.ofMillis(100);
+
+  /** An outbox waits minutes before it trusts a receiver's search, or tries again. */
+  private static final Duration RETRY_PAUSE = Duration.ofMinutes(20);
+
+  private static final int RETRY_ROUNDS = 50;
   private static final int MAX_RECORDS = 200_000;
 
   /** What a run did, to show that it tested something. */
@@ -44,6 +51,7 @@ final class Simulation {
   private final Faults faults;
   private final Rollout rollout;
   private final Repairs repairs;
+  private final Replicas replicas;
   private final Clients clients;
   private final Operator operator;
   private final StateEqualsSerialReplay replay;
@@ -61,7 +69,10 @@ final class Simulation {
     faults = new Faults(new Dice(seed, "faults"), features, cluster);
     rollout = new Rollout(new Dice(seed, "rollout"), application, cluster);
     repairs = new Repairs(cluster);
-    replay = new StateEqualsSerialReplay(application, repairs, rollout);
+    replicas = new Replicas(application.catalog());
+    var effects = new EffectsHappenOnce(cluster, replicas, repairs);
+    replay =
+        new StateEqualsSerialReplay(application.catalog(), replicas, repairs, rollout, effects);
     checkers =
         List.of(
             new NoSavedWriteIsLost(cluster),
@@ -69,7 +80,9 @@ final class Simulation {
             new RevokedAgentsAreBlocked(repairs),
             new LiveWritesContinue(repairs),
             replay,
-            new EffectsHappenOnce(cluster.receivers()));
+            effects,
+            new StatusesOnlyMoveForward(cluster, repairs),
+            new ReportsAreExact(cluster, replicas, repairs));
     Consumer<Checker.Exchange> observer =
         exchange -> checkers.forEach(checker -> checker.answered(exchange));
     clients = new Clients(new Dice(seed, "clients"), features, application, cluster, observer);
@@ -99,9 +112,13 @@ final class Simulation {
     if (records > MAX_RECORDS) {
       throw new Violation(EverythingEnds.class, "More than " + MAX_RECORDS + " actions ran");
     }
-    checkers.forEach(checker -> checker.committed(group, batch));
-    if (group == Catalog.COORDINATOR && repairs.committed(batch)) {
-      checkers.forEach(Checker::repairDone);
+    if (group == Catalog.COORDINATOR) {
+      repairs
+          .committed(batch)
+          .forEach(done -> checkers.forEach(checker -> checker.repairDone(done)));
+    } else {
+      replicas.committed(group, batch);
+      checkers.forEach(checker -> checker.committed(group, batch));
     }
   }
 
@@ -122,6 +139,12 @@ final class Simulation {
       operator.giveAnyOrder();
       comeToRest();
     }
+    int attempts = -1;
+    for (int i = 0; i < RETRY_ROUNDS && attempts < receivers.attempts() && hasOpenEffects(); i++) {
+      attempts = receivers.attempts();
+      cluster.timeline().jump(RETRY_PAUSE);
+      comeToRest();
+    }
     checkers.forEach(Checker::ended);
     Report report = replay.report();
     return new Coverage(
@@ -130,6 +153,12 @@ final class Simulation {
         report.decisions(),
         repairs.all().size(),
         faults.count());
+  }
+
+  private boolean hasOpenEffects() {
+    return cluster.partitions().stream()
+        .map(group -> Outbox.reading(group.store(), cluster.catalog(), group.number()))
+        .anyMatch(outbox -> !outbox.pin().equals(Position.END));
   }
 
   private void storm(long micros) {

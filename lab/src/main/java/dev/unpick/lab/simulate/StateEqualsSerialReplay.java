@@ -3,13 +3,9 @@ package dev.unpick.lab.simulate;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.store.Batch;
-import dev.unpick.model.store.MemoryStore;
-import dev.unpick.model.store.Spaces;
-import java.util.ArrayList;
-import java.util.List;
+import dev.unpick.model.api.RepairView;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,49 +13,34 @@ import org.jspecify.annotations.Nullable;
  * cell, revision and decision is the oracle's.
  */
 final class StateEqualsSerialReplay implements Checker {
-  private final Application application;
+  private final Catalog catalog;
+  private final Replicas replicas;
   private final Repairs repairs;
   private final Rollout rollout;
-
-  /** Replicas in which nothing expires, since the oracle replays from the very beginning. */
-  private final List<MemoryStore> stores;
-
-  private final List<Oracle.Effect> effects = new ArrayList<>();
+  private final Consumer<Oracle.Effect> effects;
   private @Nullable Report last;
 
-  StateEqualsSerialReplay(Application application, Repairs repairs, Rollout rollout) {
-    this.application = application;
+  StateEqualsSerialReplay(
+      Catalog catalog,
+      Replicas replicas,
+      Repairs repairs,
+      Rollout rollout,
+      Consumer<Oracle.Effect> effects) {
+    this.catalog = catalog;
+    this.replicas = replicas;
     this.repairs = repairs;
     this.rollout = rollout;
-    stores =
-        Stream.generate(MemoryStore::new).limit(application.catalog().partitionCount()).toList();
+    this.effects = effects;
   }
 
   @Override
-  public void committed(int group, Batch batch) {
-    if (group != Catalog.COORDINATOR) {
-      List<Batch.Put> puts =
-          batch.puts().stream()
-              .filter(put -> put.space() == Spaces.ROWS || isRevision(put))
-              .toList();
-      stores
-          .get(group - 1)
-          .apply(new Batch(batch.id(), batch.follows(), puts, List.of(), batch.records(), 0));
-    }
-  }
-
-  private static boolean isRevision(Batch.Put put) {
-    return put.space() == Spaces.REVISED && put.value() != null;
-  }
-
-  @Override
-  public void repairDone() {
+  public void repairDone(RepairView repair) {
     check(oracle().withCallsInFlight());
   }
 
   @Override
   public void ended() {
-    check(oracle().onEffect(effects::add));
+    check(oracle());
   }
 
   /** The oracle's last report. */
@@ -67,23 +48,20 @@ final class StateEqualsSerialReplay implements Checker {
     return Objects.requireNonNull(last);
   }
 
-  /** What the oracle made of each outside effect at the end. */
-  List<Oracle.Effect> effects() {
-    return effects;
-  }
-
   private Oracle oracle() {
-    return Oracle.of(application.catalog(), stores, repairs.views())
+    return Oracle.of(catalog, replicas.stores(), repairs.views())
         .withDeployments(
             (handler, repair) ->
                 rollout.presence(handler, repairs.of(repair).createdAt, repairs.of(repair).doneAt))
+        .onEffect(effects)
         .thoroughly();
   }
 
   private void check(Oracle oracle) {
     Report report = oracle.check();
     require(
-        report.isClean(), () -> report.errors() + " errors, first " + report.examples().getFirst());
+        report.isClean(),
+        () -> report.errors() + " errors, first " + report.examples().getFirst() + repairs);
     last = report;
   }
 }

@@ -1,0 +1,116 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.view.ActionLabel;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Why;
+import dev.unpick.testkit.MemoryCluster;
+import dev.unpick.testkit.Timeline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What an operator is told is so. A repair's counts and listing are those of the revisions that it
+ * published, and {@code why} leads from each of them back to a ruling.
+ */
+final class ReportsAreExact implements Checker {
+  private static final int TRACED_PER_REPAIR = 6;
+
+  private final MemoryCluster cluster;
+  private final Replicas replicas;
+  private final Repairs repairs;
+  private final Map<Long, List<ActionId>> revised = new TreeMap<>();
+
+  ReportsAreExact(MemoryCluster cluster, Replicas replicas, Repairs repairs) {
+    this.repairs = repairs;
+    this.cluster = cluster;
+    this.replicas = replicas;
+  }
+
+  @Override
+  public void repairDone(RepairView repair) {
+    var ids = new ArrayList<ActionId>();
+    var awaiting = new ArrayList<ActionId>();
+    for (int index = 0; index < replicas.stores().size(); index++) {
+      int partition = index + 1;
+      new Archive(replicas.stores().get(index))
+          .forEachRevised(
+              action -> {
+                Revision latest = action.latest();
+                if (latest != null && latest.repair() == repair.id()) {
+                  ids.add(new ActionId(partition, action.action().position()));
+                  awaiting.addAll(latest.awaitsDecision() ? List.of(ids.getLast()) : List.of());
+                }
+              });
+    }
+    List<Tally> tallies = repair.partitions().stream().map(RepairView.Share::tally).toList();
+    long counted = tallies.stream().mapToLong(Tally::actionCount).sum();
+    long published = tallies.stream().mapToLong(Tally::published).sum();
+    long asked =
+        tallies.stream()
+            .flatMap(tally -> tally.actions().values().stream())
+            .mapToLong(Tally.Actions::awaitingDecision)
+            .sum();
+    require(
+        counted == ids.size() && published == ids.size() && asked == awaiting.size(),
+        () -> ids.size() + " revised and " + awaiting.size() + " in doubt, but: " + repair);
+    revised.put(repair.id(), ids);
+  }
+
+  @Override
+  public void ended() {
+    var inspector =
+        new Inspection(
+            cluster.catalog(),
+            asks ->
+                asks.stream()
+                    .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
+                    .toList(),
+            Viewer.operator("operator"));
+    long now = cluster.timeline().now();
+    boolean mayHaveExpired = now - Timeline.START_MICROS > TimeUnit.DAYS.toMicros(1);
+    for (var repair :
+        mayHaveExpired ? Map.<Long, List<ActionId>>of().entrySet() : revised.entrySet()) {
+      check(inspector, repair.getKey(), repair.getValue());
+    }
+  }
+
+  /** Whether the path ends at an action that one of the repair's own rulings names. */
+  private boolean isRuled(Why why) {
+    ActionLabel last = why.steps().getLast().affected().action();
+    return why.repair() != 0
+        && repairs.of(why.repair()).view.rulings().stream()
+            .anyMatch(
+                ruling ->
+                    ruling instanceof Ruling.Verdict verdict
+                        ? verdict.action().equals(last.id())
+                        : last.principal() != null && !last.principal().equals(Clients.STAFF));
+  }
+
+  private void check(Inspector inspector, long repair, List<ActionId> ids) {
+    List<ActionId> listed =
+        Page.all(paging -> inspector.effects(repair, EffectFilter.PUBLISHED, paging)).stream()
+            .map(affected -> affected.action().id())
+            .toList();
+    require(listed.equals(ids), () -> "Repair " + repair + " lists " + listed + ", not " + ids);
+    for (int index = ids.size() - 1; index >= 0; index -= 1 + ids.size() / TRACED_PER_REPAIR) {
+      ActionId id = ids.get(index);
+      Why why = inspector.why(id, repair);
+      require(
+          why.next() != null || isRuled(why),
+          () -> "No ruling explains " + id + " in repair " + repair + ": " + why);
+    }
+  }
+}
