@@ -1,6 +1,7 @@
 package dev.unpick.lab.oracle;
 
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Doubt.Cause;
 import dev.unpick.model.history.Run;
 import org.jspecify.annotations.Nullable;
 
