@@ -109,7 +109,8 @@
       <build><directory>${project.basedir}/target/quick</directory><plugins>
         <plugin><artifactId>maven-compiler-plugin</artifactId>
           <configuration combine.self="override"><proc>none</proc></configuration>
-          <executions><execution><id>default-compile</id><configuration combine.self="override"><proc>none</proc></configuration></execution></executions></plugin>
+          <executions><execution><id>default-compile</id><configuration combine.self="override"><proc>none</proc></configuration></execution>
+            <execution><id>default-testCompile</id><configuration combine.self="override"><proc>none</proc></configuration></execution></executions></plugin>
       </plugins></build></profile>
   </profiles>
 </project>

@@ -1,7 +1,9 @@
 package dev.unpick.cli.cluster;
 
+import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.NodeCommandLine;
+import dev.unpick.node.local.StartCache;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
@@ -33,7 +35,9 @@ public final class NodeCommand extends TerminalCommand {
   @Override
   protected Starting run(Terminal terminal) throws IOException {
     var local = LocalCluster.of(file);
-    List<String> command = NodeCommandLine.of(local.cluster(), local.cluster().nodeOrThrow(name));
+    NodeSpec node = local.cluster().nodeOrThrow(name);
+    StartCache.prepare(terminal::progress);
+    List<String> command = NodeCommandLine.of(local.cluster(), node);
     String handover = System.getProperty(HANDOVER_PROPERTY);
     if (handover == null) {
       throw new CommandFailure(

@@ -7,6 +7,7 @@ import dev.unpick.cli.access.Connection;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
+import dev.unpick.node.local.StartCache;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
@@ -42,6 +43,7 @@ public final class RestartCommand extends ConnectedCommand {
       throws IOException, InterruptedException {
     var local = new LocalCluster(cluster());
     local.checkServices();
+    StartCache.prepare(terminal::progress);
     List<LocalNode> nodes =
         names.isEmpty() ? local.nodes() : names.stream().map(local::node).toList();
     var restarted = new ArrayList<Restarted>();

@@ -50,6 +50,11 @@ public final class ExportCommand {
     private QualifiedName table;
 
     @Override
+    String name() {
+      return table.toString();
+    }
+
+    @Override
     void export(Connection connection, ExportFile out) {
       var types = new FieldTypes(connection.table(table));
       String keyColumn = FileFormat.keyColumn(types);
@@ -72,6 +77,11 @@ public final class ExportCommand {
     private String service;
 
     @Mixin private RangeOptions range = new RangeOptions();
+
+    @Override
+    String name() {
+      return service + "-history";
+    }
 
     @Override
     void export(Connection connection, ExportFile out) {
@@ -98,6 +108,11 @@ public final class ExportCommand {
   static final class Audit extends Exporting {
     @Parameters(index = "0", paramLabel = "ID", description = "The repair's number.")
     private long repair;
+
+    @Override
+    String name() {
+      return "repair-" + repair;
+    }
 
     @Override
     void export(Connection connection, ExportFile out) {
@@ -176,9 +191,10 @@ public final class ExportCommand {
   abstract static class Exporting extends ConnectedCommand {
     @Parameters(
         index = "1",
+        arity = "0..1",
         paramLabel = "FILE",
-        description = "Where to write: a .csv or .jsonl file.")
-    private Path file;
+        description = "A .csv or .jsonl file. Default: one named after its content.")
+    private @Nullable Path given;
 
     @Option(
         names = "--format",
@@ -191,10 +207,14 @@ public final class ExportCommand {
 
     record Exported(String file, long records) {}
 
+    abstract String name();
+
     abstract void export(Connection connection, ExportFile out);
 
     @Override
     protected final Exported run(Terminal terminal, Connection connection) throws IOException {
+      Path file =
+          given != null ? given : Path.of(name() + (format == FileFormat.CSV ? ".csv" : ".jsonl"));
       if (Files.exists(file) && !(overwrite && Files.isRegularFile(file))) {
         throw new CommandFailure(file + " exists. To replace an ordinary file, give --overwrite");
       }

@@ -94,6 +94,7 @@ public final class LocalCluster {
       throw new LocalFailure("No node of " + cluster.file() + " has this machine as its host");
     }
     createSecrets();
+    StartCache.prepare(progress);
     List<LocalNode> stopped = nodes.stream().filter(node -> !node.isRunning()).toList();
     try {
       stopped.forEach(LocalNode::start);

@@ -1,7 +1,5 @@
 package dev.unpick.node.local;
 
-import dev.unpick.model.Hashes;
-import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
@@ -11,21 +9,19 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * The JVM's ahead-of-time cache for nodes: their classes, loaded and linked, and the profiles of a
  * {@link Rehearsal}. It is made once for each build and JDK. A node runs without it, only slower.
  */
 public final class StartCache {
-  /** Set it to {@code off} to neither make nor use the cache. */
-  public static final String SWITCH_VARIABLE = "UNPICK_START_CACHE";
+  /** Set by the launcher, which also uses the cache itself: a file in a folder of its own. */
+  private static final String FILE_PROPERTY = "unpick.cache";
 
   private static final Duration REHEARSAL_PATIENCE = Duration.ofMinutes(3);
 
@@ -107,32 +103,7 @@ public final class StartCache {
     }
   }
 
-  /** Each installation has a folder, with one cache named after its jars' sizes and times. */
   private static Optional<Path> file() {
-    List<File> jars =
-        Stream.of(NodeCommandLine.classPath().split(File.pathSeparator, -1))
-            .map(File::new)
-            .toList();
-    // The JVM caches only what comes from jars.
-    if ("off".equals(System.getenv(SWITCH_VARIABLE)) || !jars.stream().allMatch(File::isFile)) {
-      return Optional.empty();
-    }
-    String build =
-        jars.stream().map(jar -> jar + ":" + jar.length() + ":" + jar.lastModified()).toList()
-            + NodeCommandLine.java()
-            + Runtime.version()
-            + NodeCommandLine.commonFlags();
-    String caches =
-        System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
-    return Optional.of(
-        Path.of(
-            caches,
-            "unpick",
-            "start-" + digest(String.valueOf(jars.getFirst().getAbsoluteFile().getParent())),
-            digest(build) + ".aot"));
-  }
-
-  private static String digest(String text) {
-    return HexFormat.of().toHexDigits(Hashes.of(0, text));
+    return Optional.ofNullable(System.getProperty(FILE_PROPERTY)).map(Path::of);
   }
 }

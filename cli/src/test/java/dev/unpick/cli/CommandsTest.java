@@ -1,0 +1,195 @@
+package dev.unpick.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.Json;
+import dev.unpick.node.local.LocalCluster;
+import dev.unpick.node.local.LocalNode;
+import dev.unpick.terminal.TerminalCommand;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands as an operator types them, against three node processes that talk TLS. */
+@SuppressWarnings("NullAway.Init") // JUnit sets the folder.
+class CommandsTest {
+  @TempDir static Path folder;
+  private static Path clusterFile;
+
+  record Ran(int exitCode, String out, String err) {
+    JsonNode json() {
+      return Json.read(out.lines().toList().getLast(), JsonNode.class);
+    }
+  }
+
+  @BeforeAll
+  static void up() throws IOException, URISyntaxException {
+    Path classes = Path.of(Cafe.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    var file =
+        new StringBuilder("name: cafe\ntls: true\nservices: [{name: cafe, partitions: 2}]\n");
+    file.append("jars: [{path: '").append(classes).append("'}]\nnodes:\n");
+    for (int node = 1; node <= 3; node++) {
+      try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+          var peerPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        file.append(
+            "  - {name: n%d, port: %d, peerPort: %d, memory: 256m}\n"
+                .formatted(node, port.getLocalPort(), peerPort.getLocalPort()));
+      }
+    }
+    clusterFile = Files.writeString(folder.resolve("cluster.yaml"), file);
+    LocalCluster.of(clusterFile).up(_ -> {});
+  }
+
+  @AfterAll
+  static void down() {
+    try {
+      assertThat(ok("down", "--json").json().get("stopped")).hasSize(3);
+      assertThat(run("status").err()).contains("No node answers");
+    } finally {
+      LocalCluster.of(clusterFile).kill();
+    }
+  }
+
+  @Test
+  void aBadPriceIsPlannedAppliedDecidedExplainedAndReinstated() throws IOException {
+    ok("edit", "cafe.menu", "tea", "price=200", "--insert");
+    ok("edit", "cafe.menu", "tea", "price=9000", "--as=bot");
+    ok("call", "cafe.order", "{\"customer\":\"a\",\"item\":\"tea\"}", "--as=till");
+    String receipt =
+        ok("get", "cafe.tab", "a", "owed", "--as=waiter", "--json").json().get("receipt").asText();
+    ok("edit", "cafe.tab", "a", "note=big spender", "--cite=" + receipt, "--as=waiter");
+
+    Ran planned = ok("revoke", "bot", "--reason=Wrong prices", "--json");
+    String id = planned.json().at("/repair/id").asText();
+    assertThat(planned.err())
+        .contains("planned", "cafe.menu tea price: 9000 -> 200", "unpick repair apply " + id);
+    assertThat(run("edit", "cafe.menu", "tea", "price=1", "--as=bot").err()).contains("(revoked)");
+    assertThat(ok("get", "cafe.tab", "a").out()).contains("owed: 9000");
+    assertThat(ok("status").out()).contains("Repair " + id + " (revoke bot) is planned");
+
+    ok("repair", "apply", id);
+    assertThat(ok("get", "cafe.tab", "a").out()).contains("owed: 200", "big spender");
+    assertThat(ok("repair", "effects", id, "--status=re-executed").out())
+        .contains("cafe.tab a owed: 9000 -> 200");
+    assertThat(ok("why", "cafe.tab", "a", "owed").out())
+        .contains("by till", "by bot", "Wrong prices");
+    assertThat(ok("history", "cafe.menu", "tea").out()).contains("by bot", "undone");
+
+    JsonNode group = ok("decision", "list", "--principal=waiter", "--json").json().at("/groups/0");
+    ok("decision", "undo", "--group=" + group.get("id").asText(), "--reason=No longer true");
+    assertThat(ok("get", "cafe.tab", "a").out())
+        .contains("owed: 200")
+        .doesNotContain("big spender");
+
+    Path audit = folder.resolve("audit.csv");
+    ok("export", "audit", id, audit.toString());
+    assertThat(Files.readString(audit))
+        .contains("Wrong prices", ",bot,undone,", ",till,re-executed,");
+
+    ok("reinstate", "bot", "--reason=It was right", "--apply");
+    assertThat(ok("get", "cafe.tab", "a").out()).contains("owed: 9000");
+  }
+
+  @Test
+  void aHandlerThatLoopsHarmsNeitherItsNodeNorARepair() {
+    String order = "{\"customer\":\"b\",\"item\":\"cake\"}";
+    ok("edit", "cafe.menu", "cake", "price=7", "--insert");
+    assertThat(run("call", "cafe.order", order).err()).contains("was stopped after");
+    ok("edit", "cafe.menu", "cake", "price=70", "--as=rounder");
+    ok("call", "cafe.order", order, "--as=kiosk");
+
+    JsonNode repaired = ok("revoke", "rounder", "--reason=Test", "--apply", "--json").json();
+    assertThat(repaired.at("/repair/state").asText()).isEqualTo("done");
+    assertThat(ok("decision", "list", "--principal=kiosk").out())
+        .contains("now-throws", "was stopped after");
+  }
+
+  @Test
+  void anImportLoadsAllOrNothingAndIsSafeToRepeat() throws IOException {
+    String good = "key,name,cost\n1,=cmd(),1.10\n2,\" two\nlines\",-3\n";
+    String bad = Files.writeString(folder.resolve("bad.csv"), good + "1,again,1\n").toString();
+    Ran refused = run("import", "cafe.stock", bad);
+    assertThat(refused.exitCode()).isEqualTo(1);
+    assertThat(refused.err()).contains("line 5: the key 1 is also on line 2");
+    assertThat(ok("get", "cafe.stock", "1").out()).contains("has no row");
+
+    String file = Files.writeString(folder.resolve("good.csv"), good).toString();
+    assertThat(ok("import", "cafe.stock", file, "--json").json().get("inserted").asInt())
+        .isEqualTo(2);
+    assertThat(ok("import", "cafe.stock", file, "--json").json().get("unchanged").asInt())
+        .isEqualTo(2);
+
+    Path exported = folder.resolve("stock.csv");
+    ok("export", "rows", "cafe.stock", exported.toString());
+    assertThat(Files.readString(exported)).contains("1,'=cmd(),1.10");
+    ok("import", "cafe.copy", exported.toString());
+    for (String key : List.of("1", "2")) {
+      assertThat(ok("get", "cafe.copy", key, "--json").json().get("fields").toString())
+          .isEqualTo(ok("get", "cafe.stock", key, "--json").json().get("fields").toString());
+    }
+
+    ok("edit", "cafe.stock", "1", "cost=1.1");
+    Ran differing = run("import", "cafe.stock", file);
+    assertThat(differing.exitCode()).isEqualTo(TerminalCommand.NEEDS_ATTENTION);
+    assertThat(differing.err()).contains("1 exists, with cost 1.1 and not 1.10");
+  }
+
+  @Test
+  void aRollingRestartBringsBackADeadNodeFirstAndKeepsTheData() {
+    ok("edit", "cafe.menu", "scone", "price=30", "--insert");
+    LocalNode dead = LocalCluster.of(clusterFile).node("n3");
+    dead.kill();
+    assertThat(run("status").exitCode()).isEqualTo(TerminalCommand.NEEDS_ATTENTION);
+
+    JsonNode restarted = ok("restart", "n1", "n3", "--json").json().get("restarted");
+    assertThat(restarted.findValuesAsText("node")).containsExactly("n3", "n1");
+    assertThat(ok("get", "cafe.menu", "scone").out()).contains("price: 30");
+    assertThat(ok("replica", "list", "cafe/0").out()).contains("n1", "n2", "n3");
+  }
+
+  @Test
+  void mistakesNameTheirCause() throws IOException {
+    assertThat(run("edit", "cafe.menu", "tea", "price=cheap").err()).contains("price is \"cheap\"");
+    assertThat(run("edit", "cafe.menus", "tea", "price=1").err())
+        .contains("cafe has no table menus");
+    assertThat(run("call", "cafe.order", "{oops").err()).contains("not valid JSON");
+    assertThat(run("repair", "show", "999", "--json").json().get("error").asText()).contains("999");
+    Ran zoneless = run("revoke", "nobody", "--reason=x", "--since=2027-01-05T02:00");
+    assertThat(zoneless.exitCode()).isEqualTo(2);
+    assertThat(zoneless.err()).contains("a time with its zone");
+    Path token = Files.writeString(folder.resolve("token"), ok("token", "helper").out());
+    assertThat(run("revoke", "nobody", "--reason=x", "--token-file=" + token).err())
+        .contains("(forbidden)");
+  }
+
+  private static Ran ok(String... arguments) {
+    Ran ran = run(arguments);
+    assertThat(ran.exitCode()).as("%s: %s", List.of(arguments), ran).isZero();
+    return ran;
+  }
+
+  private static Ran run(String... arguments) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int exitCode =
+        Unpick.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err, true))
+            .execute(
+                Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + clusterFile))
+                    .toArray(String[]::new));
+    return new Ran(exitCode, out.toString(), err.toString());
+  }
+}
