@@ -88,7 +88,7 @@ class DiskStoreTest {
   }
 
   @Test
-  void scansPastMoreUnsortedKeysThanOneScanSorts() {
+  void scansAndClearsMoreUnsortedKeysThanOneCallSorts() {
     store.close();
     store = DiskStore.open(folder, StoreOptions.DEFAULT);
     apply(
@@ -101,6 +101,11 @@ class DiskStoreTest {
     assertThat(store.scan(1, key(1), key(19_000), 3))
         .extracting(Store.Entry::value)
         .containsExactly(key(1000), key(2000), key(3000));
+    var clear = List.of(new Batch.Clear(1, key(18_000)));
+    assertThat(store.apply(new Batch(2, 1, List.of(), clear, List.of(), 0))).isTrue();
+    assertThat(store.scan(1, key(0), null, 20))
+        .extracting(Store.Entry::value)
+        .containsExactly(key(18_000), key(19_000));
   }
 
   @Test

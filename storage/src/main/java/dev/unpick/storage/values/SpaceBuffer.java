@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one {@link Generation} knows about one space: entries, on top of a cleared range.
  *
- * <p>Few spaces are ever scanned, and only on a leader. So keys are not kept in order: each scan
- * sorts a bounded number of them, and searches the rest one by one.
+ * <p>Few spaces are ever scanned, and only on a leader. So keys are not kept in order: each scan or
+ * partial clear sorts a bounded number of them, and searches the rest one by one.
  */
 final class SpaceBuffer {
   /** The entry has to be written. Other entries only cache what is known already. */
@@ -19,7 +19,7 @@ final class SpaceBuffer {
   /** The key is in {@link #sorted} or {@link #unsorted}. */
   private static final int LISTED = 2;
 
-  private static final int MAX_SORTED_PER_SCAN = 2048;
+  private static final int MAX_SORTED_PER_CALL = 2048;
   private static final int BYTES_PER_SORTED_KEY = 80;
 
   /** A key and its value, or null if it is deleted. */
@@ -54,11 +54,19 @@ final class SpaceBuffer {
   }
 
   void clearBelow(byte[] bound) {
-    sort(unsortedCount);
+    sortSome();
     while (!sorted.isEmpty() && Keys.isBelow(sorted.first(), bound)) {
-      byte[] key = sorted.removeFirst();
-      table.setFlags(table.put(key, Keys.hash(key), null), 0);
+      forget(sorted.removeFirst());
     }
+    int kept = 0;
+    for (int index = 0; index < unsortedCount; index++) {
+      if (table.compareKey(unsorted[index], bound) < 0) {
+        forget(table.key(unsorted[index]));
+      } else {
+        unsorted[kept++] = unsorted[index];
+      }
+    }
+    unsortedCount = kept;
     clearedBelow = Keys.max(clearedBelow, bound);
   }
 
@@ -73,7 +81,7 @@ final class SpaceBuffer {
 
   /** The first entries of a range, deletions included. */
   List<Change> page(byte[] from, byte @Nullable [] to, int limit) {
-    sort(Math.min(unsortedCount, MAX_SORTED_PER_SCAN));
+    sortSome();
     var keys = new TreeSet<>(Keys.ORDER);
     for (byte[] key : sorted.tailSet(from, true)) {
       if (keys.size() == limit || (to != null && !Keys.isBelow(key, to))) {
@@ -116,7 +124,13 @@ final class SpaceBuffer {
         + (long) sorted.size() * BYTES_PER_SORTED_KEY;
   }
 
-  private void sort(int count) {
+  /** The cleared range stands for the deletion, so the entry is neither written nor listed. */
+  private void forget(byte[] key) {
+    table.setFlags(table.put(key, Keys.hash(key), null), 0);
+  }
+
+  private void sortSome() {
+    int count = Math.min(unsortedCount, MAX_SORTED_PER_CALL);
     for (int index = 0; index < count; index++) {
       sorted.add(table.key(unsorted[index]));
     }
