@@ -25,6 +25,8 @@ public final class QuietLogs extends ContextAwareBase implements Configurator {
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.setLevel(Level.toLevel(System.getenv("UNPICK_LOG"), Level.WARN));
     root.addAppender(appender);
+    // It logs each connection that a dying node resets. The client retries, and says if that fails.
+    context.getLogger("io.vertx.core.net.impl.ConnectionBase").setLevel(Level.OFF);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 }

@@ -62,6 +62,7 @@ final class BenchOptions {
   @Mixin SiteOptions site = new SiteOptions();
 
   void validate() {
+    require(killEverySeconds == null || !site.isElsewhere(), "--kill-every cannot reach --hosts");
     require(scale > 0 && scale <= MAX_SCALE, "--scale must be above 0 and at most " + MAX_SCALE);
     require(history == null || history >= 0, "--history must not be negative");
     require(rate >= 1 && rate <= MAX_RATE, "--rate must be from 1 to " + MAX_RATE);

@@ -23,7 +23,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
 
   private final Catalog catalog;
   private final List<LoadingGroup> groups = new CopyOnWriteArrayList<>();
-  private final BiConsumer<Attempt, Consumer<OutboxCommand.Attempted>> outside;
+  private final Outside outside;
   private final AtomicLong clock;
 
   /** Inputs and outside attempts that have not been dealt with. At zero, nothing is running. */
@@ -48,18 +47,18 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
 
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
+  /** Carries out an attempt that goes to a connector, and reports once, from any thread. */
+  @FunctionalInterface
+  interface Outside {
+    void dispatch(Attempt attempt, Consumer<OutboxCommand.Attempted> report);
+  }
+
   /**
    * Opens an empty store for each group, in the folder's subfolder of that number.
    *
    * @param clock in microseconds; this loader moves it
-   * @param outside carries out an attempt that goes to a connector
    */
-  BulkLoader(
-      Catalog catalog,
-      String cluster,
-      Path folder,
-      AtomicLong clock,
-      BiConsumer<Attempt, Consumer<OutboxCommand.Attempted>> outside) {
+  BulkLoader(Catalog catalog, String cluster, Path folder, AtomicLong clock, Outside outside) {
     this.catalog = catalog;
     this.clock = clock;
     this.outside = outside;
@@ -164,7 +163,7 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
               attempt.invocation(inside), reply -> report.accept(attempt.ended(Outcome.of(reply))));
     } else {
       begin();
-      outside.accept(attempt, report.andThen(_ -> end(1)));
+      outside.dispatch(attempt, report.andThen(_ -> end(1)));
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.unpick.lab.bench;
 
-import dev.unpick.client.Operator;
-import dev.unpick.client.UnpickClient;
 import dev.unpick.examples.tidewell.Billing;
 import dev.unpick.examples.tidewell.Tidewell;
 import dev.unpick.lab.load.Acknowledgements;
@@ -30,26 +28,36 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets a cluster come to rest, stops it, and counts every way in which its result is wrong. */
 public final class Checker {
+  /** The promises' own counts, which every run reports first. */
+  static final List<String> ERRORS =
+      List.of(
+          "wrong_cells",
+          "changed_outside_closure",
+          "lost_writes",
+          "duplicate_effects",
+          "unlisted_effects",
+          "status_regressions",
+          "needless_decisions");
+
   private static final Duration QUIET = Duration.ofMillis(1500);
   private static final Duration REST_PATIENCE = Duration.ofMinutes(10);
 
   private final Testbed bed;
   private final Terminal terminal;
-  private final Figures figures;
+  private final List<RepairView> repairs;
 
-  public Checker(Testbed bed, Terminal terminal, Figures figures) {
+  /** Stops the cluster. Call it once the traffic has ended. */
+  public Checker(Testbed bed, Terminal terminal) throws IOException {
     this.bed = bed;
     this.terminal = terminal;
-    this.figures = figures;
+    this.repairs = awaitRest(bed, terminal);
+    bed.stop(terminal);
   }
 
-  /** Call it once the traffic has ended. */
-  public void check(Acknowledgements acknowledgements, @Nullable PlantedFault fault)
+  /** Adds what it finds to the figures. It changes no file, so it can be repeated. */
+  public void check(
+      Acknowledgements acknowledgements, @Nullable PlantedFault fault, Figures figures)
       throws IOException {
-    List<RepairView> repairs = awaitRest();
-
-    terminal.progress("Stopping the cluster");
-    bed.nodes().down();
     try (var opened = new Stores(bed)) {
       List<Store> stores = fault == null ? opened.all() : fault.spoil(opened.all());
       terminal.progress("Replaying " + Words.count(opened.actionCount(), "action"));
@@ -59,17 +67,17 @@ public final class Checker {
           Oracle.of(bed.catalog(), stores, repairs).onEffect(outside.andThen(excuses)).check();
       terminal.progress("Checking acknowledgements, outside effects and the ledger");
       Acknowledgements.Audit writes = acknowledgements.audit(stores);
-      report(report, writes);
+      report(report, writes, figures);
       var received = new ArrayList<>(StandIns.received(bed.receivers()));
       if (fault != null) {
         fault.spoilLog(received);
       }
-      report(outside.check(bed.catalog(), stores, repairs, received), excuses);
+      report(outside.check(bed.catalog(), stores, repairs, received), excuses, figures);
       figures.error("unreconciled_accounts", unreconciledAccounts(stores));
     }
   }
 
-  private void report(Report report, Acknowledgements.Audit writes) {
+  private void report(Report report, Acknowledgements.Audit writes, Figures figures) {
     report.examples().forEach(terminal::warn);
     figures
         .error("wrong_cells", report.wrongCells())
@@ -77,7 +85,6 @@ public final class Checker {
         .error("lost_writes", writes.lost())
         .error("duplicate_effects", writes.doubled())
         .error("unlisted_effects", report.unlistedEffects())
-        .error("status_regressions", 0)
         .error("needless_decisions", report.needlessDecisions())
         .error("missing_decisions", report.missingDecisions())
         .error("wrong_statuses", report.wrongStatuses())
@@ -87,7 +94,7 @@ public final class Checker {
         .put("acknowledged_writes", writes.acknowledged());
   }
 
-  private void report(OutsideAudit.Report report, Excuses excuses) {
+  private void report(OutsideAudit.Report report, Excuses excuses, Figures figures) {
     report.examples().forEach(terminal::warn);
     EffectCheck.Result receivers = report.receivers();
     figures
@@ -103,12 +110,12 @@ public final class Checker {
    * Waits until every repair has settled and the stand-ins hear nothing more. Stopping too early
    * cannot hide a fault: whatever was still on its way would be counted as missing.
    */
-  private List<RepairView> awaitRest() throws IOException {
+  private static List<RepairView> awaitRest(Testbed bed, Terminal terminal) throws IOException {
     long deadline = Span.starting(Span.nowMicros(), REST_PATIENCE).toMicros();
     long logged = -1;
     while (Span.nowMicros() < deadline) {
       terminal.progress("Waiting for the last mails and bookings");
-      List<RepairView> repairs = repairs();
+      List<RepairView> repairs = bed.repairs();
       long now = PathUtils.sizeOfDirectory(bed.receivers());
       if (now == logged && repairs.stream().allMatch(RepairView::settled)) {
         return repairs;
@@ -117,19 +124,6 @@ public final class Checker {
       LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), QUIET).toMicros());
     }
     throw new CommandFailure("The cluster is still busy, long after its traffic ended.");
-  }
-
-  private List<RepairView> repairs() {
-    var all = new ArrayList<RepairView>();
-    Operator operator = bed.operator();
-    for (long before = Long.MAX_VALUE; ; before = all.getLast().id()) {
-      List<RepairView> page = UnpickClient.await(operator.list(before, 100));
-      if (page.isEmpty()) {
-        return all;
-      }
-      // A listing leaves out the verdicts.
-      page.forEach(repair -> all.add(UnpickClient.await(operator.show(repair.id()))));
-    }
   }
 
   /** A repair corrects balances and reverses postings. The two must end up the same. */

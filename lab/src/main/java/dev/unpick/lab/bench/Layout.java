@@ -15,11 +15,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster of this machine, as the harness wants it.
+ * A cluster as the harness wants it.
  *
  * @param partitions by service, in the cluster's order
  */
@@ -69,11 +71,14 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
   }
 
   /** Writes a cluster file on the first free run of ports. The two stand-ins get the lowest. */
-  Path write(Path folder, int lowestPort, boolean tls, @Nullable String memory) throws IOException {
+  Path write(Path folder, SiteOptions site) throws IOException {
+    if (site.isElsewhere() && site.ownHost.equals(SiteOptions.LOOPBACK)) {
+      throw new CommandFailure("--hosts needs --own-host, so that the nodes can send their mail.");
+    }
     int groups = 1 + partitions.values().stream().mapToInt(Integer::intValue).sum();
     int processes = REPLICAS * (shape.processPerReplica() ? groups : 1);
-    int port = freeRun(lowestPort, STAND_IN_PORTS + PORTS_PER_PROCESS * processes);
-    var text = new StringBuilder("name: tidewell\ntls: " + tls + "\njars:\n");
+    int port = freeRun(site.port, STAND_IN_PORTS + PORTS_PER_PROCESS * processes);
+    var text = new StringBuilder("name: tidewell\n" + (site.tls ? "tls: true\n" : "") + "jars:\n");
     for (Jar jar : jars) {
       text.append(
           "  - {path: %s, settings: %s}\n"
@@ -82,22 +87,32 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     text.append("services:\n");
     partitions.forEach(
         (name, count) -> text.append("  - {name: " + name + ", partitions: " + count + "}\n"));
+    text.append("nodes:\n").append(nodes(site, port + STAND_IN_PORTS));
     text.append(
         """
-        nodes:
-          - {name: n, count: %s, port: %s, memory: %s, processPerReplica: %s}
         connectors:
-          mail: {type: smtp, host: 127.0.0.1, port: %s, from: post@tidewell.example}
-          carrier: {type: http, url: "http://127.0.0.1:%s"}
+          mail: {type: smtp, host: %s, port: %s, security: none, from: post@tidewell.example}
+          carrier: {type: http, url: "http://%s:%s"}
         """
-            .formatted(
-                REPLICAS,
-                port + STAND_IN_PORTS,
-                Objects.requireNonNullElse(memory, shape.heapMegabytes() + "m"),
-                shape.processPerReplica(),
-                port,
-                port + 1));
+            .formatted(site.ownHost, port, site.ownHost, port + 1));
     return Files.writeString(folder.resolve("cluster.yaml"), text);
+  }
+
+  private String nodes(SiteOptions site, int port) {
+    String rest =
+        "port: %s, memory: %s, processPerReplica: %s}\n"
+            .formatted(
+                port,
+                Objects.requireNonNullElse(site.memory, shape.heapMegabytes() + "m"),
+                shape.processPerReplica());
+    if (!site.isElsewhere()) {
+      return "  - {name: n, count: " + REPLICAS + ", " + rest;
+    }
+    return IntStream.range(0, site.hosts.size())
+        .mapToObj(
+            index ->
+                "  - {name: n%s, host: %s, %s".formatted(index + 1, site.hosts.get(index), rest))
+        .collect(Collectors.joining());
   }
 
   private static int freeRun(int lowest, int count) {

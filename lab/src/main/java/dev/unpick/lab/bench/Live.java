@@ -64,7 +64,7 @@ final class Live extends Scenario {
     var workload =
         new QuietWorkload(options.firm(), Objects.requireNonNullElse(options.history, 0L));
     try (var trial = new Trial(options.layout(), options.site, workload, terminal)) {
-      trial.loadHistory();
+      trial.loadHistory(false);
       Traffic traffic = trial.startCluster(References.BURST_RATE);
       traffic.warmUp(options.rate, terminal::progress);
       List<Step> steps = search(traffic, terminal);

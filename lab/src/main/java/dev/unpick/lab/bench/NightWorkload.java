@@ -5,8 +5,9 @@ import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
-import dev.unpick.model.view.RepairSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,27 +76,35 @@ public final class NightWorkload implements Workload {
 
   /** All but the lines are counted by the repair, so they include what the morning added. */
   @Override
-  public void describe(RepairSummary repair, Figures figures) {
+  public void describe(List<RepairView> repairs, Catalog catalog, Figures figures) {
+    List<RepairView.Share> shares =
+        repairs.stream().flatMap(repair -> repair.partitions().stream()).toList();
+    long services =
+        shares.stream()
+            .filter(share -> share.tally().actionCount() > 0)
+            .map(share -> catalog.ofPartition(share.partition()).name())
+            .distinct()
+            .count();
     figures
         .put("damaged_lines", night.mispricedLines())
-        .put("damaged_tariff_readers", actions(repair, "quote", "weigh", "collect", "transfer"))
-        .put("damaged_emails", compensations(repair, "mail"))
-        .put("damaged_bookings", compensations(repair, "booking"))
-        .put("damaged_postings", compensations(repair, "posting"))
-        .put("damaged_services", repair.services().size());
+        .put("damaged_tariff_readers", actions(shares, "quote", "weigh", "collect", "transfer"))
+        .put("damaged_emails", compensations(shares, "mail"))
+        .put("damaged_bookings", compensations(shares, "booking"))
+        .put("damaged_postings", compensations(shares, "posting"))
+        .put("damaged_services", services);
   }
 
-  private static long actions(RepairSummary repair, String... handlers) {
-    return repair.services().stream()
-        .flatMap(service -> Stream.of(handlers).map(service.handlers()::get))
+  private static long actions(List<RepairView.Share> shares, String... handlers) {
+    return shares.stream()
+        .flatMap(share -> Stream.of(handlers).map(share.tally().actions()::get))
         .filter(Objects::nonNull)
         .mapToLong(Tally.Actions::total)
         .sum();
   }
 
-  private static long compensations(RepairSummary repair, String kind) {
-    return repair.services().stream()
-        .map(service -> service.outside().get(kind))
+  private static long compensations(List<RepairView.Share> shares, String kind) {
+    return shares.stream()
+        .map(share -> share.tally().outside().get(kind))
         .filter(Objects::nonNull)
         .mapToLong(Tally.Outside::compensated)
         .sum();

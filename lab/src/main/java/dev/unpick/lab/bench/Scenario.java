@@ -36,7 +36,7 @@ abstract class Scenario extends TerminalCommand {
       throws IOException, InterruptedException {
     try (var trial = new Trial(layout, options.site, workload, terminal)) {
       Figures figures = trial.figures();
-      trial.loadHistory();
+      trial.loadHistory(false);
       afterLoading(trial.bed());
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);

@@ -1,11 +1,14 @@
 package dev.unpick.lab.bench;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Where a run keeps its files and ports. Commands that start a cluster mix these in. */
 public final class SiteOptions {
+  static final String LOOPBACK = "127.0.0.1";
+
   @Option(
       names = "--folder",
       paramLabel = "DIR",
@@ -29,6 +32,24 @@ public final class SiteOptions {
 
   @Option(names = "--keep-files", description = "Leave the run's folder, with its stores and logs.")
   boolean keepFiles;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "HOST",
+      split = ",",
+      description =
+          "Spread the nodes over these machines. The run tells you when to start and stop them.")
+  List<String> hosts = List.of();
+
+  @Option(
+      names = "--own-host",
+      paramLabel = "HOST",
+      description = "With --hosts, the name by which the nodes reach this machine's stand-ins.")
+  String ownHost = LOOPBACK;
+
+  public boolean isElsewhere() {
+    return !hosts.isEmpty();
+  }
 
   public static SiteOptions in(Path folder, int lowestPort) {
     var options = new SiteOptions();

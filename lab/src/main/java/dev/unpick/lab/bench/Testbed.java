@@ -2,17 +2,22 @@ package dev.unpick.lab.bench;
 
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.examples.tidewell.Carrier;
 import dev.unpick.examples.tidewell.Notifications;
 import dev.unpick.lab.load.ClientGateway;
+import dev.unpick.lab.load.Span;
+import dev.unpick.lab.standin.DirectStandIns;
 import dev.unpick.lab.standin.Quirks;
 import dev.unpick.lab.standin.StandIns;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.node.Clients;
+import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
@@ -25,42 +30,52 @@ import dev.unpick.node.local.LocalNode;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.DiskStore;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Terminal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster on this machine, with the mail and carrier stand-ins, in a folder of its own. Closing
- * it, or ending this program, stops every process and deletes the data.
+ * A cluster, with the mail and carrier stand-ins, in a folder of its own. Closing it, or ending
+ * this program, stops every process and deletes the data.
  */
 public final class Testbed implements AutoCloseable {
   /** One parcel in ten has been collected, so that its booking can no longer be voided. */
   static final Quirks QUIRKS = Quirks.NONE.refusingVoids(10);
 
   private static final Duration TOKEN_LIFETIME = Duration.ofDays(1);
+  private static final Duration OPERATOR_PATIENCE = Duration.ofHours(1);
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(60);
 
   private final Path folder;
   private final boolean keepFiles;
+  private final boolean elsewhere;
   private final Cluster cluster;
   private final Catalog catalog;
   private final LocalCluster nodes;
-  private final StandIns standIns;
+
   private final Tokens tokens;
   private final Map<String, String> minted = new ConcurrentHashMap<>();
   private final Thread onExit = new Thread(this::tearDown);
+  private @Nullable StandIns standIns;
   private @Nullable UnpickClient operator;
   private volatile boolean lostLeaders;
   private volatile boolean keepLogs;
@@ -70,14 +85,15 @@ public final class Testbed implements AutoCloseable {
     Path parent = Files.createDirectories(site.folder).toAbsolutePath().normalize();
     folder = Files.createTempDirectory(parent, "tidewell-");
     keepFiles = site.keepFiles;
-    cluster = ClusterFile.read(layout.write(folder, site.port, site.tls, site.memory));
+    cluster = ClusterFile.read(layout.write(folder, site));
     catalog = cluster.catalog(layout.services());
     nodes = new LocalCluster(cluster);
-    nodes.createSecrets();
+    elsewhere = site.isElsewhere();
+    KeyRing.createIfMissing(cluster.secrets());
+    if (cluster.tls()) {
+      Certificates.issue(cluster, false);
+    }
     tokens = new Tokens(cluster.name(), KeyRing.open(cluster.secrets()));
-    var mail = (ConnectorConfig.Smtp) connector(Notifications.CONNECTOR);
-    var carrier = (ConnectorConfig.Http) connector(Carrier.CONNECTOR);
-    standIns = StandIns.start(receivers(), mail.port(), carrier.url().getPort(), QUIRKS);
     Runtime.getRuntime().addShutdownHook(onExit);
   }
 
@@ -103,33 +119,98 @@ public final class Testbed implements AutoCloseable {
   }
 
   /**
-   * Plays a history before the first start, and gives every replica the result. Its mail and
-   * bookings go through the real connectors to the stand-ins.
+   * Plays a history before the first start, and gives every replica the result. The stand-ins run
+   * from then on.
    *
+   * @param overSockets whether its mail and bookings take the real connectors to the stand-ins'
+   *     processes, or go straight into their logs, which is much quicker
    * @return how many requests handlers turned down, by handler
    */
-  public Map<String, Long> load(List<Phase> history, Consumer<String> progress) throws IOException {
-    Path stores = folder.resolve("loading");
+  public Map<String, Long> load(List<Phase> history, boolean overSockets, Consumer<String> progress)
+      throws IOException {
     var clock = new AtomicLong(history.getFirst().span().fromMicros());
+    if (overSockets) {
+      startStandIns();
+      InstantSource time = () -> Instant.EPOCH.plus(clock.get(), ChronoUnit.MICROS);
+      try (Connectors connectors = Connectors.open(cluster.connectors(), Map.of(), time)) {
+        return load(history, clock, connectors::dispatch, progress);
+      }
+    }
     Map<String, Long> refusals;
-    try (Connectors connectors =
-            Connectors.open(
-                cluster.connectors(),
-                Map.of(),
-                () -> Instant.EPOCH.plus(clock.get(), ChronoUnit.MICROS));
-        var loader = new BulkLoader(catalog, cluster.name(), stores, clock, connectors::dispatch)) {
+    try (var direct = new DirectStandIns(receivers(), QUIRKS)) {
+      refusals =
+          load(
+              history,
+              clock,
+              (attempt, report) -> report.accept(direct.answer(attempt, clock.get())),
+              progress);
+    }
+    startStandIns();
+    return refusals;
+  }
+
+  private Map<String, Long> load(
+      List<Phase> history, AtomicLong clock, BulkLoader.Outside outside, Consumer<String> progress)
+      throws IOException {
+    Path stores = folder.resolve("loading");
+    try (var loader = new BulkLoader(catalog, cluster.name(), stores, clock, outside)) {
       var rounds = new Rounds(loader, progress);
       history.forEach(rounds::play);
-      refusals = rounds.refusals();
+      progress.accept("Merging the stores' indexes");
       List<Checkpoint> checkpoints = loader.finish();
-      cluster.groups().parallelStream()
-          .forEach(
-              group ->
-                  storeFolders(group)
-                      .forEach(store -> DiskStore.install(checkpoints.get(group.number()), store)));
+      for (GroupSpec group : cluster.groups()) {
+        storeFolders(group).parallelStream()
+            .forEach(store -> DiskStore.install(checkpoints.get(group.number()), store));
+      }
+      PathUtils.deleteDirectory(stores);
+      return rounds.refusals();
     }
-    PathUtils.deleteDirectory(stores);
-    return refusals;
+  }
+
+  private synchronized void startStandIns() throws IOException {
+    var mail = (ConnectorConfig.Smtp) connector(Notifications.CONNECTOR);
+    var carrier = (ConnectorConfig.Http) connector(Carrier.CONNECTOR);
+    standIns =
+        StandIns.start(receivers(), mail.host(), mail.port(), carrier.url().getPort(), QUIRKS);
+  }
+
+  /** Starts the nodes. If they are on other machines, asks for that and waits. */
+  public void start(Terminal terminal) {
+    if (!elsewhere) {
+      nodes.up(terminal::progress);
+      return;
+    }
+    terminal.say(
+"""
+Copy %s to the same path on each host. Host number N needs, of the data, only data/nN*.
+Then run there: unpick up %s\
+"""
+            .formatted(folder, cluster.file()));
+    try (UnpickClient client = connect().connectWithin(OPERATOR_PATIENCE).connect()) {
+      Operator waiting = client.operator(operatorToken());
+      await(
+          () -> {
+            ClusterStatus status = UnpickClient.await(waiting.status());
+            return status.allLed() && status.nodes().stream().allMatch(ClusterStatus.Node::up);
+          });
+    }
+  }
+
+  /** Stops the nodes cleanly, so that their stores can be read here. */
+  void stop(Terminal terminal) {
+    if (!elsewhere) {
+      terminal.progress("Stopping the cluster");
+      nodes.down();
+      return;
+    }
+    Path signal = folder.resolve("returned");
+    terminal.say(
+"""
+Run on each host: unpick down %s
+Then replace the folders in %s with the hosts' own, and create the file %s\
+"""
+            .formatted(cluster.file(), folder.resolve("data"), signal));
+    await(() -> Files.exists(signal));
   }
 
   public String token(String principal) {
@@ -149,6 +230,20 @@ public final class Testbed implements AutoCloseable {
     return operatorClient().inspect();
   }
 
+  /** Every repair, with its verdicts, newest first. */
+  public List<RepairView> repairs() {
+    var all = new ArrayList<RepairView>();
+    Operator asking = operator();
+    for (long before = Long.MAX_VALUE; ; before = all.getLast().id()) {
+      List<RepairView> page = UnpickClient.await(asking.list(before, 100));
+      if (page.isEmpty()) {
+        return all;
+      }
+      // A listing leaves out the verdicts.
+      page.forEach(repair -> all.add(UnpickClient.await(asking.show(repair.id()))));
+    }
+  }
+
   /** The process that leads a group, or its preferred one while nobody does. */
   public LocalNode leaderOf(int group) {
     String leader = UnpickClient.await(operator().status()).groups().get(group).leader();
@@ -164,11 +259,11 @@ public final class Testbed implements AutoCloseable {
 
   /** Whether a mail can have been in flight when its sender died. */
   boolean hasLostLeaders() {
-    return lostLeaders;
+    return lostLeaders || elsewhere;
   }
 
   public List<ProcessHandle> standIns() {
-    return standIns.processes();
+    return standIns == null ? List.of() : standIns.processes();
   }
 
   /** The store folders of a group's replicas. */
@@ -208,6 +303,16 @@ public final class Testbed implements AutoCloseable {
     return Clients.builder(cluster, operatorToken()).connectWithin(CONNECT_PATIENCE);
   }
 
+  private static void await(BooleanSupplier condition) {
+    long deadline = Span.starting(Span.nowMicros(), OPERATOR_PATIENCE).toMicros();
+    while (!condition.getAsBoolean()) {
+      if (Span.nowMicros() > deadline) {
+        throw new CommandFailure("That did not happen within an hour.");
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
+    }
+  }
+
   private String operatorToken() {
     return minted.computeIfAbsent("night-operator", name -> mint(name, Role.OPERATOR));
   }
@@ -224,8 +329,12 @@ public final class Testbed implements AutoCloseable {
     if (leftRunning) {
       return;
     }
-    nodes.kill();
-    standIns.close();
+    if (!elsewhere) {
+      nodes.kill();
+    }
+    if (standIns != null) {
+      standIns.close();
+    }
     try {
       if (!keepFiles && !keepLogs && Files.exists(folder)) {
         PathUtils.deleteDirectory(folder);

@@ -26,6 +26,7 @@ public final class Trial implements AutoCloseable {
 
   private final Testbed bed;
   private final Workload workload;
+  private final boolean measuresMemory;
   private final Terminal terminal;
   private final Figures figures = new Figures();
   private final Memory memory = new Memory();
@@ -39,7 +40,9 @@ public final class Trial implements AutoCloseable {
       throws IOException {
     this.bed = new Testbed(layout, site);
     this.workload = workload;
+    this.measuresMemory = !site.isElsewhere();
     this.terminal = terminal;
+    Checker.ERRORS.forEach(name -> figures.error(name, 0));
     figures.put("processes", bed.cluster().nodes().size());
   }
 
@@ -51,9 +54,10 @@ public final class Trial implements AutoCloseable {
     return figures;
   }
 
-  public void loadHistory() throws IOException {
+  /** See {@link Testbed#load}. */
+  public void loadHistory(boolean overSockets) throws IOException {
     long start = Span.nowMicros();
-    figures.put("history_refusals", bed.load(workload.history(), terminal::progress));
+    figures.put("history_refusals", bed.load(workload.history(), overSockets, terminal::progress));
     figures.put("load_s", Span.since(start).seconds());
     try (var stores = new Stores(bed)) {
       long actions = stores.actionCount();
@@ -65,7 +69,7 @@ public final class Trial implements AutoCloseable {
 
   /** Starts the nodes and the clients, for traffic up to a rate. */
   public Traffic startCluster(int peakRate) {
-    bed.nodes().up(terminal::progress);
+    bed.start(terminal);
     traffic = new Traffic(bed, workload.firm(), peakRate);
     return traffic;
   }
@@ -107,7 +111,7 @@ public final class Trial implements AutoCloseable {
         .put(
             "decisions_by_group",
             groups.stream().map(one -> one.count() + " " + one.id()).toList());
-    workload.describe(bed.inspector().summary(repair.id()), figures);
+    workload.describe(bed.repairs(), bed.catalog(), figures);
     terminal.progress("Reading the repair's listings");
     Objects.requireNonNull(statuses).finish(figures);
   }
@@ -115,9 +119,11 @@ public final class Trial implements AutoCloseable {
   /** Stops the cluster and checks its stores and what the stand-ins got. */
   public Figures check(@Nullable PlantedFault fault) throws IOException {
     long start = Span.nowMicros();
-    memory.report(figures);
+    if (measuresMemory) {
+      memory.report(figures);
+    }
     traffic().close();
-    new Checker(bed, terminal, figures).check(traffic().acknowledgements(), fault);
+    new Checker(bed, terminal).check(traffic().acknowledgements(), fault, figures);
     right = figures.exitCode() == 0 || fault != null;
     return figures.put("check_s", Span.since(start).seconds());
   }

@@ -2,7 +2,8 @@ package dev.unpick.lab.bench;
 
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.tidewell.Firm;
-import dev.unpick.model.view.RepairSummary;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
 import java.util.List;
 
 /** What a scenario puts on a cluster: a history with damage in it, and traffic on that damage. */
@@ -18,6 +19,6 @@ public interface Workload {
   /** What is aimed at the damage, while ordinary traffic runs at a rate. */
   Schedule onDamage(double rate, long startMicros);
 
-  /** Says how large the damage was, given the finished repair. */
-  default void describe(RepairSummary repair, Figures figures) {}
+  /** Says how large the damage was, given the finished repair and its follow-ups. */
+  default void describe(List<RepairView> repairs, Catalog catalog, Figures figures) {}
 }

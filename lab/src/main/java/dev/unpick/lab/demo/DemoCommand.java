@@ -78,6 +78,9 @@ public final class DemoCommand extends TerminalCommand {
     if (rate < 1 || rate > MAX_RATE) {
       throw new CommandFailure("--rate must be from 1 to " + MAX_RATE + ".");
     }
+    if (site.isElsewhere()) {
+      throw new CommandFailure("The demo runs on one machine. For --hosts, see lab bench.");
+    }
     if (dryRun && orders == null) {
       throw new CommandFailure("--dry-run needs --orders.");
     }

@@ -8,13 +8,15 @@ import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.bench.Trial;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.node.local.CurrentCluster;
 import dev.unpick.node.local.LocalNode;
-import dev.unpick.terminal.DecisionText;
 import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.RepairWatch;
 import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
 import java.util.Optional;
@@ -85,12 +87,12 @@ final class Story {
         Those hours are played now on a fast clock, with a mail server and a carrier listening.\
         """,
         Words.time(sinceMicros));
-    trial.loadHistory();
+    trial.loadHistory(true);
     say(
         """
-        %s are on record. The agent spoiled one shipping tariff and rewrote the prices of
-        %s. Those were invoiced and mailed, put customers on credit hold, and changed which
-        parcels were booked. Staff went on editing addresses and notes on the same orders.\
+        %s are on record. The agent spoiled one shipping tariff, and rewrote the prices of
+        %s. Those were invoiced and mailed, put customers on credit hold, and changed
+        which parcels were booked. Staff went on editing addresses and notes on the same orders.\
         """,
         Words.count((long) trial.figures().number("history_actions"), "action"),
         Words.count(night.mispricedLines(), "order line"));
@@ -116,9 +118,9 @@ final class Story {
     RepairClock clock = trial.revoke(false);
     long repair = clock.await(RepairWatch::isDrafted).id();
     say(
-        "Every service refused the agent after %s s. Nothing else has changed yet. The plan:\n",
+        "Every service refused the agent after %s s. Nothing else has changed yet. The plan:",
         clock.untilBlocked().seconds());
-    say("%s", RepairText.summary(bed.inspector().summary(repair)));
+    say("\n%s", RepairText.summary(bed.inspector().summary(repair)));
     return clock;
   }
 
@@ -146,11 +148,11 @@ final class Story {
     say(
         """
         %s were repaired. The outside world cannot be undone, so %s were
-        corrected, %s voided or rebooked, and %s reversed.
+        corrected, voids were asked for %s, and %s were reversed.
         Live traffic held %s writes a second. Its p99 latency was %s ms before the repair, and
         %s ms during it, the death of a leader included.
 
-        What cannot be replayed safely keeps its result, and waits for a person:
+        What cannot be replayed safely keeps its result, and waits for a person:\
         """,
         count("actions_repaired", "action"),
         count("damaged_emails", "email"),
@@ -159,15 +161,20 @@ final class Story {
         Words.number((long) figures.number("live_rate")),
         figures.number("live_p99_ms_before"),
         figures.number("live_p99_ms_during"));
-    say("%s", DecisionText.groups(bed.inspector().decisionGroups(DecisionFilter.OPEN)));
+    var table = new TextTable("Items", "What", "Why");
+    for (DecisionGroup group : bed.inspector().decisionGroups(DecisionFilter.OPEN)) {
+      String what = group.handler().equals(Action.EDIT) ? "edit" : group.handler();
+      table.add(group.count(), group.service() + " " + what, group.question());
+    }
+    say("\n%s", table);
   }
 
   private Figures check(@Nullable PlantedFault plant) throws IOException {
     chapter("The check");
     say(
         """
-        The cluster stops. A separate program replays the whole history without the agent, and
-        compares every stored value, and what the mail server and the carrier got, with its own.\
+        The cluster stops. An independent oracle replays the whole history without the agent. It
+        checks every stored value, and all that the mail server and the carrier logged.\
         """);
     Figures figures = trial.check(plant);
     terminal.say("\n" + figures.errorLines() + "\n");

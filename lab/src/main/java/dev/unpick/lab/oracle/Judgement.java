@@ -1,7 +1,6 @@
 package dev.unpick.lab.oracle;
 
 import dev.unpick.model.history.Doubt;
-import dev.unpick.model.history.Doubt.Cause;
 import dev.unpick.model.history.Run;
 import org.jspecify.annotations.Nullable;
 

@@ -32,11 +32,10 @@ final class CarrierServer implements AutoCloseable {
   private final HttpServer server;
   private final AtomicLong requests = new AtomicLong();
 
-  CarrierServer(int port, Carrier carrier, Quirks quirks) throws IOException {
+  CarrierServer(InetAddress address, int port, Carrier carrier, Quirks quirks) throws IOException {
     this.carrier = carrier;
     this.quirks = quirks;
-    server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), BACKLOG);
+    server = HttpServer.create(new InetSocketAddress(address, port), BACKLOG);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", this::serve);
     server.start();

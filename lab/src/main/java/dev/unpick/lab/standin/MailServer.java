@@ -43,8 +43,9 @@ final class MailServer implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicLong mails = new AtomicLong();
 
-  MailServer(int port, Quirks quirks, Consumer<Received> log) throws IOException {
-    this.listener = new ServerSocket(port, BACKLOG, InetAddress.getLoopbackAddress());
+  MailServer(InetAddress address, int port, Quirks quirks, Consumer<Received> log)
+      throws IOException {
+    this.listener = new ServerSocket(port, BACKLOG, address);
     this.quirks = quirks;
     this.log = log;
     threads.execute(this::accept);

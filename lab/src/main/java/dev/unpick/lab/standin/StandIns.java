@@ -3,6 +3,7 @@ package dev.unpick.lab.standin;
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.model.Json;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,16 +18,25 @@ public final class StandIns implements AutoCloseable {
   private static final String CARRIER = "carrier";
 
   private final List<Process> processes = new ArrayList<>();
+  private final String host;
   private int mailPort;
   private int carrierPort;
 
-  private StandIns() {}
+  private StandIns(String host) {
+    this.host = host;
+  }
 
   /** Returns once both listen. Port 0 picks a free one. They go on from the logs in the folder. */
   public static StandIns start(Path folder, int mailPort, int carrierPort, Quirks quirks)
       throws IOException {
+    return start(folder, "127.0.0.1", mailPort, carrierPort, quirks);
+  }
+
+  /** The same on another address of this machine, for nodes that run elsewhere. */
+  public static StandIns start(
+      Path folder, String host, int mailPort, int carrierPort, Quirks quirks) throws IOException {
     Files.createDirectories(folder);
-    var standIns = new StandIns();
+    var standIns = new StandIns(host);
     try {
       Process mail = standIns.launch(MAIL, folder, mailPort, quirks);
       Process carrier = standIns.launch(CARRIER, folder, carrierPort, quirks);
@@ -51,7 +61,8 @@ public final class StandIns implements AutoCloseable {
                 role,
                 folder.toString(),
                 Integer.toString(port),
-                Json.write(quirks))
+                Json.write(quirks),
+                host)
             .redirectError(folder.resolve(role + ".err").toFile())
             .start();
     processes.add(process);
@@ -72,9 +83,9 @@ public final class StandIns implements AutoCloseable {
   public Map<String, ConnectorConfig> connectors() {
     return Map.of(
         MAIL,
-        ConnectorConfig.Smtp.of("127.0.0.1", mailPort, "unpick@stand-in.example"),
+        ConnectorConfig.Smtp.of(host, mailPort, "unpick@stand-in.example"),
         CARRIER,
-        ConnectorConfig.Http.of(URI.create("http://127.0.0.1:" + carrierPort)));
+        ConnectorConfig.Http.of(URI.create("http://" + host + ":" + carrierPort)));
   }
 
   public List<ProcessHandle> processes() {
@@ -97,19 +108,23 @@ public final class StandIns implements AutoCloseable {
     processes.forEach(process -> process.onExit().join());
   }
 
-  /** One stand-in, given its role, folder, port and quirks. It prints its port when it listens. */
+  /**
+   * One stand-in, given its role, folder, port, quirks and host. It prints its port when it
+   * listens.
+   */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path folder = Path.of(arguments[1]);
     int port = Integer.parseInt(arguments[2]);
     Quirks quirks = Json.read(arguments[3], Quirks.class);
+    InetAddress address = InetAddress.getByName(arguments[4]);
     if (arguments[0].equals(MAIL)) {
       var log = new ReceiverLog(folder.resolve(ReceiverLog.MAIL));
-      System.out.println(new MailServer(port, quirks, log).port());
+      System.out.println(new MailServer(address, port, quirks, log).port());
     } else {
       Path file = folder.resolve(ReceiverLog.CARRIER);
       var carrier = new Carrier(quirks, new ReceiverLog(file));
       ReceiverLog.read(file, carrier::remember);
-      System.out.println(new CarrierServer(port, carrier, quirks).port());
+      System.out.println(new CarrierServer(address, port, carrier, quirks).port());
     }
     new CountDownLatch(1).await();
   }

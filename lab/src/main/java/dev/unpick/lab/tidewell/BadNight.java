@@ -46,7 +46,7 @@ public final class BadNight {
    * Describes a night.
    *
    * @param mispricedShare how many of the book's orders the agent rewrites
-   * @param tariffReaders how many actions read the bad tariff before the morning
+   * @param tariffReaders how many quotes, weighings, collections and transfers read the bad tariff
    */
   public BadNight(Firm firm, OrderBook book, double mispricedShare, long tariffReaders) {
     this.firm = firm;
@@ -80,11 +80,9 @@ public final class BadNight {
 
   public Schedule night(Span span) {
     Span afterTariff = new Span(Span.starting(span.fromMicros(), GAP).toMicros(), span.toMicros());
-    // A billed order in the bad zone reads the tariff at checkout, and again when it is booked.
-    long inOrders = (long) (2 * book.size() * NightOrder.BILLED_SHARE * NightOrder.BAD_ZONE_SHARE);
     return Schedule.all(
         firm.series("bad-tariff", 1, span).each((_, _) -> firm.spoilTariff(900)),
-        readers(firm.series("readers", Math.max(0, tariffReaders - inOrders), afterTariff)),
+        readers(firm.series("readers", tariffReaders, afterTariff)),
         orders(span.shortenedBy(GAP.multipliedBy(STEPS))),
         book.adjustments(span));
   }

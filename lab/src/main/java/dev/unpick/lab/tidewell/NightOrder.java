@@ -19,9 +19,9 @@ import java.util.function.Function;
  */
 record NightOrder(OrderBook.Sale sale, String zone, BigDecimal error, boolean billed) {
   /** With the tracking mails that change, this makes 14,000 wrong mails of 15,000 orders. */
-  static final double BILLED_SHARE = 0.857;
+  private static final double BILLED_SHARE = 0.865;
 
-  static final double BAD_ZONE_SHARE = 0.05;
+  private static final double BAD_ZONE_SHARE = 0.05;
 
   /** The agent takes pounds for dollars, and now and then slips the decimal point instead. */
   private static final BigDecimal WRONG_CURRENCY = new BigDecimal("1.27");

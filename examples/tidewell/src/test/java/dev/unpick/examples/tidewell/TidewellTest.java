@@ -43,7 +43,11 @@ class TidewellTest {
     test.receivers()
         .behave(
             EffectKind.through(Carrier.CONNECTOR, "booking", Carrier.Booking.class),
-            _ -> Outcome.done(Json.write(Map.of("tracking", "T" + labels.incrementAndGet()))));
+            attempt ->
+                Outcome.done(
+                    attempt.verb() == Attempt.Verb.VOID
+                        ? ""
+                        : Json.write(Map.of("tracking", "T" + labels.incrementAndGet()))));
     test.as("sam").insert(region.tariffs().table, "north", Map.of("base", 350, "perKilo", 50));
     test.as("sam").call(billing.open, new Billing.Open("ada", "ada@customers.example", 100_00));
     test.as("sam")
