@@ -5,6 +5,7 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.store.Store;
+import java.util.List;
 
 /**
  * The leader's side of one group. It has no threads, sockets, files or clocks: one thread of its
@@ -45,6 +46,22 @@ public interface Machine {
    * @return whether there is more to do at once
    */
   boolean work(long now);
+
+  /**
+   * Takes messages that may be sent at once, since their receivers do not rely on them. A host that
+   * asks after each slice takes the commit out of each hop of a chain. Others get them from the
+   * drain.
+   */
+  default List<Output.Send> hints() {
+    return List.of();
+  }
+
+  /**
+   * Whether repair is following a chain, so that each message should be passed on as it arrives.
+   */
+  default boolean awaitsHint() {
+    return false;
+  }
 
   /** Takes everything that has happened since the last drain. */
   Ready drain(long now);

@@ -24,6 +24,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -93,6 +94,7 @@ final class Partition implements Machine, Outbox.Host {
         case Frame.Ack ack when ack.epoch() == 0 ->
             parts.calls().acknowledged(from, ack.number(), now);
         case Frame.Ack ack -> repairs.receive(from, ack, now);
+        case Frame.Hint hint -> repairs.receive(from, hint, now);
         case Frame.Fetch fetch -> reading.serve(from, fetch, now);
         case Frame.Fetched fetched -> lookups.receive(fetched, now);
         case Frame.Control control -> liaison.obey(Json.read(control.json(), Directive.class), now);
@@ -110,6 +112,16 @@ final class Partition implements Machine, Outbox.Host {
   public boolean work(long now) {
     boolean calls = inbox.work(now);
     return repairs.work(now) || calls;
+  }
+
+  @Override
+  public List<Output.Send> hints() {
+    return parts.post().takeHints();
+  }
+
+  @Override
+  public boolean awaitsHint() {
+    return repairs.awaitsHint();
   }
 
   @Override

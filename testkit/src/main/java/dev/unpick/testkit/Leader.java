@@ -96,6 +96,7 @@ final class Leader {
     if (!group.isRepairHeld() && machine.work(group.wallClock())) {
       turnLater();
     }
+    machine.hints().forEach(this::release);
     Ready ready = machine.drain(group.wallClock());
     if (needsQuorum(ready) || !ready.outputs().isEmpty()) {
       uncommitted.add(ready);

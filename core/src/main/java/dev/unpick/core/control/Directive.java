@@ -46,6 +46,7 @@ public record Directive(
    *
    * @param brief left out if the partition has reported all of its rulings
    * @param frontier everything below is final; the start, unless the repair is being applied
+   * @param drafted nothing below was left to draft anywhere; advice, which plans get too
    * @param clock the furthest clock among the partitions at work, so that none waits for its own
    * @param fence the number of the latest fence, which lasts {@code fenceMicros} from when it is
    *     heard
@@ -56,6 +57,7 @@ public record Directive(
       @Nullable Brief brief,
       boolean applying,
       Position frontier,
+      Position drafted,
       long clock,
       int fence,
       long fenceMicros,

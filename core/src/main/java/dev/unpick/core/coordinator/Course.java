@@ -121,6 +121,7 @@ final class Course {
         briefed ? null : brief(partition, books),
         isApplying(),
         issued,
+        computed.position(),
         isApplying() ? reports.furthestClock() : 0,
         fence.number(),
         fence.remainingMicros(now),

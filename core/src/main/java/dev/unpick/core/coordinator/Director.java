@@ -77,7 +77,9 @@ final class Director {
           || drive.fence() != before.fence()
           || (drive.brief() != null
               && (before.brief() == null || before.brief().rulings() != drive.brief().rulings()))
-          || (!idle && !drive.frontier().equals(before.frontier()))) {
+          || (!idle
+              && !(drive.frontier().equals(before.frontier())
+                  && drive.drafted().equals(before.drafted())))) {
         return true;
       }
     }

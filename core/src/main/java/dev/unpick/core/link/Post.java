@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Post {
   private final int group;
   private final Map<Integer, List<Frame>> frames = new TreeMap<>();
+  private final Map<Integer, List<Frame>> hints = new TreeMap<>();
   private List<Output> outputs = new ArrayList<>();
   private boolean hasReads;
 
@@ -37,11 +38,27 @@ public final class Post {
     outputs.add(new Output.Dispatch(attempt));
   }
 
-  public Ready drain(@Nullable Batch batch) {
-    frames.forEach(
+  /** Unlike all else, a hint does not wait for the commit. */
+  public void hint(int to, Frame.Hint hint) {
+    hints.computeIfAbsent(to, _ -> new ArrayList<>()).add(hint);
+  }
+
+  public List<Output.Send> takeHints() {
+    return hints.isEmpty() ? List.of() : take(hints);
+  }
+
+  private List<Output.Send> take(Map<Integer, List<Frame>> pending) {
+    var messages = new ArrayList<Output.Send>();
+    pending.forEach(
         (to, list) ->
-            outputs.add(new Output.Send(to, Envelope.CODEC.encode(new Envelope(group, list)))));
-    frames.clear();
+            messages.add(new Output.Send(to, Envelope.CODEC.encode(new Envelope(group, list)))));
+    pending.clear();
+    return messages;
+  }
+
+  public Ready drain(@Nullable Batch batch) {
+    outputs.addAll(take(frames));
+    outputs.addAll(take(hints));
     var ready = new Ready(batch, outputs, hasReads && batch == null);
     outputs = new ArrayList<>();
     hasReads = false;

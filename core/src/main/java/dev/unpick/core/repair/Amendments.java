@@ -43,6 +43,7 @@ final class Amendments {
 
   private final Parts parts;
   private final WorkQueue queue;
+  private final Guesses guesses;
   private final Shelf<Long, Kept> stored;
   private final Register<Long> lastNumber;
 
@@ -68,9 +69,10 @@ final class Amendments {
     }
   }
 
-  Amendments(Parts parts, int space, WorkQueue queue) {
-    this.parts = parts;
-    this.queue = queue;
+  Amendments(Desk desk, int space, Guesses guesses) {
+    parts = desk.parts();
+    queue = desk.queue();
+    this.guesses = guesses;
     stored = parts.staging().shelf(space, TAG, number -> Keys.of(number.longValue()), KEPT);
     lastNumber = parts.staging().register(space, 'A', Codec.NUMBER, 0L);
     if (lastNumber.get() > 0) {
@@ -159,24 +161,37 @@ final class Amendments {
         .reduce(Position.END, Position::min);
   }
 
+  void hint(int source, Message.Amendment amendment, long packet, long now) {
+    Action ran = ran(amendment);
+    if (ran != null) {
+      guesses.hint(ran, amendment.input(), source, packet, now);
+    }
+  }
+
+  /** The action of a call that was sent live, once it has run. */
+  private @Nullable Action ran(Message.Amendment amendment) {
+    Position parent = amendment.position();
+    int index = amendment.call().index();
+    return parts
+        .history()
+        .findLive(
+            Terms.call(parent, index),
+            parent.clock(),
+            action ->
+                action.origin() instanceof Origin.Called origin
+                    && origin.parent().equals(parent)
+                    && origin.index() == index);
+  }
+
   private boolean apply(Kept kept) {
     Message.Amendment amendment = kept.amendment;
     Call call = amendment.call();
     Position parent = amendment.position();
-    String input = amendment.withdrawn() ? null : call.input();
+    String input = amendment.input();
     if (call.wasSentLive()) {
-      Action ran =
-          parts
-              .history()
-              .findLive(
-                  Terms.call(parent, call.index()),
-                  parent.clock(),
-                  action ->
-                      action.origin() instanceof Origin.Called origin
-                          && origin.parent().equals(parent)
-                          && origin.index() == call.index());
+      Action ran = ran(amendment);
       if (ran != null) {
-        queue.add(ran.position(), new Visit(List.of(), new Visit.Offer(input, null)));
+        guesses.amend(ran.position(), input, kept.source);
       }
       return ran != null;
     }

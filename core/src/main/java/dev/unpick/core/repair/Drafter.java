@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
@@ -25,11 +26,19 @@ final class Drafter {
   /** How many records a slice may read in search of counters' values, for each visit allowed. */
   private static final int WALK_STEPS_PER_VISIT = 4;
 
+  /** A slice that ends with nothing to do and this few amendments is probably part of a chain. */
+  private static final int CHAIN_WIDTH = 16;
+
   private final Desk desk;
+  private final Guesses guesses;
+  private final List<Sent> amended = new ArrayList<>();
   private final Outbox outbox;
   private final Notices notices;
 
-  Drafter(Desk desk, Outbox outbox, Notices notices) {
+  private record Sent(int target, long packet, Message.Amendment amendment) {}
+
+  Drafter(Desk desk, Outbox outbox, Notices notices, Guesses guesses) {
+    this.guesses = guesses;
     this.desk = desk;
     this.outbox = outbox;
     this.notices = notices;
@@ -51,15 +60,28 @@ final class Drafter {
       }
     }
     notices.flush();
+    if (desk.pace().isCareful() || (desk.queue().isEmpty() && amended.size() <= CHAIN_WIDTH)) {
+      for (Sent sent : amended) {
+        desk.parts()
+            .post()
+            .hint(
+                sent.target,
+                new Frame.Hint(desk.epoch(), sent.packet, Message.CODEC.encode(sent.amendment)));
+      }
+    }
+    amended.clear();
   }
 
-  /** False if a walk used up its steps. The visit then stays queued. */
+  /** False if it must wait, or a walk used up its steps. The visit then stays queued. */
   private boolean visit(Position position, Visit visit, int steps, long now) {
     Draft old = desk.drafts().get(position);
     Visit.Offer offer = visit.offer();
     Action created = old != null ? old.created() : offer != null ? offer.created() : null;
     Revised stored = desk.action(position, created);
     if (stored != null) {
+      if (!desk.pace().admits(stored.action())) {
+        return false;
+      }
       String offered =
           offer != null ? offer.input() : old != null ? old.offered() : stored.offered();
       Draft judged =
@@ -79,9 +101,11 @@ final class Drafter {
       desk.values().allow(Integer.MAX_VALUE);
       if (!Objects.equals(judged, old)) {
         replace(stored, old, judged);
+        desk.pace().drafted(old != null && old.revision() != null);
       }
     }
     desk.queue().remove(position);
+    guesses.visited(position, now);
     visit.cursors().forEach(cursor -> pass(cursor, position));
     return true;
   }
@@ -207,16 +231,18 @@ final class Drafter {
                       "",
                       either.index(),
                       either.after());
-          desk.messenger()
-              .send(
-                  target,
-                  new Message.Amendment(
-                      action.position(),
-                      action.wallMicros(),
-                      sent,
-                      call == null,
-                      depth,
-                      desk.parts().calls().lastPacketTo(target)));
+          var amendment =
+              new Message.Amendment(
+                  action.position(),
+                  action.wallMicros(),
+                  sent,
+                  call == null,
+                  depth,
+                  desk.parts().calls().lastPacketTo(target));
+          long packet = desk.messenger().send(target, amendment);
+          if (sent.wasSentLive()) {
+            amended.add(new Sent(target, packet, amendment));
+          }
           desk.tallies().countMessage(target);
         });
   }

@@ -25,7 +25,12 @@ sealed interface Message {
    */
   record Amendment(
       Position position, long wallMicros, Call call, boolean withdrawn, int depth, long callPackets)
-      implements Message {}
+      implements Message {
+    /** Null if the call is withdrawn. */
+    @Nullable String input() {
+      return withdrawn ? null : call.input();
+    }
+  }
 
   /**
    * A cell has another value at the read points after the position, up to another.

@@ -109,6 +109,17 @@ public final class Repairs {
     }
   }
 
+  public void receive(int from, Frame.Hint hint, long now) {
+    Workspace workspace = open.get(hint.epoch());
+    if (workspace != null) {
+      workspace.receive(from, hint, now);
+    }
+  }
+
+  public boolean awaitsHint() {
+    return !open.isEmpty() && open.values().stream().anyMatch(Workspace::awaitsHint);
+  }
+
   public boolean work(long now) {
     boolean more = false;
     for (Workspace workspace : open.values()) {
@@ -242,9 +253,7 @@ public final class Repairs {
       Message.Amendment amendment =
           workspace.isApplying() ? workspace.amendments().latestFor(delivery) : null;
       if (amendment != null) {
-        return new Correction(
-            workspace.isFinal(amendment.position()),
-            amendment.withdrawn() ? null : amendment.call().input());
+        return new Correction(workspace.isFinal(amendment.position()), amendment.input());
       }
     }
     return null;

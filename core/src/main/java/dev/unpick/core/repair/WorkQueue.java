@@ -9,7 +9,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,7 @@ final class WorkQueue {
 
   void add(Position position, Visit visit) {
     boolean inHead = position.isBefore(spilledFrom);
-    Visit queued = inHead ? head.get(position) : stored.get(position);
+    Visit queued = get(position);
     Visit merged = queued == null ? visit : queued.plus(visit);
     if (queued == null) {
       stored.create(position, merged);
@@ -99,10 +98,8 @@ final class WorkQueue {
     return size.get() == 0;
   }
 
-  boolean contains(Position position) {
-    return position.isBefore(spilledFrom)
-        ? head.containsKey(position)
-        : stored.get(position) != null;
+  @Nullable Visit get(Position position) {
+    return position.isBefore(spilledFrom) ? head.get(position) : stored.get(position);
   }
 
   /** The cells of a row that queued actions have to reread. It only guides the fence. */
@@ -115,7 +112,7 @@ final class WorkQueue {
     for (var found :
         stored.scan(
             Staging.tagged(TAG, Keys.of(spilledFrom)), new byte[] {TAG + 1}, headLimit / 2)) {
-      hold(Keys.position(Arrays.copyOfRange(found.key(), 1, found.key().length)), found.value());
+      hold(Keys.position(Staging.untagged(found.key())), found.value());
     }
     spilledFrom = size.get() == head.size() ? Position.END : head.lastKey().successor();
   }

@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One epoch of one repair in one partition. Until it is applied, it is a plan. */
 public final class Workspace {
+  /** While a chain is being followed, publishing goes in slices this small, between its hops. */
+  private static final int PUBLISHED_BETWEEN_HOPS = 4;
+
   private final Desk desk;
+  private final Guesses guesses;
   private final Parts parts;
   private final Notices notices;
   private final Amendments amendments;
@@ -44,8 +48,9 @@ public final class Workspace {
     this.parts = parts;
     desk = Desk.open(epoch, parts);
     notices = new Notices(desk);
-    amendments = new Amendments(parts, space, desk.queue());
-    drafter = new Drafter(desk, outbox, notices);
+    guesses = new Guesses(desk, space);
+    amendments = new Amendments(desk, space, guesses);
+    drafter = new Drafter(desk, outbox, notices, guesses);
     publisher = new Publisher(desk, outbox);
     applying =
         parts.staging().register(space, 'y', new Codec<>(Encoder::flag, Decoder::flag), false);
@@ -83,6 +88,7 @@ public final class Workspace {
     return desk.rulings().count() == 0
         || !desk.queue().isEmpty()
         || !amendments.isEmpty()
+        || !guesses.lowMark().equals(Position.END)
         || !latestNotice.get().equals(Position.START)
         || !desk.drafts().firstUnpublished().equals(Position.END);
   }
@@ -93,6 +99,7 @@ public final class Workspace {
       news = true;
     }
     desk.messenger().forget(drive.reported());
+    desk.pace().safeUpTo(drive.drafted());
     if (drive.applying() && !applying.get()) {
       applying.set(true);
       news = true;
@@ -131,6 +138,16 @@ public final class Workspace {
     }
   }
 
+  void receive(int from, Frame.Hint hint, long now) {
+    if (Message.CODEC.decode(hint.amendment()) instanceof Message.Amendment amendment) {
+      amendments.hint(from, amendment, hint.packet(), now);
+    }
+  }
+
+  boolean awaitsHint() {
+    return desk.pace().isCareful() || !guesses.lowMark().equals(Position.END);
+  }
+
   void callRan(Delivery.Lane lane) {
     if (!amendments.isEmpty()) {
       amendments.callRan(lane);
@@ -151,20 +168,21 @@ public final class Workspace {
       return false;
     }
     int steps = parts.settings().sliceSteps();
-    publisher.work(steps, frontier.get(), now);
     drafter.work(steps, frontier.get(), now);
+    publisher.work(awaitsHint() ? PUBLISHED_BETWEEN_HOPS : steps, frontier.get(), now);
     news = true;
     return hasWork();
   }
 
   private boolean hasWork() {
-    return desk.rulings().count() > 0
-        && (!desk.queue().isEmpty() || isFinal(desk.drafts().firstUnpublished()));
+    boolean drafting =
+        !desk.queue().isEmpty() && !desk.pace().waitsAt(desk.queue().firstPosition());
+    return desk.rulings().count() > 0 && (drafting || isFinal(desk.drafts().firstUnpublished()));
   }
 
   /** Whether an action's outside effects must wait. */
   boolean holds(Position position) {
-    return desk.drafts().get(position) != null || desk.queue().contains(position);
+    return desk.drafts().get(position) != null || desk.queue().get(position) != null;
   }
 
   /** Whether drafting has yet to get as far as a position. */
@@ -239,6 +257,7 @@ public final class Workspace {
 
   /** Returns whether the coordinator should hear of this epoch soon. */
   boolean flush(long now) {
+    guesses.expire(now);
     desk.messenger().links().flush(now);
     if (news) {
       desk.tallies().flush();
@@ -248,7 +267,9 @@ public final class Workspace {
 
   Report.Progress progress(long now) {
     news = false;
-    Position lowMark = Position.min(desk.queue().firstPosition(), amendments.lowMark());
+    Position lowMark =
+        Position.min(
+            desk.queue().firstPosition(), Position.min(amendments.lowMark(), guesses.lowMark()));
     if (applying.get() && isActive()) {
       lowMark = Position.min(lowMark, Position.before(parts.clock().advance(now) + 1));
     }

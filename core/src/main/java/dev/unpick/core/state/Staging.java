@@ -4,6 +4,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,10 @@ public final class Staging {
     tagged[0] = (byte) tag;
     System.arraycopy(key, 0, tagged, 1, key.length);
     return tagged;
+  }
+
+  public static byte[] untagged(byte[] key) {
+    return Arrays.copyOfRange(key, 1, key.length);
   }
 
   /** Deletes a whole space. Its shelves must not be used again. */

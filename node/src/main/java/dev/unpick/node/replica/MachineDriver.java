@@ -100,6 +100,7 @@ final class MachineDriver {
     if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
       mayHaveWork = machine.work(now);
       arrivals += mayHaveWork ? 1 : 0;
+      machine.hints().forEach(host::send);
       workedSinceDrain = true;
       undrained = true;
     }
@@ -228,7 +229,9 @@ final class MachineDriver {
     long nowNanos = System.nanoTime();
     if (undrained) {
       // Arrivals do not wake the thread now: they could not leave before the next drain anyway.
-      return inbox.isEmpty() ? pacer.nanosUntilDue(nowNanos) : 0;
+      // A hint is the exception, since what it causes leaves at once.
+      boolean idle = machine.awaitsHint() ? inbox.wakeOnArrival() : inbox.isEmpty();
+      return idle ? pacer.nanosUntilDue(nowNanos) : 0;
     }
     return inbox.wakeOnArrival() ? nextTickNanos - nowNanos : 0;
   }
