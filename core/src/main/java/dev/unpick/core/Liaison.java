@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
@@ -11,7 +12,6 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
@@ -56,14 +56,7 @@ final class Liaison {
     this.repairs = repairs;
     this.outbox = outbox;
     Staging staging = parts.staging();
-    obeyed =
-        staging.register(
-            Spaces.META,
-            'v',
-            new Codec<>(
-                (out, v) -> out.signed(v.term()).number(v.count()),
-                in -> new Version(in.signed(), in.number())),
-            Version.NONE);
+    obeyed = staging.register(Spaces.META, 'v', ControlCodec.VERSION, Version.NONE);
     blocked =
         staging.register(
             Spaces.META,
@@ -151,7 +144,7 @@ final class Liaison {
             followUpsTaken.get(),
             verdicts,
             drafts);
-    parts.post().send(Catalog.COORDINATOR, new Frame.Control(Json.write(report)));
+    parts.post().send(Catalog.COORDINATOR, new Frame.Control(ControlCodec.REPORT.encode(report)));
     reportedAt = now;
     news = false;
     busy = report.unanswered() > 0 || !verdicts.isEmpty();

@@ -1,6 +1,6 @@
 package dev.unpick.core;
 
-import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
@@ -13,7 +13,6 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.query.Queries;
 import dev.unpick.core.repair.Repairs;
-import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
@@ -97,7 +96,8 @@ final class Partition implements Machine, Outbox.Host {
         case Frame.Hint hint -> repairs.receive(from, hint, now);
         case Frame.Fetch fetch -> reading.serve(from, fetch, now);
         case Frame.Fetched fetched -> lookups.receive(fetched, now);
-        case Frame.Control control -> liaison.obey(Json.read(control.json(), Directive.class), now);
+        case Frame.Control control ->
+            liaison.obey(ControlCodec.DIRECTIVE.decode(control.bytes()), now);
       }
     }
   }

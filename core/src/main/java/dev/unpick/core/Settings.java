@@ -15,6 +15,6 @@ import java.time.Duration;
 public record Settings(
     String cluster, Duration retention, int cacheEntries, int sliceSteps, Runnable beforeHandler) {
   public static Settings defaults(String cluster) {
-    return new Settings(cluster, Duration.ofDays(30), 32_768, 128, () -> {});
+    return new Settings(cluster, Duration.ofDays(30), 32_768, 32, () -> {});
   }
 }

@@ -112,4 +112,18 @@ public record Position(long clock, int partition, String suffix) implements Comp
     }
     return new Position(Long.parseLong(parts[0]), Integer.parseInt(parts[1]), suffix.toString());
   }
+
+  // Written out: a record's own versions are slow until compiled, and a first repair is cold.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Position that
+        && clock == that.clock
+        && partition == that.partition
+        && suffix.equals(that.suffix);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(clock * 0x9E3779B97F4A7C15L) + suffix.hashCode();
+  }
 }

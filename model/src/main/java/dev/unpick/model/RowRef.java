@@ -1,5 +1,7 @@
 package dev.unpick.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A row of some partition.
  *
@@ -18,5 +20,16 @@ public record RowRef(int table, String key) {
   public static String partitionKey(String key) {
     int slash = key.indexOf('/');
     return slash < 0 ? key : key.substring(0, slash);
+  }
+
+  // Written out: a record's own versions are slow until compiled, and a first repair is cold.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RowRef that && table == that.table && key.equals(that.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return key.hashCode() * 31 + table;
   }
 }

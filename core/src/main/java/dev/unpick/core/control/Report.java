@@ -1,6 +1,5 @@
 package dev.unpick.core.control;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
@@ -37,7 +36,6 @@ public record Report(
    *
    * @param rulings how many of the repair's rulings it has queued; 0 before its brief
    * @param lowMark nothing below this changes here unless a message arrives; the end if it is idle
-   * @param unpublished its first draft that is not history yet, or the end
    * @param sent by peer
    * @param received by peer, the last packet taken from it
    */
@@ -46,11 +44,10 @@ public record Report(
       int rulings,
       boolean applying,
       Position lowMark,
-      Position unpublished,
       Map<Integer, Sent> sent,
       Map<Integer, Long> received,
       Tally tally) {
-    @JsonIgnore
+
     public boolean isIdle() {
       return lowMark.equals(Position.END);
     }

@@ -3,13 +3,13 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -160,7 +160,7 @@ public final class Coordinator implements Machine {
     Envelope envelope = Envelope.CODEC.decode(message);
     for (Frame frame : envelope.frames()) {
       if (frame instanceof Frame.Control control) {
-        reports.take(envelope.from(), Json.read(control.json(), Report.class), now);
+        reports.take(envelope.from(), ControlCodec.REPORT.decode(control.bytes()), now);
         news = true;
       }
     }

@@ -1,11 +1,11 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
-import dev.unpick.model.Json;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +58,7 @@ final class Director {
           || isNews(directive, last.directive, report)) {
         count++;
         sent.put(partition, new Last(directive, now));
-        post.send(partition, new Frame.Control(Json.write(directive)));
+        post.send(partition, new Frame.Control(ControlCodec.DIRECTIVE.encode(directive)));
       }
     }
   }

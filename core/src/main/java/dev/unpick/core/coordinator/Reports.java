@@ -1,10 +1,10 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.HashMap;
@@ -35,10 +35,7 @@ final class Reports {
     this.catalog = catalog;
     stored =
         staging.shelf(
-            Spaces.CONTROL,
-            'r',
-            partition -> Keys.of(partition.longValue()),
-            Codec.json(Report.class));
+            Spaces.CONTROL, 'r', partition -> Keys.of(partition.longValue()), ControlCodec.REPORT);
     for (int partition : partitions()) {
       Report report = stored.get(partition);
       if (report != null) {

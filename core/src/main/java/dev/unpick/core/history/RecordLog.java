@@ -35,7 +35,8 @@ final class RecordLog {
   void append(Action action) {
     long clock = action.position().clock();
     long[] pairs = Postings.of(action).toPairs();
-    staging.append(new Batch.Append(clock, HistoryCodec.ACTION.encode(action), pairs));
+    staging.append(
+        new Batch.Append(clock, HistoryCodec.ACTION.encode(action, staging.scratch()), pairs));
     if (staged.isEmpty() || staged.getLast().batch != staging.openBatch()) {
       staged.add(new Staged(staging.openBatch(), new HashMap<>(), new HashMap<>()));
     }

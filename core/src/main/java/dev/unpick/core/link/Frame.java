@@ -36,5 +36,5 @@ public sealed interface Frame {
   record Hint(long epoch, long packet, byte[] amendment) implements Frame {}
 
   /** A report to the coordinator, or its directive. */
-  record Control(String json) implements Frame {}
+  record Control(byte[] bytes) implements Frame {}
 }

@@ -6,24 +6,28 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Exactly-once, ordered delivery to and from every other partition. Messages to a peer are packed
  * into numbered packets, which are stored with the state that caused them and resent until the peer
- * has committed them. A peer takes only the next packet, so it needs no buffer.
+ * has committed them. A receiver holds arrived packets in memory, and takes them when it has time.
  */
 public final class Links<M> {
-  private static final int PACKET_BYTES = 32 * 1024;
-  private static final int WINDOW_PACKETS = 64;
+  /** A packet is taken whole, so its size bounds how long live requests wait behind one. */
+  private static final int PACKET_BYTES = 4 * 1024;
+
+  private static final int WINDOW_PACKETS = 128;
   private static final long RESEND_MICROS = 150_000;
 
   private final long epoch;
   private final Post post;
+  private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final Codec<M> codec;
   private final Register<Map<Integer, Peer>> peers;
   private final Shelf<PacketKey, byte[]> packets;
@@ -41,7 +45,10 @@ public final class Links<M> {
     long waitingSince;
     int window = WINDOW_PACKETS;
     boolean owedAck;
+    long arrived;
   }
+
+  private record Arrival(int from, Frame.Packet packet) {}
 
   public Links(Staging staging, int space, long epoch, Post post, Codec<M> codec) {
     this.epoch = epoch;
@@ -60,7 +67,7 @@ public final class Links<M> {
   public long send(int to, M message) {
     Peer peer = peer(to);
     if (peer.open == null) {
-      peer.open = new Encoder();
+      peer.open = new Encoder(512);
       peers.set(peers.get());
     }
     codec.writer().accept(peer.open, message);
@@ -71,17 +78,32 @@ public final class Links<M> {
     return number;
   }
 
-  /** Hands over the packet's messages if it is the next one, and acknowledges in any case. */
-  public void receive(int from, Frame.Packet packet, Consumer<M> receiver) {
+  /** Keeps a packet if it is the next one. The sender's window bounds how many are kept. */
+  public void receive(int from, Frame.Packet packet) {
     Peer peer = peer(from);
-    peer.owedAck = true;
-    if (packet.number() == peer.received + 1) {
-      for (var in = new Decoder(packet.messages()); in.hasMore(); ) {
-        receiver.accept(codec.reader().apply(in));
-      }
-      peer.received++;
-      peers.set(peers.get());
+    peer.arrived = Math.max(peer.arrived, peer.received);
+    if (packet.number() == peer.arrived + 1) {
+      peer.arrived++;
+      arrivals.add(new Arrival(from, packet));
+    } else {
+      peer.owedAck = true;
     }
+  }
+
+  public boolean hasArrivals() {
+    return !arrivals.isEmpty();
+  }
+
+  /** Hands over the oldest packet's messages, each with its sender. */
+  public void take(ObjIntConsumer<M> receiver) {
+    Arrival arrival = arrivals.remove();
+    for (var in = new Decoder(arrival.packet.messages()); in.hasMore(); ) {
+      receiver.accept(codec.reader().apply(in), arrival.from);
+    }
+    Peer peer = peer(arrival.from);
+    peer.received++;
+    peer.owedAck = true;
+    peers.set(peers.get());
   }
 
   public void acknowledged(int by, long number, long now) {
@@ -157,24 +179,21 @@ public final class Links<M> {
   }
 
   private static void write(Encoder out, Map<Integer, Peer> peers) {
-    out.list(
-        peers.entrySet(),
-        (o, e) ->
-            o.number(e.getKey())
-                .number(e.getValue().sealed)
-                .number(e.getValue().acknowledged)
-                .number(e.getValue().received));
+    out.map(
+        peers,
+        Encoder::count,
+        (o, peer) -> o.number(peer.sealed).number(peer.acknowledged).number(peer.received));
   }
 
   private static Map<Integer, Peer> read(Decoder in) {
-    var peers = new TreeMap<Integer, Peer>();
-    for (int count = in.length(); count > 0; count--) {
-      var peer = new Peer();
-      peers.put(in.count(), peer);
-      peer.sealed = in.number();
-      peer.acknowledged = in.number();
-      peer.received = in.number();
-    }
-    return peers;
+    return in.map(
+        Decoder::count,
+        i -> {
+          var peer = new Peer();
+          peer.sealed = i.number();
+          peer.acknowledged = i.number();
+          peer.received = i.number();
+          return peer;
+        });
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one action now and, if nothing is in its way, adds it to the open batch. */
 public final class Runner {
   /** With this many packets waiting for a partition, requests that would call it are refused. */
-  private static final long MAX_BACKLOG_PACKETS = 200_000;
+  private static final long MAX_BACKLOG_PACKETS = 500_000;
 
   private final Parts parts;
   private final Repairs repairs;

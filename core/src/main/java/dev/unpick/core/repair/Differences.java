@@ -25,7 +25,12 @@ final class Differences {
   /** Visits the items that differ: first those that vanished, then the changed and new in order. */
   static <T, K> void forEach(
       List<T> before, List<T> after, Function<T, K> identity, Visitor<T> visitor) {
-    if (before.equals(after)) {
+    if (before.size() <= 1 && after.size() <= 1) {
+      forOne(
+          before.isEmpty() ? null : before.getFirst(),
+          after.isEmpty() ? null : after.getFirst(),
+          identity,
+          visitor);
       return;
     }
     var vanished = new LinkedHashMap<K, T>();
@@ -37,6 +42,16 @@ final class Differences {
       if (!after.get(i).equals(earlier.get(i))) {
         visitor.visit(earlier.get(i), after.get(i));
       }
+    }
+  }
+
+  private static <T, K> void forOne(
+      @Nullable T before, @Nullable T after, Function<T, K> identity, Visitor<T> visitor) {
+    if (before != null && after != null && !identity.apply(before).equals(identity.apply(after))) {
+      visitor.visit(before, null);
+      visitor.visit(null, after);
+    } else if (!Objects.equals(before, after)) {
+      visitor.visit(before, after);
     }
   }
 

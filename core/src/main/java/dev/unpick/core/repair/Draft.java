@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -40,17 +41,11 @@ public record Draft(
   /** What will become of one changed outside effect. */
   public record Forecast(String kind, Tally.Outside fate) {
     private static void write(Encoder out, Forecast forecast) {
-      Tally.Outside fate = forecast.fate;
-      out.text(forecast.kind)
-          .number(fate.dropped())
-          .number(fate.sent())
-          .number(fate.compensated())
-          .number(fate.awaitingDecision());
+      ControlCodec.writeOutside(out.text(forecast.kind), forecast.fate);
     }
 
     private static Forecast read(Decoder in) {
-      return new Forecast(
-          in.text(), new Tally.Outside(in.number(), in.number(), in.number(), in.number()));
+      return new Forecast(in.text(), ControlCodec.readOutside(in));
     }
   }
 }

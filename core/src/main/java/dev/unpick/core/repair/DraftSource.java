@@ -126,10 +126,14 @@ final class DraftSource implements Source {
   /** The first of some reads that would now come out differently, or null if they all hold. */
   Trigger.@Nullable Read firstChange(Reads reads) {
     int here = desk.parts().id();
+    boolean asPublished = reads.rows().equals(published.rows());
     for (Reads.Local read : reads.rows()) {
-      long changed = refresh(read).values().differences(read.values());
-      if (changed != 0) {
-        return new Trigger.Read(here, read.row(), Cells.first(changed), position);
+      long suspect = asPublished && isUntouched(read.row(), read.mask()) ? 0 : read.mask();
+      for (; suspect != 0; suspect &= suspect - 1) {
+        int cell = Cells.first(suspect);
+        if (!cell(read.row(), cell).equals(read.values().get(cell))) {
+          return new Trigger.Read(here, read.row(), cell, position);
+        }
       }
     }
     for (Reads.Guard guard : reads.guards()) {

@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.partition.Parts;
@@ -26,6 +27,17 @@ final class Messenger {
   private static final class Log {
     long forgotten;
     final List<Report.Span> spans = new ArrayList<>();
+
+    static Log of(Report.Sent sent) {
+      var log = new Log();
+      log.forgotten = sent.forgotten();
+      log.spans.addAll(sent.spans());
+      return log;
+    }
+
+    Report.Sent toSent() {
+      return new Report.Sent(forgotten, List.copyOf(spans));
+    }
   }
 
   Messenger(Parts parts, int space, long epoch) {
@@ -33,7 +45,17 @@ final class Messenger {
     logs =
         parts
             .staging()
-            .register(space, 'm', new Codec<>(Messenger::write, Messenger::read), new TreeMap<>());
+            .register(
+                space,
+                'm',
+                new Codec<>(
+                    (out, all) ->
+                        out.map(
+                            all,
+                            Encoder::count,
+                            (o, log) -> ControlCodec.writeSent(o, log.toSent())),
+                    in -> in.map(Decoder::count, i -> Log.of(ControlCodec.readSent(i)))),
+                new TreeMap<>());
   }
 
   Links<Message> links() {
@@ -69,30 +91,7 @@ final class Messenger {
 
   Map<Integer, Report.Sent> sent() {
     var sent = new TreeMap<Integer, Report.Sent>();
-    logs.get()
-        .forEach((to, log) -> sent.put(to, new Report.Sent(log.forgotten, List.copyOf(log.spans))));
+    logs.get().forEach((to, log) -> sent.put(to, log.toSent()));
     return sent;
-  }
-
-  private static void write(Encoder out, Map<Integer, Log> logs) {
-    out.list(
-        logs.entrySet(),
-        (o, e) ->
-            o.number(e.getKey())
-                .number(e.getValue().forgotten)
-                .list(
-                    e.getValue().spans,
-                    (s, span) -> s.number(span.through()).position(span.least())));
-  }
-
-  private static Map<Integer, Log> read(Decoder in) {
-    var logs = new TreeMap<Integer, Log>();
-    for (int count = in.length(); count > 0; count--) {
-      var log = new Log();
-      logs.put(in.count(), log);
-      log.forgotten = in.number();
-      log.spans.addAll(in.list(i -> new Report.Span(i.number(), i.position())));
-    }
-    return logs;
   }
 }

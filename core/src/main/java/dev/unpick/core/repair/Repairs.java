@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Delivery;
@@ -38,10 +39,7 @@ public final class Repairs {
     this.parts = parts;
     this.outbox = outbox;
     standing =
-        parts
-            .staging()
-            .register(
-                Spaces.META, 'S', Codec.json(Directive.Standing.class), Directive.Standing.NONE);
+        parts.staging().register(Spaces.META, 'S', ControlCodec.STANDING, Directive.Standing.NONE);
     epochs =
         parts
             .staging()

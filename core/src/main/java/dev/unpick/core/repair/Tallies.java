@@ -1,9 +1,9 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Tally;
-import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Status;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +20,7 @@ final class Tallies {
   private long wouldSucceed;
 
   Tallies(Staging staging, int space) {
-    stored = staging.register(space, 't', Codec.json(Tally.class), Tally.EMPTY);
+    stored = staging.register(space, 't', ControlCodec.TALLY, Tally.EMPTY);
     Tally tally = stored.get();
     actions = new TreeMap<>(tally.actions());
     outside = new TreeMap<>(tally.outside());

@@ -121,11 +121,10 @@ public final class Workspace {
   }
 
   void receive(int from, Frame.Packet packet) {
-    desk.messenger().links().receive(from, packet, message -> receive(from, message));
-    news = true;
+    desk.messenger().links().receive(from, packet);
   }
 
-  private void receive(int from, Message message) {
+  private void take(Message message, int from) {
     parts.clock().advance(message.position().clock());
     switch (message) {
       case Message.Amendment amendment -> amendments.receive(from, amendment);
@@ -168,7 +167,13 @@ public final class Workspace {
       return false;
     }
     int steps = parts.settings().sliceSteps();
-    drafter.work(steps, frontier.get(), now);
+    // Messages go first: drafting without them would only have to be done again.
+    if (desk.messenger().links().hasArrivals()) {
+      desk.messenger().links().take(this::take);
+    }
+    if (!desk.messenger().links().hasArrivals() || awaitsHint()) {
+      drafter.work(steps, frontier.get(), now);
+    }
     publisher.work(awaitsHint() ? PUBLISHED_BETWEEN_HOPS : steps, frontier.get(), now);
     news = true;
     return hasWork();
@@ -177,7 +182,10 @@ public final class Workspace {
   private boolean hasWork() {
     boolean drafting =
         !desk.queue().isEmpty() && !desk.pace().waitsAt(desk.queue().firstPosition());
-    return desk.rulings().count() > 0 && (drafting || isFinal(desk.drafts().firstUnpublished()));
+    return desk.rulings().count() > 0
+        && (drafting
+            || desk.messenger().links().hasArrivals()
+            || isFinal(desk.drafts().firstUnpublished()));
   }
 
   /** Whether an action's outside effects must wait. */
@@ -278,7 +286,6 @@ public final class Workspace {
         desk.rulings().count(),
         applying.get(),
         lowMark,
-        desk.drafts().firstUnpublished(),
         desk.messenger().sent(),
         desk.messenger().links().received(),
         desk.tallies().get());

@@ -36,6 +36,10 @@ public final class Shelf<K, V> {
   private Map<K, Slot<K, V>> young = new HashMap<>();
   private Map<K, Slot<K, V>> old = new HashMap<>();
   private long youngBytes;
+
+  /** The same key is often asked for several times in a row. */
+  private @Nullable Slot<K, V> recent;
+
   private List<Slot<K, V>> dirty = new ArrayList<>();
   private final ArrayDeque<Flushed<K, V>> uncommitted = new ArrayDeque<>();
 
@@ -148,16 +152,21 @@ public final class Shelf<K, V> {
   }
 
   private @Nullable Slot<K, V> cached(K key) {
+    if (recent != null && recent.key.equals(key)) {
+      return recent;
+    }
     Slot<K, V> slot = young.get(key);
-    if (slot == null && (slot = old.remove(key)) != null) {
+    if (slot == null && !old.isEmpty() && (slot = old.remove(key)) != null) {
       young.put(key, slot);
       youngBytes += slot.weight;
     }
+    recent = slot;
     return slot;
   }
 
   private Slot<K, V> admit(K key) {
     var slot = new Slot<K, V>(key, keyBytes.apply(key));
+    recent = slot;
     young.put(key, slot);
     youngBytes += slot.weight;
     return slot;
@@ -186,7 +195,7 @@ public final class Shelf<K, V> {
       return;
     }
     for (Slot<K, V> slot : dirty) {
-      byte[] bytes = slot.value == null ? null : codec.encode(slot.value);
+      byte[] bytes = slot.value == null ? null : codec.encode(slot.value, staging.scratch());
       if (bytes != null || slot.stored) {
         puts.add(new Batch.Put(space, slot.bytes, bytes));
       }
@@ -201,6 +210,7 @@ public final class Shelf<K, V> {
 
   void trim() {
     if (youngBytes > capacityBytes) {
+      recent = null;
       old = young;
       young = HashMap.newHashMap(old.size());
       youngBytes = 0;

@@ -1,6 +1,7 @@
 package dev.unpick.core.state;
 
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public final class Staging {
   private final List<Shelf<?, ?>> shelves = new ArrayList<>();
   private List<Batch.Clear> clears = new ArrayList<>();
   private List<Batch.Append> records = new ArrayList<>();
+  private final Encoder scratch = new Encoder();
   private long expireBefore;
   private long sealed;
   private long open;
@@ -37,6 +39,11 @@ public final class Staging {
 
   public Store store() {
     return store;
+  }
+
+  /** A buffer for encoding one value at a time. */
+  public Encoder scratch() {
+    return scratch;
   }
 
   /** A table in a space of its own. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +24,23 @@ public final class Timelines<K, V> {
   private static final int PAGE_ITEMS = 64;
   private static final long ROOT = 0;
 
+  private final Shelf<K, Page<V>> roots;
   private final Shelf<PageKey<K>, Page<V>> pages;
 
   /** In a branch, an item stands for a page: its least position, all its masks, and its number. */
   public record Item<V>(Position position, long mask, V value) {}
 
-  private record PageKey<K>(K list, long page) {}
+  private record PageKey<K>(K list, long page) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof PageKey<?> that && page == that.page && list.equals(that.list);
+    }
+
+    @Override
+    public int hashCode() {
+      return list.hashCode() + 0x9E3779B9 * (int) page;
+    }
+  }
 
   /** A leaf has items and a branch has children. Only the root counts pages. */
   private static final class Page<V> {
@@ -72,16 +84,15 @@ public final class Timelines<K, V> {
 
   public Timelines(
       Staging staging, int space, char tag, BiConsumer<Encoder, K> key, Codec<V> values) {
-    pages =
-        staging.shelf(
-            space,
-            tag,
-            page -> {
-              var out = new Encoder().number(page.page);
-              key.accept(out, page.list);
-              return out.toBytes();
-            },
-            new Codec<Page<V>>((out, page) -> write(out, page, values), in -> read(in, values)));
+    var codec = new Codec<Page<V>>((out, page) -> write(out, page, values), in -> read(in, values));
+    Function<PageKey<K>, byte[]> keyBytes =
+        page -> {
+          var out = new Encoder(32).number(page.page);
+          key.accept(out, page.list);
+          return out.toBytes();
+        };
+    roots = staging.shelf(space, tag, list -> keyBytes.apply(new PageKey<>(list, ROOT)), codec);
+    pages = staging.shelf(space, tag, keyBytes, codec);
   }
 
   public boolean isEmpty(K list) {
@@ -185,6 +196,7 @@ public final class Timelines<K, V> {
       int index = childFor(page, position);
       Item<Long> before = page.children.get(index);
       Page<V> child = page(list, before);
+      int size = child.entries().size();
       change(list, root, before.value, child, position, item);
       if (child.entries().isEmpty()) {
         page.children.remove(index);
@@ -193,25 +205,36 @@ public final class Timelines<K, V> {
         if (full) {
           page.children.add(index + 1, adopt(list, root, child.split(PAGE_ITEMS / 2)));
         }
-        Item<Long> after = child.summary(before.value);
-        if (!full && after.equals(before)) {
+        boolean grew =
+            item != null
+                && !full
+                && child.entries().size() > size
+                && before.position.isBefore(position)
+                && (item.mask & ~before.mask) == 0;
+        Item<Long> after = grew ? before : child.summary(before.value);
+        if (!full && after.mask == before.mask && after.position.equals(before.position)) {
           return;
         }
         page.children.set(index, after);
       }
     }
-    pages.put(new PageKey<>(list, number), page.entries().isEmpty() ? null : page);
+    Page<V> kept = page.entries().isEmpty() ? null : page;
+    if (number == ROOT) {
+      roots.put(list, kept);
+    } else {
+      pages.put(new PageKey<>(list, number), kept);
+    }
   }
 
   private Item<Long> adopt(K list, Page<V> root, Page<V> page) {
     long number = ++root.lastPage;
-    pages.put(new PageKey<>(list, ROOT), root);
+    roots.put(list, root);
     pages.put(new PageKey<>(list, number), page);
     return page.summary(number);
   }
 
   private @Nullable Page<V> root(K list) {
-    return pages.get(new PageKey<>(list, ROOT));
+    return roots.get(list);
   }
 
   private Page<V> page(K list, Item<Long> child) {

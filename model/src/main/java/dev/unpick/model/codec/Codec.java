@@ -20,9 +20,13 @@ public record Codec<T>(BiConsumer<Encoder, T> writer, Function<Decoder, T> reade
   }
 
   public byte[] encode(T value) {
-    var out = new Encoder();
-    writer.accept(out, value);
-    return out.toBytes();
+    return encode(value, new Encoder());
+  }
+
+  /** Encodes in a buffer that the caller reuses. */
+  public byte[] encode(T value, Encoder scratch) {
+    writer.accept(scratch.clear(), value);
+    return scratch.toBytes();
   }
 
   public T decode(byte[] bytes) {

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ public final class Decoder {
   }
 
   public long number() {
+    if (offset < bytes.length && bytes[offset] >= 0) {
+      return bytes[offset++];
+    }
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       available(1);
@@ -134,6 +139,15 @@ public final class Decoder {
       values.add(reader.apply(this));
     }
     return values;
+  }
+
+  public <K extends Comparable<K>, V> Map<K, V> map(
+      Function<Decoder, K> keys, Function<Decoder, V> values) {
+    var entries = new TreeMap<K, V>();
+    for (int left = length(); left > 0; left--) {
+      entries.put(keys.apply(this), values.apply(this));
+    }
+    return entries;
   }
 
   public Position position() {

@@ -8,13 +8,28 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the primitives that {@link Decoder} reads. Numbers are little-endian base 128. */
 public final class Encoder {
-  private byte[] bytes = new byte[128];
+  private byte[] bytes;
   private int size;
+
+  public Encoder() {
+    this(64);
+  }
+
+  public Encoder(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
+
+  /** Starts again, keeping the buffer. */
+  public Encoder clear() {
+    size = 0;
+    return this;
+  }
 
   public int size() {
     return size;
@@ -31,6 +46,10 @@ public final class Encoder {
   }
 
   public Encoder number(long value) {
+    if (value >>> 7 == 0 && size < bytes.length) {
+      bytes[size++] = (byte) value;
+      return this;
+    }
     reserve(10);
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
@@ -39,6 +58,10 @@ public final class Encoder {
     }
     bytes[size++] = (byte) rest;
     return this;
+  }
+
+  public Encoder count(int value) {
+    return number(value);
   }
 
   public Encoder signed(long value) {
@@ -105,10 +128,24 @@ public final class Encoder {
   }
 
   public <T> Encoder list(Collection<T> values, BiConsumer<Encoder, T> writer) {
+    if (values.isEmpty()) {
+      return number(0);
+    }
     number(values.size());
     for (T value : values) {
       writer.accept(this, value);
     }
+    return this;
+  }
+
+  public <K, V> Encoder map(
+      Map<K, V> entries, BiConsumer<Encoder, K> keys, BiConsumer<Encoder, V> values) {
+    number(entries.size());
+    entries.forEach(
+        (key, value) -> {
+          keys.accept(this, key);
+          values.accept(this, value);
+        });
     return this;
   }
 

@@ -1,0 +1,178 @@
+package dev.unpick.core.control;
+
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.HistoryCodec;
+
+/** The binary forms of reports and directives, which cross the cluster every few milliseconds. */
+public final class ControlCodec {
+  private static final Codec<Directive.Brief> BRIEF = Codec.json(Directive.Brief.class);
+
+  public static final Codec<Version> VERSION =
+      new Codec<>(
+          (out, v) -> out.signed(v.term()).number(v.count()),
+          in -> new Version(in.signed(), in.number()));
+  public static final Codec<Tally> TALLY =
+      new Codec<>(ControlCodec::writeTally, ControlCodec::readTally);
+  public static final Codec<Directive.Standing> STANDING =
+      new Codec<>(ControlCodec::writeStanding, ControlCodec::readStanding);
+  public static final Codec<Report> REPORT =
+      new Codec<>(ControlCodec::writeReport, ControlCodec::readReport);
+  public static final Codec<Directive> DIRECTIVE =
+      new Codec<>(ControlCodec::writeDirective, ControlCodec::readDirective);
+
+  private ControlCodec() {}
+
+  private static void writeReport(Encoder out, Report report) {
+    VERSION.writer().accept(out, report.version());
+    out.number(report.clock())
+        .number(report.blockVersion())
+        .number(report.lastDone())
+        .number(report.released())
+        .number(report.firstClock())
+        .number(report.pinClock())
+        .number(report.awaitedResults())
+        .number(report.unanswered())
+        .number(report.firstFollowUp())
+        .list(report.followUps(), HistoryCodec.VERDICT.writer())
+        .list(report.drafts(), ControlCodec::writeProgress);
+  }
+
+  private static Report readReport(Decoder in) {
+    return new Report(
+        VERSION.reader().apply(in),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.list(HistoryCodec.VERDICT.reader()),
+        in.list(ControlCodec::readProgress));
+  }
+
+  private static void writeProgress(Encoder out, Report.Progress progress) {
+    out.number(progress.epoch())
+        .number(progress.rulings())
+        .flag(progress.applying())
+        .position(progress.lowMark())
+        .map(progress.sent(), Encoder::count, ControlCodec::writeSent)
+        .map(progress.received(), Encoder::count, Encoder::number);
+    writeTally(out, progress.tally());
+  }
+
+  private static Report.Progress readProgress(Decoder in) {
+    return new Report.Progress(
+        in.number(),
+        in.count(),
+        in.flag(),
+        in.position(),
+        in.map(Decoder::count, ControlCodec::readSent),
+        in.map(Decoder::count, Decoder::number),
+        readTally(in));
+  }
+
+  public static void writeSent(Encoder out, Report.Sent sent) {
+    out.number(sent.forgotten())
+        .list(sent.spans(), (o, span) -> o.number(span.through()).position(span.least()));
+  }
+
+  public static Report.Sent readSent(Decoder in) {
+    return new Report.Sent(in.number(), in.list(i -> new Report.Span(i.number(), i.position())));
+  }
+
+  private static void writeTally(Encoder out, Tally tally) {
+    out.map(
+            tally.actions(),
+            Encoder::text,
+            (o, a) -> o.number(a.undone()).number(a.reExecuted()).number(a.awaitingDecision()))
+        .map(tally.outside(), Encoder::text, ControlCodec::writeOutside)
+        .map(tally.messages(), Encoder::count, Encoder::number)
+        .number(tally.executions())
+        .number(tally.published())
+        .number(tally.wouldSucceed());
+  }
+
+  private static Tally readTally(Decoder in) {
+    return new Tally(
+        in.map(Decoder::text, i -> new Tally.Actions(i.number(), i.number(), i.number())),
+        in.map(Decoder::text, ControlCodec::readOutside),
+        in.map(Decoder::count, Decoder::number),
+        in.number(),
+        in.number(),
+        in.number());
+  }
+
+  public static void writeOutside(Encoder out, Tally.Outside fate) {
+    out.number(fate.dropped())
+        .number(fate.sent())
+        .number(fate.compensated())
+        .number(fate.awaitingDecision());
+  }
+
+  public static Tally.Outside readOutside(Decoder in) {
+    return new Tally.Outside(in.number(), in.number(), in.number(), in.number());
+  }
+
+  private static void writeDirective(Encoder out, Directive directive) {
+    VERSION.writer().accept(out, directive.version());
+    writeStanding(out.signed(directive.leaderTerm()), directive.standing());
+    out.optional(directive.blocked(), (o, names) -> o.list(names, Encoder::text))
+        .number(directive.followUpsTaken())
+        .list(directive.drafts(), ControlCodec::writeDrive);
+  }
+
+  private static Directive readDirective(Decoder in) {
+    return new Directive(
+        VERSION.reader().apply(in),
+        in.signed(),
+        readStanding(in),
+        in.optional(i -> i.list(Decoder::text)),
+        in.number(),
+        in.list(ControlCodec::readDrive));
+  }
+
+  private static void writeStanding(Encoder out, Directive.Standing standing) {
+    out.number(standing.blockVersion())
+        .number(standing.lastEpoch())
+        .number(standing.lastDone())
+        .number(standing.released())
+        .number(standing.horizon())
+        .list(standing.openRepairs(), Encoder::number);
+  }
+
+  private static Directive.Standing readStanding(Decoder in) {
+    return new Directive.Standing(
+        in.number(), in.number(), in.number(), in.number(), in.number(), in.list(Decoder::number));
+  }
+
+  private static void writeDrive(Encoder out, Directive.Drive drive) {
+    out.number(drive.epoch())
+        .optional(drive.brief(), BRIEF.writer())
+        .flag(drive.applying())
+        .position(drive.frontier())
+        .position(drive.drafted())
+        .number(drive.clock())
+        .number(drive.fence())
+        .number(drive.fenceMicros())
+        .map(drive.reported(), Encoder::count, Encoder::number);
+  }
+
+  private static Directive.Drive readDrive(Decoder in) {
+    return new Directive.Drive(
+        in.number(),
+        in.optional(BRIEF.reader()),
+        in.flag(),
+        in.position(),
+        in.position(),
+        in.number(),
+        in.count(),
+        in.number(),
+        in.map(Decoder::count, Decoder::number));
+  }
+}
