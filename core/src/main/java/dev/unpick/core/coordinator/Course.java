@@ -58,9 +58,10 @@ final class Course {
       return true;
     }
     issued = overLimit ? issued : Position.max(issued, position);
+    // Damage from before the repair is finite, so a fence cannot hurry it.
     boolean futile =
         overLimit
-            || position.equals(Position.START)
+            || position.clock() < repair.createdMicros
             || computed.holders().keySet().stream()
                 .anyMatch(partition -> reports.isSilent(partition, now));
     repair.fences += fence.consider(issued.clock(), futile, now) ? 1 : 0;
