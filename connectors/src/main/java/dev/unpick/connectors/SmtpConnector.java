@@ -74,14 +74,18 @@ final class SmtpConnector implements Connector {
       return Outcome.refused(Connector.reason("Not a mail: " + e.getMessage()));
     }
     Connection reused = idle.pollFirst();
-    if (reused != null) {
-      Outcome outcome = reused.send(attempt, message, to);
-      // Servers close idle connections. That is no news about this mail, so it gets a fresh one.
-      if (reused.greeted) {
-        return outcome;
-      }
+    Connection connection = reused == null ? new Connection() : reused;
+    Outcome outcome = connection.send(attempt, message, to);
+    // Servers close idle connections. That is no news about this mail, so it gets a fresh one.
+    if (reused != null && outcome.kind() == Outcome.Kind.NOT_SENT && !reused.greeted) {
+      connection = new Connection();
+      outcome = connection.send(attempt, message, to);
     }
-    return new Connection().send(attempt, message, to);
+    // This comes last: from here on the connection, and all it has noted, is another thread's.
+    if (outcome.kind() == Outcome.Kind.DONE) {
+      idle.addFirst(connection);
+    }
+    return outcome;
   }
 
   @Override
@@ -113,7 +117,6 @@ final class SmtpConnector implements Connector {
           throw new MessagingException("Its deadline passed while connecting");
         }
         sendMessage(message, new Address[] {to});
-        idle.addFirst(this);
         return Outcome.done("");
       } catch (MessagingException | IllegalStateException e) {
         hangUp();
