@@ -248,6 +248,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/reopen:
+    post:
+      operationId: reopen
+      summary: Take back a finished repair's decisions
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Reopen"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Decided"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/repairs/{id}/summary:
     get:
       operationId: summary
@@ -273,6 +289,7 @@ paths:
         - $ref: "#/components/parameters/status"
         - $ref: "#/components/parameters/drafts"
         - $ref: "#/components/parameters/detail"
+        - {name: wouldSucceed, in: query, description: "Only requests that stay refused, but would have succeeded", schema: {type: boolean}}
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -758,6 +775,7 @@ components:
     RepairListing: {x-record: dev.unpick.client.wire.Orders$Listing}
     Apply: {x-record: dev.unpick.client.wire.Orders$Apply}
     Discard: {x-record: dev.unpick.client.wire.Orders$Discard}
+    Reopen: {x-record: dev.unpick.node.inspect.Parameters$Reasoned}
     RepairSummary: {x-record: dev.unpick.model.view.RepairSummary}
     AffectedAction: {x-record: dev.unpick.model.view.AffectedAction}
     OutsideEffect: {x-record: dev.unpick.model.view.OutsideEffect}

@@ -29,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,13 @@ public final class HttpInspector implements Inspector {
     var keyed =
         order.idempotencyKey() == null ? order.withKey(UUID.randomUUID().toString()) : order;
     return Json.read(exchange.send("POST", "/v1/decisions", Json.write(keyed)), Decided.class);
+  }
+
+  @Override
+  public Decided reopen(long repair, String reason) {
+    String body = Json.write(Map.of("reason", reason));
+    return Json.read(
+        exchange.send("POST", "/v1/repairs/" + repair + "/reopen", body), Decided.class);
   }
 
   @Override

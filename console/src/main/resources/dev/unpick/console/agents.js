@@ -113,10 +113,19 @@ function revokeCard(principal, since, until) {
 }
 
 function activityChart(page, activity, { zoom, jump, marked }) {
-  const services = Object.keys(activity.counts);
+  const totals = (service) => sum(activity.counts[service], (each) => each);
+  const services = Object.keys(activity.counts).sort((a, b) => totals(b) - totals(a));
+  // A few requests to another service may be the worst ones, so they get dots instead of thin bars.
+  const style = (service) =>
+    totals(service) * 20 > totals(services[0])
+      ? { paths: bars, width: 0 }
+      : { paths: () => null, points: { show: true, size: 9, space: 0 } };
   const chart = timeChart(page, {
     height: 210,
-    series: services.map((label) => ({ label, paths: bars, width: 0 })),
+    series: services.map((service) => ({
+      label: `${service} (${count(totals(service))})`,
+      ...style(service),
+    })),
     cursor: { y: false, drag: { setScale: false, dist: 8 } },
     hooks: {
       draw: [(plot) => marked() && shade(plot, ...marked())],
@@ -132,7 +141,10 @@ function activityChart(page, activity, { zoom, jump, marked }) {
   });
   const start = (bucket) => activity.sinceMicros + bucket * activity.bucketMicros;
   const times = Array.from({ length: BUCKETS + 1 }, (_, bucket) => start(bucket) / 1e6);
-  chart.plot.setData([times, ...services.map((service) => [...activity.counts[service], null])]);
+  chart.plot.setData([
+    times,
+    ...services.map((service) => [...activity.counts[service], 0].map((each) => each || null)),
+  ]);
   chart.plot.over.addEventListener("click", (event) =>
     jump(Math.round(chart.plot.posToVal(event.offsetX, "x") * 1e6)),
   );

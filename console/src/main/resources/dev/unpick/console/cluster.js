@@ -39,7 +39,9 @@ function groupTable(groups, down) {
           "div.chips",
           {},
           group.replicas.map((name) => replica(group, name)),
-          !group.leader && badge("down", "no leader"), ), group.troubles.map((trouble) => h("p.holdup", {}, trouble)),
+          !group.leader && badge("down", "no leader"),
+        ),
+        group.troubles.map((trouble) => h("p.holdup", {}, trouble)),
       ),
     );
   return table(["Partition", "Replicas"], groups.map(row));

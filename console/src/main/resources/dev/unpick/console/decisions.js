@@ -2,7 +2,7 @@
 
 import { get, parse, post, session } from "./api.js";
 import { confirmWithReason, empty, field, h, pager, problem, put, table } from "./dom.js";
-import { capital, count, link, plural, time, words } from "./format.js";
+import { capital, count, link, plural, sum, time, words } from "./format.js";
 import {
   actionName,
   correction,
@@ -12,12 +12,13 @@ import {
   lines,
   member,
   payloads,
+  value,
   whyLink,
 } from "./values.js";
 
-const PAGE = 20;
-const LABELS = { happened: "It happened", send: "Send", leave: "Leave" };
-const label = (choice) => LABELS[choice] ?? capital(choice);
+const PAGE = 10;
+const label = (choice, which) =>
+  choice === "happened" ? `Mark ${which} as done` : `${capital(choice)} ${which}`;
 
 /** One box for each member of an input. Only the boxes that were changed go into the patch. */
 function inputEditor(input) {
@@ -74,7 +75,7 @@ function decide({ plan, decided }, option, size, target, example) {
   ];
   const noun = plural(size, example.effect ? "outside effect" : "action");
   confirmWithReason(
-    { title: `${label(option.choice)}: ${noun}`, body, verb: "Decide" },
+    { title: label(option.choice, noun), body, verb: "Decide" },
     async (reason, key) => {
       const order = {
         choice: option.choice,
@@ -107,7 +108,9 @@ function evidence(decision) {
       seen.length > 0 && lines(seen),
       h("p.note", {}, decision.detail),
     ]),
-    part("Kept → if undone", diff(decision.undoing)),
+    decision.group.startsWith("row-missing")
+      ? part("The edit", value(decision.input.fields))
+      : part("Kept → if undone", diff(decision.undoing)),
   );
 }
 
@@ -146,7 +149,7 @@ function oneByOne(inbox, group) {
         chosen()[0],
       );
     const buttons = group.options.map((option) =>
-      h("button", { onclick: () => act(option) }, `${label(option.choice)} selected…`),
+      h("button", { onclick: () => act(option) }, `${label(option.choice, "selected")}…`),
     );
     const update = () =>
       buttons.forEach((button) => (button.disabled = !inbox.mayDecide || chosen().length === 0));
@@ -182,7 +185,7 @@ function groupCard(inbox, group) {
           onclick: () =>
             decide(inbox, option, group.count, { group: group.id, seen: group.seen }, example),
         },
-        `${label(option.choice)}${group.count > 1 ? ` all ${count(group.count)}` : ""}…`,
+        `${label(option.choice, group.count > 1 ? `all ${count(group.count)}` : "it")}…`,
       ),
       h("small", {}, option.consequence),
     );
@@ -209,7 +212,7 @@ function groupCard(inbox, group) {
 }
 
 /** The open decisions, or those that a plan would ask. */
-export function decisionInbox(plan) {
+function decisionInbox(plan) {
   const [outcome, groups] = [h("div"), h("div.stack", {}, empty("Loading…"))];
   const load = async () => {
     const found = await get("decisions/groups", { plan });
@@ -221,13 +224,17 @@ export function decisionInbox(plan) {
     );
   };
   const settle = async (repair) => {
+    const pause = () => new Promise((resolve) => setTimeout(resolve, 250));
+    // Only operators may follow a repair. The others' decisions are small, and soon applied.
+    if (!session.mayOperate) return pause().then(pause);
     const busy = ["waiting", "drafting", "applying"];
     while (repair && groups.isConnected && busy.includes((await get(`repairs/${repair}`)).state))
-      await new Promise((resolve) => setTimeout(resolve, 200));
+      await pause();
   };
   const decided = (result) => {
     const where = result.repair &&
-      !plan && [
+      !plan &&
+      session.mayOperate && [
         " ",
         h("a", { href: link("repair", { id: result.repair }) }, `Repair ${result.repair}`),
         " applies it.",
@@ -244,10 +251,7 @@ export function decisionInbox(plan) {
       ),
     );
     put(groups, empty("Applying the decision…"));
-    const watchable = session.identity.role === "operator";
-    settle(watchable && result.repair)
-      .then(load)
-      .catch(fail);
+    settle(result.repair).then(load).catch(fail);
   };
   const fail = (error) => put(groups, problem(error));
   const inbox = {
@@ -257,6 +261,30 @@ export function decisionInbox(plan) {
   };
   load().catch(fail);
   return h("div.stack", {}, outcome, groups);
+}
+
+/** A repair's tab. `showOutside` lists the outside effects that it leaves to a person. */
+export function decisionsTab({ repair, services }, showOutside) {
+  if (repair.state === "discarded") return empty("A discarded plan asks nothing.");
+  if (["waiting", "drafting"].includes(repair.state))
+    return empty("The questions come once the plan is ready.");
+  if (repair.state !== "planned")
+    return [h("small", {}, "Everything that is open now, from any repair."), decisionInbox()];
+  const outside = sum(
+    services.flatMap((each) => Object.values(each.outside)),
+    (each) => each.awaitingDecision,
+  );
+  const list = h("button.link", { onclick: showOutside }, "List them");
+  return [
+    outside > 0 &&
+      h(
+        "p.banner.warn",
+        {},
+        `Once it is applied, you will also be asked about ${plural(outside, "outside effect")}. `,
+        list,
+      ),
+    decisionInbox(repair.id),
+  ];
 }
 
 export function decisionsPage() {

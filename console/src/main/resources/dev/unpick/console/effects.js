@@ -2,8 +2,12 @@
 
 import { get } from "./api.js";
 import { empty, form, h, pager, problem, put, select, table } from "./dom.js";
-import { badge, count, plural, sum, time, words } from "./format.js";
+import { badge, count, plural, time, words } from "./format.js";
+import { total } from "./graph.js";
 import { actionName, diff, handlerName, lines, payloads, whyLink } from "./values.js";
+
+/** Offered among the statuses, though it is a filter of its own. */
+export const WOULD_SUCCEED = "refused-but-would-have-succeeded";
 
 const PAGE = 25;
 const STATUSES = ["undone", "re-executed", "awaiting-decision"];
@@ -34,12 +38,12 @@ const actionTable = (items, repair) =>
     items.map((item) => actionRow(item, repair)),
   );
 
-export function examplesTab(repair, showAll) {
+/** `summary` is the promise of one. */
+export function examplesTab(summary, showAll) {
   const element = h("div.stack", {}, empty("Loading…"));
-  const section = ({ service, handlers, examples }) => {
+  const section = ({ service, handlers, examples }, repair) => {
     const counts = Object.entries(handlers).map(
-      ([name, each]) =>
-        `${count(sum(Object.values(each), (number) => number))} ${handlerName(name)}`,
+      ([name, each]) => `${count(total(each))} ${handlerName(name)}`,
     );
     const heading = h(
       "div.title",
@@ -50,13 +54,15 @@ export function examplesTab(repair, showAll) {
     );
     return h("div.examples", {}, heading, examples.length > 0 && actionTable(examples, repair));
   };
-  get(`repairs/${repair}/summary`).then(
-    ({ services, withoutExamples }) =>
+  summary.then(
+    ({ repair, services, withoutExamples }) =>
       put(
         element,
         withoutExamples.length > 0 &&
           h("p.banner.warn", {}, `No answer from ${withoutExamples.join(", ")}.`),
-        services.length > 0 ? services.map(section) : empty("No action is affected so far."),
+        services.length > 0
+          ? services.map((each) => section(each, repair.id))
+          : empty("No action is affected so far."),
       ),
     (error) => put(element, problem(error)),
   );
@@ -76,19 +82,24 @@ function filtered({ services, chosen, names, noun, statuses }, list) {
     const options = [...new Set(matching.flatMap(names))].map((name) => [name, handlerName(name)]);
     put(
       nameBox,
-      select({ "aria-label": noun, onchange: reload }, [["", `Every ${noun}`], ...options]),
+      select(
+        { "aria-label": noun, onchange: reload },
+        [["", `Every ${noun}`], ...options],
+        chosen.handler,
+      ),
     );
     reload();
   };
   const service = select(
     { "aria-label": "service", onchange: changeService },
     [["", "Every service"], ...services.map((each) => each.service)],
-    chosen,
+    chosen.service,
   );
-  const status = select({ "aria-label": "status", onchange: reload }, [
-    ["", "Every status"],
-    ...statuses.map((name) => [name, words(name)]),
-  ]);
+  const status = select(
+    { "aria-label": "status", onchange: reload },
+    [["", "Every status"], ...statuses.map((name) => [name, words(name)])],
+    chosen.status,
+  );
   changeService();
   return [
     h("div.inline", {}, service, nameBox, status, h("button", { onclick: reload }, "Refresh")),
@@ -103,12 +114,18 @@ export function actionsTab({ repair, services }, chosen) {
       chosen,
       names: (each) => Object.keys(each.handlers),
       noun: "handler",
-      statuses: STATUSES,
+      statuses: [...STATUSES, WOULD_SUCCEED],
     },
     (filter) =>
       pager(
         (cursor) =>
-          get(`repairs/${repair.id}/effects`, { ...filter, detail: true, cursor, limit: PAGE }),
+          get(`repairs/${repair.id}/effects`, {
+            ...filter,
+            ...(filter.status === WOULD_SUCCEED && { status: null, wouldSucceed: true }),
+            detail: true,
+            cursor,
+            limit: PAGE,
+          }),
         (items) => actionTable(items, repair.id),
         "No action matches.",
       ),
@@ -135,7 +152,7 @@ function outsideRow(effect, repair) {
   );
 }
 
-export function outsideTab({ repair, services }) {
+export function outsideTab({ repair, services }, chosen) {
   const sending = services.filter((each) => Object.keys(each.outside).length > 0);
   if (sending.length === 0) return empty("Nothing goes to the outside world.");
   const kinds = sending.flatMap(({ service, outside }) =>
@@ -160,6 +177,7 @@ export function outsideTab({ repair, services }) {
     filtered(
       {
         services: sending,
+        chosen,
         names: (each) => Object.keys(each.outside),
         noun: "kind",
         statuses: ["pending", "compensated", ...STATUSES],

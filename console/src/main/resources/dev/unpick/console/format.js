@@ -12,7 +12,7 @@ export const count = (number) => NUMBER.format(number ?? 0);
 export const plural = (number, noun) => `${count(number)} ${noun}${+number === 1 ? "" : "s"}`;
 export const moment = (micros) => MOMENT.format(micros / 1000);
 export const zone = () => ZONE.formatToParts().find((part) => part.type === "timeZoneName").value;
-export const words = (name) => name.replaceAll("-", " ");
+export const words = (name) => name.replace(/(?<!^re)-/g, " ");
 export const capital = (text) => text[0].toUpperCase() + text.slice(1);
 export const sum = (items, measure) => items.reduce((total, item) => total + measure(item), 0);
 export const time = (micros) => h("time", { title: iso(micros) }, moment(micros));
@@ -37,6 +37,8 @@ export function duration(micros) {
   return `${Number((micros / size).toPrecision(3))} ${unit}`;
 }
 
+export const isAutomatic = (repair) => repair.orders[0].principal.startsWith("$");
+
 /** What a repair is about. */
 export function repairTitle(repair) {
   const named = (type) => [
@@ -46,5 +48,5 @@ export function repairTitle(repair) {
   ];
   if (named("Revoke").length > 0) return `Revoke ${named("Revoke").join(", ")}`;
   if (named("Reinstate").length > 0) return `Reinstate ${named("Reinstate").join(", ")}`;
-  return repair.orders[0]?.principal.startsWith("$") ? "Follow-up to outside effects" : "Decisions";
+  return isAutomatic(repair) ? "Follow-up to outside effects" : "Decisions";
 }

@@ -1,160 +1,107 @@
 // The damage as a graph: the agent, the services that it reached, and the outside world.
 
 import { empty, h, svg } from "./dom.js";
-import { count, sum } from "./format.js";
+import { count, plural, sum, words } from "./format.js";
+import { layOut } from "./layout.js";
 
-const [WIDTH, HEIGHT, GAP_X, GAP_Y, MARGIN] = [164, 66, 52, 18, 12];
-const PARTS = [
-  ["undone", "undone"],
-  ["reExecuted", "re-executed"],
-  ["awaitingDecision", "awaiting-decision"],
-];
-const OUTSIDE_PARTS = [
-  ["dropped", "undone"],
-  ["sent", "re-executed"],
-  ["compensated", "compensated"],
-  ["awaitingDecision", "awaiting-decision"],
-];
-const total = (counts) => sum(Object.values(counts), (each) => each);
-const clip = (text) => (text.length > 20 ? `${text.slice(0, 19)}…` : text);
+const [WIDTH, HEIGHT, GAP_X, GAP_Y, MARGIN] = [156, 66, 60, 20, 12];
+const SMALLEST_SCALE = 0.7;
+// The status that each count of a tally stands for.
+const STATUSES = {
+  undone: "undone",
+  dropped: "undone",
+  reExecuted: "re-executed",
+  sent: "re-executed",
+  compensated: "compensated",
+  awaitingDecision: "awaiting-decision",
+};
+
+export const total = (counts) => sum(Object.values(counts), (each) => each);
+const parts = (counts) =>
+  Object.entries(counts)
+    .filter(([, number]) => number > 0)
+    .map(([name, number]) => ({ status: STATUSES[name], number }));
+const describe = ({ status, number }) => `${count(number)} ${words(status)}`;
+const clip = (text) => (text.length > 18 ? `${text.slice(0, 17)}…` : text);
+const left = (item) => MARGIN + item.column * (WIDTH + GAP_X);
 
 /** A service's actions by status, filled as far as they are published. */
 export function statusBar(actions, published) {
-  const part = ([name, status]) =>
-    h(`span.${status}`, {
-      style: { flexGrow: actions[name] },
-      title: `${count(actions[name])} ${status}`,
-    });
+  const span = (part) =>
+    h(`span.${part.status}`, { style: { flexGrow: part.number }, title: describe(part) });
   return h(
     "div.bar",
     {},
     h(
       "div",
       { style: { width: `${(100 * published) / (total(actions) || 1)}%` } },
-      PARTS.map(part),
+      parts(actions).map(span),
     ),
   );
 }
 
-/** Each service's column: the longest way to it from where the damage entered, ignoring loops. */
-function columnsOf(names, flows, entries) {
-  const order = [];
-  const seen = new Set();
-  const visit = (name) => {
-    if (seen.has(name)) return;
-    seen.add(name);
-    flows
-      .filter((flow) => flow.from === name)
-      .sort((a, b) => b.messages - a.messages)
-      .forEach((flow) => visit(flow.to));
-    order.unshift(name);
-  };
-  [...entries, ...names].filter((name) => names.includes(name)).forEach(visit);
-  const columns = new Map();
-  for (const name of order) {
-    const sources = flows.filter((flow) => flow.to === name && columns.has(flow.from));
-    columns.set(name, Math.max(0, ...sources.map((flow) => columns.get(flow.from) + 1)));
-  }
-  // Many services in a long chain would be too small to read, so the chain is folded.
-  const fold = Math.ceil((Math.max(...columns.values()) + 1) / 5);
-  return new Map([...columns].map(([name, column]) => [name, Math.floor(column / fold)]));
-}
-
-function box(node) {
-  let offset = 0;
-  const stripes = (node.parts ?? []).map(([name, status]) => {
-    const width = ((WIDTH - 24) * node.counts[name]) / (total(node.counts) || 1);
-    offset += width;
-    return svg("rect", { class: status, x: 12 + offset - width, y: 49, width, height: 6 });
+function box({ kind, label, caption, counts = {}, open, ...place }) {
+  let x = 12;
+  const stripes = parts(counts).map(({ status, number }) => {
+    const width = ((WIDTH - 24) * number) / total(counts);
+    x += width;
+    return svg("rect", { class: status, x: x - width, y: 49, width, height: 6 });
   });
-  const onkeydown = (event) => event.key === "Enter" && node.open?.();
+  const top = stripes.length > 0 ? 22 : 29;
+  const onkeydown = (event) => event.key === "Enter" && open?.();
   return svg(
     "g",
     {
-      class: `node ${node.kind}`,
-      transform: `translate(${node.x} ${node.y})`,
-      tabindex: node.open && 0,
-      onclick: () => node.open?.(),
+      class: `node ${kind}`,
+      transform: `translate(${left(place)} ${place.y - HEIGHT / 2})`,
+      tabindex: open && 0,
+      onclick: () => open?.(),
       onkeydown,
     },
-    svg(
-      "title",
-      {},
-      [
-        node.label,
-        ...(node.parts ?? []).map(([name, status]) => `${count(node.counts[name])} ${status}`),
-      ].join("\n"),
-    ),
-    svg("rect", {
-      class: "frame",
-      width: WIDTH,
-      height: HEIGHT,
-      rx: node.kind === "service" ? 8 : 16,
-    }),
-    svg("text", { class: "label", x: 12, y: node.parts ? 22 : 29 }, clip(node.label)),
-    svg("text", { x: 12, y: node.parts ? 40 : 47 }, node.caption),
+    svg("title", {}, [label, ...parts(counts).map(describe)].join("\n")),
+    svg("rect", { class: "frame", width: WIDTH, height: HEIGHT, rx: kind === "service" ? 8 : 16 }),
+    svg("text", { class: "label", x: 12, y: top }, clip(label)),
+    svg("text", { x: 12, y: top + 18 }, caption),
     stripes,
   );
 }
 
-function edge({ from, to, weight, title }) {
-  const forward = to.x > from.x;
-  const [x1, x2] = forward ? [from.x + WIDTH, to.x - 6] : [from.x, to.x + WIDTH + 6];
-  const [y1, y2] = [from.y, to.y].map((y) => y + HEIGHT / 2 + (forward ? 0 : 16));
-  const bend = forward ? GAP_X * 0.7 : -GAP_X * 0.7;
-  const d = `M${x1} ${y1} C${x1 + bend} ${y1} ${x2 - bend} ${y2} ${x2} ${y2}`;
+/** Edges fan out from a node's side towards where they go, and a reply runs beside its edge. */
+const port = (item, other, backward) =>
+  item.y + (item.height / 3) * (Math.tanh((other.y - item.y) / 120) + (backward ? 0.4 : 0));
+
+function curve({ from, route, weight, title }) {
+  const backward = route[0] !== from;
+
+  const d = route.slice(1).map((item, index) => {
+    const before = route[index];
+    const x1 = left(before) + WIDTH + (backward && index === 0 ? 6 : 0);
+    const x2 = left(item) - (!backward && item.height > 0 ? 6 : 0);
+    const [start, end] = [port(before, item, backward), port(item, before, backward)];
+    return `${index === 0 ? "M" : "L"}${x1} ${start} C${x1 + GAP_X / 2} ${start} ${x2 - GAP_X / 2} ${end} ${x2} ${end}`;
+  });
+  const look = {
+    class: backward ? "edge back" : "edge",
+    "stroke-width": 1 + Math.log10(1 + weight) / 3,
+  };
   return svg(
     "path",
-    {
-      class: forward ? "edge" : "edge back",
-      d,
-      "stroke-width": 1 + Math.log10(1 + weight) / 2,
-      "marker-end": "url(#head)",
-    },
+    { ...look, d: d.join(" "), [backward ? "marker-start" : "marker-end"]: "url(#head)" },
     svg("title", {}, title),
   );
 }
 
-/** Spreads each column's nodes down the picture, and returns its height. */
-function place(nodes) {
-  const columns = [...Map.groupBy(nodes, (node) => node.column).values()];
-  const step = HEIGHT + GAP_Y;
-  const rows = Math.max(2, ...columns.map((column) => column.length));
-  for (const column of columns) {
-    // A lone service steps up or down, so that edges which skip its column pass beside it.
-    const zigzag =
-      column.length === 1 && column[0].kind === "service"
-        ? (column[0].column % 2 ? -1 : 1) * ((rows - 1) / 2) * step
-        : 0;
-    column.forEach((node, row) => {
-      node.x = MARGIN + node.column * (WIDTH + GAP_X);
-      node.y = MARGIN + (row + (rows - column.length) / 2) * step + zigzag;
-    });
-  }
-  return 2 * MARGIN + rows * step - GAP_Y;
-}
-
-export function damageGraph(services, flows, principals, entries, open) {
-  if (services.length === 0) return empty("No service is affected so far.");
-  const columns = columnsOf(
-    services.map((each) => each.service),
-    flows,
-    entries,
-  );
-  const first = principals.length > 0 ? 1 : 0;
-  const last = first + Math.max(...columns.values()) + 1;
-  const agent = { kind: "agent", column: 0, label: principals.join(", "), caption: "revoked" };
-  const nodes = new Map(first ? [["$agent", agent]] : []);
+function build(services, flows, principals, entries, open) {
+  const agent = { kind: "agent", label: principals.join(", "), caption: "revoked" };
+  const nodes = new Map(entries.length > 0 ? [["$agent", agent]] : []);
   const edges = [];
   for (const { service, actions, outside } of services) {
     const node = {
       kind: "service",
-      column: first + columns.get(service),
       label: service,
-      caption: `${count(total(actions))} actions`,
+      caption: plural(total(actions), "action"),
       counts: actions,
-      parts: PARTS,
-      open: () => open("Actions", service),
+      open: () => open("Actions", { service }),
     };
     nodes.set(service, node);
     if (entries.includes(service))
@@ -162,27 +109,34 @@ export function damageGraph(services, flows, principals, entries, open) {
     for (const [kind, counts] of Object.entries(outside).filter(([, each]) => total(each) > 0)) {
       const to = {
         kind: "outside",
-        column: last,
         label: kind,
         caption: `${count(total(counts))} outside`,
         counts,
-        parts: OUTSIDE_PARTS,
-        open: () => open("Outside effects"),
+        open: () => open("Outside effects", { service, handler: kind }),
       };
       nodes.set(`${service}.${kind}`, to);
       edges.push({ from: node, to, weight: total(counts), title: `${service} → ${kind}` });
     }
   }
-  for (const flow of flows.filter((each) => nodes.has(each.from) && nodes.has(each.to))) {
+  for (const { from, to, messages } of flows.filter(
+    (each) => nodes.has(each.from) && nodes.has(each.to),
+  )) {
     edges.push({
-      from: nodes.get(flow.from),
-      to: nodes.get(flow.to),
-      weight: flow.messages,
-      title: `${flow.from} → ${flow.to}: ${count(flow.messages)} corrections`,
+      from: nodes.get(from),
+      to: nodes.get(to),
+      weight: messages,
+      title: `${from} → ${to}: ${plural(messages, "correction")}`,
     });
   }
-  const height = place([...nodes.values()]);
-  const width = Math.max(...[...nodes.values()].map((node) => node.x)) + WIDTH + MARGIN;
+  return [[...nodes.values()].map((node) => Object.assign(node, { height: HEIGHT })), edges];
+}
+
+/** `entries` are the services in which the revoked principals made requests. `open` shows a tab. */
+export function damageGraph(services, flows, principals, entries, open) {
+  if (services.length === 0) return empty("No service is affected so far.");
+  const [nodes, edges] = build(services, flows, principals, entries, open);
+  const height = layOut(nodes, edges, GAP_Y) + 2 * MARGIN;
+  const width = Math.max(...nodes.map(left)) + WIDTH + MARGIN;
   const head = svg(
     "marker",
     {
@@ -193,15 +147,16 @@ export function damageGraph(services, flows, principals, entries, open) {
       markerWidth: 8,
       markerHeight: 8,
       markerUnits: "userSpaceOnUse",
-      orient: "auto",
+      orient: "auto-start-reverse",
     },
     svg("path", { d: "M0 0L8 4L0 8z" }),
   );
+  const style = { maxWidth: `${width}px`, minWidth: `${width * SMALLEST_SCALE}px` };
   return svg(
     "svg",
-    { viewBox: `0 0 ${width} ${height}`, style: { maxWidth: `${width}px` } },
+    { viewBox: `0 ${-height / 2} ${width} ${height}`, style },
     head,
-    edges.map(edge),
-    [...nodes.values()].map(box),
+    edges.map(curve),
+    nodes.map(box),
   );
 }

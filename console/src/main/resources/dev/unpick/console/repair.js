@@ -1,16 +1,25 @@
 // One repair: its plan, its progress and its result.
 
 import { get, post, session } from "./api.js";
-import { decisionInbox } from "./decisions.js";
+import { decisionsTab } from "./decisions.js";
 import { card, confirmWithReason, empty, field, h, put, region, table } from "./dom.js";
-import { actionsTab, examplesTab, outsideTab, recordTab } from "./effects.js";
-import { badge, count, duration, link, moment, plural, repairTitle, words } from "./format.js";
-import { damageGraph, statusBar } from "./graph.js";
+import { actionsTab, examplesTab, outsideTab, recordTab, WOULD_SUCCEED } from "./effects.js";
+import {
+  badge,
+  count,
+  duration,
+  isAutomatic,
+  link,
+  moment,
+  plural,
+  repairTitle,
+  sum,
+  words,
+} from "./format.js";
+import { damageGraph, statusBar, total } from "./graph.js";
 import { liveTraffic } from "./live.js";
 
-const isPlan = (repair) => ["drafting", "planned"].includes(repair.state);
 const revocations = (repair) => repair.rulings.filter((ruling) => ruling["@type"] === "Revoke");
-const total = (actions) => actions.undone + actions.reExecuted + actions.awaitingDecision;
 
 function apply({ repair, actions, outsideCount }) {
   // A plan follows live traffic, so the limit leaves room for a little growth.
@@ -63,13 +72,35 @@ function reinstate(principal) {
   );
 }
 
-function commands(state, principals, latest) {
+function reopen({ repair, verdicts }) {
+  const body = h(
+    "p",
+    {},
+    `${plural(verdicts, "action")} will get their recorded results back, and await a decision again. Outside effects follow, which may mean sending them again.`,
+  );
+  confirmWithReason(
+    { title: "Take the decisions back", body, verb: "Take back" },
+    async (reason, key) => {
+      location.hash = link("repair", {
+        id: (await post(`repairs/${repair.id}/reopen`, { reason }, key)).repair,
+      });
+    },
+  );
+}
+
+function commands(state, principals, verdicts, latest) {
   const button = (tag, label, onclick, disabled) => h(tag, { onclick, disabled }, label);
   if (!session.mayOperate || state === "applying") return null;
   if (state === "needs-approval")
     return button("button.primary", "Raise the limit…", () => apply(latest()));
   if (state === "done" || state === "discarded")
-    return principals.map((name) => button("button", `Reinstate ${name}…`, () => reinstate(name)));
+    return [
+      state === "done" &&
+        verdicts > 0 &&
+        !isAutomatic(latest().repair) &&
+        button("button", "Take the decisions back…", () => reopen(latest())),
+      principals.map((name) => button("button", `Reinstate ${name}…`, () => reinstate(name))),
+    ];
   return [
     button("button", "Discard…", () => discard(latest().repair)),
     button("button.primary", "Apply plan…", () => apply(latest()), state !== "planned"),
@@ -112,15 +143,23 @@ function warnings(repair) {
   ];
 }
 
-function tiles({ actions, outsideCount, wouldSucceed }) {
-  const tile = (kind, number, label) =>
-    h(`div.tile.${kind}`, {}, h("strong", {}, count(number)), label);
+function tiles({ actions, outsideCount, wouldSucceed, services }, open) {
+  const tile = (kind, number, label, ...tab) =>
+    h(
+      `button.tile.${kind}`,
+      { onclick: () => open(...tab) },
+      h("strong", {}, count(number)),
+      label,
+    );
+  const outside = services.flatMap((each) => Object.values(each.outside));
+  const asked = actions.awaitingDecision + sum(outside, (each) => each.awaitingDecision);
   return [
-    tile("undone", actions.undone, "undone"),
-    tile("re-executed", actions.reExecuted, "re-executed"),
-    tile("compensated", outsideCount, "to the outside world"),
-    tile("awaiting-decision", actions.awaitingDecision, "for a person to decide"),
-    wouldSucceed > 0 && tile("pending", wouldSucceed, "refused, but would have succeeded"),
+    tile("undone", actions.undone, "undone", "Actions", { status: "undone" }),
+    tile("re-executed", actions.reExecuted, "re-executed", "Actions", { status: "re-executed" }),
+    tile("compensated", outsideCount, "to the outside world", "Outside effects"),
+    tile("awaiting-decision", asked, "left to a person", "Decisions"),
+    wouldSucceed > 0 &&
+      tile("pending", wouldSucceed, "wrongly refused", "Actions", { status: WOULD_SUCCEED }),
   ];
 }
 
@@ -173,118 +212,140 @@ function progress({ repair, services }, began) {
 
 function compensations(counts) {
   const row = ({ service, kind, statuses }) =>
-    h("tr", {}, h("td", {}, `${service} · ${kind}`), h("td.wide", {}, h("div.chips", {}, Object.entries(statuses).map(([status, number]) => badge(status, `${count(number)} ${words(status)}`)))));
+    h(
+      "tr",
+      {},
+      h("td", {}, `${service} · ${kind}`),
+      h(
+        "td.wide",
+        {},
+        h(
+          "div.chips",
+          {},
+          Object.entries(statuses).map(([status, number]) =>
+            badge(status, `${count(number)} ${words(status)}`),
+          ),
+        ),
+      ),
+    );
   return counts.length > 0 && h("div.outside-counts", {}, table(["Outside", ""], counts.map(row)));
 }
 
-function tabs(latest) {
-  const body = h("div.tab-body");
+/** `refresh` fetches the examples anew, which costs every partition some work, and redraws the tab. */
+function tabs(latest, onExamples) {
+  const body = h("div.tab-body", {}, empty("Loading…"));
   const id = latest().repair.id;
+  let withExamples;
   const all = {
-    Examples: () => examplesTab(id, (service) => show("Actions", service)),
-    Actions: (service) => actionsTab(latest(), service),
-    "Outside effects": () => outsideTab(latest()),
+    Examples: () => examplesTab(withExamples, (service) => show("Actions", { service })),
+    Actions: (filter) => actionsTab(latest(), filter),
+    "Outside effects": (filter) => outsideTab(latest(), filter),
     Decisions: () =>
-      latest().repair.state === "discarded"
-        ? empty("A discarded plan asks nothing.")
-        : decisionInbox(isPlan(latest().repair) ? id : undefined),
+      decisionsTab(latest(), () => show("Outside effects", { status: "awaiting-decision" })),
     Record: () => recordTab(latest()),
   };
   const buttons = Object.keys(all).map((name) =>
     h("button", { role: "tab", onclick: () => show(name) }, name),
   );
   let current = ["Examples"];
-  const show = (name, argument) => {
-    current = [name, argument];
+  const show = (name, filter = {}) => {
+    current = [name, filter];
     for (const button of buttons) button.ariaSelected = String(button.textContent === name);
-    put(body, all[name](argument));
+    put(body, all[name](filter));
+  };
+  const refresh = () => {
+    withExamples = get(`repairs/${id}/summary`);
+    // The Examples tab reports a failure.
+    withExamples.then(
+      (full) => onExamples(full.services.flatMap((each) => each.examples)),
+      () => {},
+    );
+    show(...current);
   };
   const element = h("section.card", {}, h("div.tabs", { role: "tablist" }, buttons), body);
-  return Object.assign(element, { show, refresh: () => show(...current) });
+  return Object.assign(element, { show, refresh });
+}
+
+function scope(repair) {
+  const [first] = revocations(repair);
+  const since =
+    first && (first.sinceMicros > 0 ? `since ${moment(first.sinceMicros)}` : "all its history");
+  const until = first?.untilMicros < 2 ** 62 && `until ${moment(first.untilMicros)}`;
+  return [`Repair ${repair.id}`, since, until].filter(Boolean).join(" · ");
+}
+
+/** The parts of the page that follow the repair. `draw` takes a summary and the last examples. */
+function overview(page, latest, open) {
+  const state = region("span", badge);
+  const buttons = region("div.buttons", (...data) => commands(...data, latest));
+  const [lead, warned, frontier] = [h("p.lead"), h("div.stack"), h("div.stack")];
+  const numbers = region("div.tiles", (counts) => tiles(counts, open));
+  const graph = region("div.graph", (...data) => damageGraph(...data, open));
+  const outside = region("div", compensations);
+  const watch = h("div.pair.watch", {}, card("Progress", frontier, outside), liveTraffic(page));
+  const draw = (summary, examples) => {
+    const { repair, services } = summary;
+    const principals = [...new Set(revocations(repair).map((ruling) => ruling.principal))];
+    const actions = examples.map((each) => each.action);
+    const entries = actions
+      .filter((each) => principals.includes(each.principal))
+      .map((each) => each.service);
+    state.show(repair.state);
+    buttons.show(repair.state, principals, summary.verdicts);
+    put(lead, story(summary));
+    put(warned, warnings(repair));
+    numbers.show({ ...summary, repair: null });
+    graph.show(services, summary.flows, principals, entries);
+    // Traffic is sampled while this is hidden, so that it has a "before" once the plan is applied.
+    watch.hidden = ["planned", "waiting", "discarded"].includes(repair.state);
+    put(
+      frontier,
+      progress(summary, Math.min(repair.createdMicros, ...actions.map((each) => each.atMicros))),
+    );
+  };
+  const { repair } = latest();
+  page.every(1000, async () => {
+    if (latest().published > 0) outside.show(await get(`repairs/${repair.id}/outside/counts`));
+  });
+  const title = h(
+    "div.title",
+    {},
+    h("h1", {}, repairTitle(repair)),
+    state,
+    h("small", {}, scope(repair)),
+  );
+  return {
+    draw,
+    elements: [
+      h("div.spread", {}, title, buttons),
+      lead,
+      warned,
+      numbers,
+      watch,
+      card("Where the damage went", graph),
+    ],
+  };
 }
 
 export async function repairPage(page, { id }) {
-  let summary = await get(`repairs/${id}/summary`);
-  let examples = summary.services.flatMap((each) => each.examples);
+  // The counts need only the coordinator, so the page keeps moving while a partition is down.
+  const counts = () => get(`repairs/${id}/summary`, { examples: false });
+  let summary = await counts();
+  let examples = [];
   const latest = () => summary;
-  const details = tabs(latest);
-  const open = (...tab) => {
+  const details = tabs(latest, (found) => (examples = found));
+  const { draw, elements } = overview(page, latest, (...tab) => {
     details.show(...tab);
     details.scrollIntoView({ behavior: "smooth" });
-  };
-  const [state, buttons] = [
-    region("span", badge),
-    region("div.buttons", (...data) => commands(...data, latest)),
-  ];
-  const [lead, warned, numbers, frontier] = [
-    h("p.lead"),
-    h("div.stack"),
-    h("div.tiles"),
-    h("div.stack"),
-  ];
-  const graph = region("div.graph", (...data) => damageGraph(...data, open));
-  const outside = region("div", compensations);
-const progressCard = card("Progress", frontier, outside);
-  const draw = () => {
-    const { repair } = summary;
-    const principals = [...new Set(revocations(repair).map((ruling) => ruling.principal))];
-    const entries = examples
-      .filter((each) => principals.includes(each.action.principal))
-      .map((each) => each.action.service);
-    state.show(repair.state);
-    buttons.show(repair.state, principals);
-    put(lead, story(summary));
-    put(warned, warnings(repair));
-    put(numbers, tiles(summary));
-    graph.show(summary.services, summary.flows, principals, entries);
-    progressCard.hidden = ["planned", "waiting", "discarded"].includes(repair.state);
-    put(
-      frontier,
-      progress(
-        summary,
-        Math.min(repair.createdMicros, ...examples.map((each) => each.action.atMicros)),
-      ),
-    );
-  };
-  draw();
-  details.refresh();
-  page.every(400, async () => {
-    const before = summary.repair.state;
-    // Examples cost every partition some work, so they are fetched only when the stage changes.
-    summary = await get(`repairs/${id}/summary`, { examples: false });
-    draw();
-    if (summary.repair.state === before && (examples.length > 0 || total(summary.actions) === 0))
-      return;
-    details.refresh();
-    examples = (await get(`repairs/${id}/summary`)).services.flatMap((each) => each.examples);
   });
-  page.every(1000, async () => {
-  if (summary.published > 0) outside.show(await get(`repairs/${id}/outside/counts`));
-});
-const ranges = revocations(summary.repair)
-    .slice(0, 1)
-    .map(
-      (each) =>
-        `${each.sinceMicros > 0 ? `since ${moment(each.sinceMicros)}` : "all its history"}${each.untilMicros < 2 ** 62 ? ` until ${moment(each.untilMicros)}` : ""}`,
-    );
-  return [
-    h(
-      "div.spread",
-      {},
-      h(
-        "div.title",
-        {},
-        h("h1", {}, repairTitle(summary.repair)),
-        state,
-        h("small", {}, [`Repair ${id}`, ...ranges].join(" · ")),
-      ),
-      buttons,
-    ),
-    lead,
-    warned,
-    numbers,
-    card("Where the damage went", graph),
-    h("div.pair", {}, progressCard, liveTraffic(page)),
-    details,
-  ];
+  draw(summary, examples);
+  const stage = () => [summary.repair.state, summary.services.length].join();
+  let shownStage;
+  page.every(400, async () => {
+    summary = await counts();
+    draw(summary, examples);
+    if (stage() !== shownStage) details.refresh();
+    shownStage = stage();
+  });
+  return [elements, details];
 }

@@ -3,6 +3,7 @@
 import { get } from "./api.js";
 import { h, pager, table } from "./dom.js";
 import { badge, count, link, repairTitle, sum, time } from "./format.js";
+import { total } from "./graph.js";
 
 const PAGE = 25;
 
@@ -15,11 +16,7 @@ function row(repair) {
     h("td.number", {}, String(repair.id)),
     h("td", {}, h("a", { href: link("repair", { id: repair.id }) }, repairTitle(repair))),
     h("td", {}, badge(repair.state)),
-    h(
-      "td.number",
-      {},
-      count(sum(handlers, (each) => each.undone + each.reExecuted + each.awaitingDecision)),
-    ),
+    h("td.number", {}, count(sum(handlers, total))),
     h("td", {}, time(repair.createdMicros)),
     h("td.wide", {}, order && [order.reason, h("small", {}, ` ${order.principal}`)]),
   );

@@ -42,8 +42,8 @@ export function rowLink(qualifiedTable, key, field) {
 function cellValue(change, json, tag) {
   if (json?.unknown) return h(`${tag}.value.word`, {}, "its earlier value");
   if (change.field === "$exists") return h(`${tag}.value.word`, {}, json ? "exists" : "no row");
-  if (change.delta)
-    return h(`${tag}.value`, {}, `${json < 0 ? "" : "+"}${JSON.stringify(json ?? 0)}`);
+  if (change.delta && json === 0) return h(`${tag}.value.word`, {}, "no change");
+  if (change.delta) return h(`${tag}.value`, {}, `${json < 0 ? "" : "+"}${JSON.stringify(json)}`);
   return value(json, tag);
 }
 

@@ -69,7 +69,11 @@ class ConsoleTest {
       browser.type("reason", "prices are off");
       browser.click("Block it and draft a plan");
       browser.sees(
-          "The plan is ready", "1 undone", "2 re-executed", "2 for a person", "amount 99.00→1.10");
+          "The plan is ready",
+          "1 undone",
+          "2 re-executed",
+          "2 left to a person",
+          "amount 99.00→1.10");
       assertThat(browser.count(".graph .node")).isEqualTo(3);
 
       browser.click("Apply plan…");

@@ -4,9 +4,13 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Position;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Activity;
 import dev.unpick.model.view.AffectedAction;
@@ -139,6 +143,38 @@ public final class Inspection implements Inspector {
   @Override
   public Decided decide(DecisionOrder order) {
     return new Deciding(partitions, inbox, order).carryOut();
+  }
+
+  @Override
+  public Decided reopen(long repair, String reason) {
+    return reopen(repair, new Control.Author(inbox.viewer.caller().principal(), reason, ""));
+  }
+
+  /** A decision to keep that has seen nothing holds for nothing, so each action asks again. */
+  public Decided reopen(long repair, Control.Author author) {
+    if (inbox.viewer.ownOnly()) {
+      throw new InspectionException(Problem.FORBIDDEN, "Only an operator takes decisions back");
+    }
+    RepairView view = partitions.repair(repair);
+    List<Ruling.Verdict> verdicts =
+        view.rulings().stream()
+            .filter(Ruling.Verdict.class::isInstance)
+            .map(
+                verdict ->
+                    new Ruling.Verdict(
+                        ((Ruling.Verdict) verdict).action(), Ruling.Choice.KEEP, "", 0))
+            .distinct()
+            .toList();
+    boolean automatic = view.orders().getFirst().principal().startsWith("$");
+    if (view.state() != RepairView.State.DONE || verdicts.isEmpty() || automatic) {
+      throw new InspectionException(
+          Problem.CONFLICT,
+          "Repair " + repair + " has applied no decision of a person or an agent");
+    }
+    var order = new Control.Decide(author, null, verdicts);
+    RepairView followUp =
+        partitions.ask(Catalog.COORDINATOR, order, Reply.Repairs.class).repairs().getFirst();
+    return new Decided(verdicts.size(), followUp.id(), 0);
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 /** Who did how much, and when. */
 final class Principals {
   private static final int MOST_PRINCIPALS = 25;
+  private static final int SAMPLING_ROUNDS = 6;
   private static final int MOST_BUCKETS = 1000;
 
   /** The most queries to each partition for one chart, which bounds it to about a second. */
@@ -32,11 +33,11 @@ final class Principals {
   }
 
   List<PrincipalShare> busiest(String nameContains, TimeRange range) {
-    List<Query.Sample> samples =
-        partitions.askEach(
-            partitions.all(),
-            _ -> new Query.SampleRequests(nameContains, range),
-            Query.Sample.class);
+    var samples = new ArrayList<Query.Sample>();
+    for (int round = 0; round < SAMPLING_ROUNDS; round++) {
+      var query = new Query.SampleRequests(nameContains, range, round);
+      samples.addAll(partitions.askEach(partitions.all(), _ -> query, Query.Sample.class));
+    }
     double requests =
         samples.stream().mapToDouble(each -> each.requestShare() * each.actions()).sum();
     var byName = new TreeMap<String, PrincipalShare>();

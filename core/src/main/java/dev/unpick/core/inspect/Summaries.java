@@ -7,16 +7,18 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.AffectedAction;
+import dev.unpick.model.view.Diff;
 import dev.unpick.model.view.RepairSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Adds up the partitions' tallies by service. */
 final class Summaries {
-  private static final int EXAMPLES_PER_SERVICE = 4;
+  private static final int EXAMPLES_PER_SERVICE = 5;
   private static final Tally.Actions NO_ACTIONS = new Tally.Actions(0, 0, 0);
 
   private Summaries() {}
@@ -103,10 +105,20 @@ final class Summaries {
         outside,
         examples.stream()
             .filter(example -> example.action().service().equals(service))
-            .sorted(Comparator.comparing(example -> example.action().id().position()))
+            .sorted(
+                Comparator.comparing(Summaries::showsNothing)
+                    .thenComparing(example -> example.action().id().position()))
             .filter(each -> unlike.add(each.action().handler() + " " + each.outcome()))
             .limit(EXAMPLES_PER_SERVICE)
             .toList());
+  }
+
+  private static boolean showsNothing(AffectedAction example) {
+    Diff diff = Objects.requireNonNull(example.diff());
+    return example.note().isEmpty()
+        && diff.cells().isEmpty()
+        && diff.calls().isEmpty()
+        && diff.outside().isEmpty();
   }
 
   private static Tally.Actions plus(Tally.Actions one, Tally.Actions other) {

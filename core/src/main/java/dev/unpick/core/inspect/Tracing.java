@@ -70,7 +70,8 @@ final class Tracing {
       if (ruling instanceof Ruling.Verdict verdict && verdict.action().equals(action.id())) {
         List<RepairView.Order> orders =
             view.orders().stream().filter(order -> order.command().equals("decide")).toList();
-        String choice = verdict.choice().name().toLowerCase(Locale.ROOT);
+        boolean reopened = verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == 0;
+        String choice = reopened ? "reconsider" : verdict.choice().name().toLowerCase(Locale.ROOT);
         return orders.size() == 1
             ? sentence(orders.getFirst(), "decided to " + choice + " it")
             : "A decision on plan %d was to %s it.".formatted(view.id(), choice);

@@ -47,7 +47,11 @@ final class Affected {
     String next =
         evidence.budget.walk(
             Budget.position(query.paging().cursor(), Position.START),
-            at -> evidence.next(query.repair(), at, mask(handler, status)),
+            at ->
+                evidence.next(
+                    query.repair(),
+                    at,
+                    filter.wouldSucceed() ? Listings.WOULD_SUCCEED : mask(handler, status)),
             items,
             query.paging().limit(),
             at -> {

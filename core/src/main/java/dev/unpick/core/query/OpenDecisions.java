@@ -127,7 +127,7 @@ final class OpenDecisions {
     var found = new ArrayList<T>();
     for (String id : ids) {
       if (id.contains(":")) {
-        EffectView view = coversOutside() ? awaiting(EffectId.parse(id)) : null;
+        EffectView view = coversOutside() ? evidence.outbox.awaiting(EffectId.parse(id)) : null;
         if (view != null) {
           found.add(ofEffect.apply(view));
         }
@@ -139,20 +139,6 @@ final class OpenDecisions {
       }
     }
     return found;
-  }
-
-  private @Nullable EffectView awaiting(EffectId id) {
-    var after = new EffectId(id.action(), "");
-    while (true) {
-      List<EffectView> next = evidence.outbox.awaitingDecision(after, 1);
-      if (next.isEmpty() || !next.getFirst().id().action().equals(id.action())) {
-        return null;
-      }
-      after = next.getFirst().id();
-      if (after.equals(id)) {
-        return next.getFirst();
-      }
-    }
   }
 
   /** The action at a position, if it awaits a decision and is in the selection. */

@@ -2,6 +2,7 @@ package dev.unpick.core.query;
 
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Action;
@@ -25,7 +26,8 @@ final class Requests {
 
   private static final int POSTINGS_PER_QUERY = 4096;
   private static final int SAMPLE_POINTS = 32;
-  private static final int SAMPLE_RUN = 16;
+  private static final int SAMPLE_RUN = 8;
+  private static final int SKIP_BITS = 16;
   private static final int MOST_PRINCIPALS = 100;
 
   private final Parts parts;
@@ -74,9 +76,12 @@ final class Requests {
         counted == POSTINGS_PER_QUERY ? Long.toString(clock) : null);
   }
 
-  /** Reads short runs of the log at even steps of time, and looks the text up as a whole name. */
+  /** Reads short runs of the log spread over time, and looks the text up as a whole name. */
   Query.Sample sample(Query.SampleRequests query, long now) {
-    List<Action> actions = runs(query.range(), now);
+    List<Action> actions =
+        runs(query.range(), query.round(), now).stream()
+            .filter(action -> query.range().contains(action.wallMicros()))
+            .toList();
     String wanted = query.nameContains().toLowerCase(Locale.ROOT);
     var byName = new TreeMap<String, PrincipalShare>();
     int requests = 0;
@@ -107,18 +112,30 @@ final class Requests {
         principals, (double) requests / Math.max(actions.size(), 1), store.recordCount());
   }
 
-  private List<Action> runs(TimeRange range, long now) {
+  /**
+   * A moment in a lull would always find the start of the next burst, and so only whoever is first
+   * in bursts. So each run starts a random while after the action that its moment finds.
+   */
+  private List<Action> runs(TimeRange range, int round, long now) {
     var archive = new Archive(store);
-    var actions = new ArrayList<>(archive.actions(range.sinceMicros() - 1, SAMPLE_RUN));
-    if (!actions.isEmpty()) {
-      long start = actions.getFirst().position().clock();
-      long step = Math.max(0, Math.min(range.untilMicros(), now) - start) / SAMPLE_POINTS;
-      for (int point = 1; point < SAMPLE_POINTS; point++) {
-        long after = Math.max(start + point * step, actions.getLast().position().clock());
-        actions.addAll(archive.actions(after, SAMPLE_RUN));
+    int most = SAMPLE_POINTS * SAMPLE_RUN;
+    List<Action> first =
+        archive.actions(range.sinceMicros() - 1, store.recordCount() <= most ? most : 1);
+    if (first.isEmpty() || store.recordCount() <= most) {
+      return first;
+    }
+    var actions = new ArrayList<Action>();
+    long start = first.getFirst().position().clock();
+    long step = Math.max(1, (Math.min(range.untilMicros(), now) - start) / SAMPLE_POINTS);
+    for (int point = 0; point < SAMPLE_POINTS; point++) {
+      long random = Hashes.of(round, point) >>> 1;
+      for (Action found : archive.actions(start + point * step + random % step, 1)) {
+        long skipped = Hashes.of(random, 0) >>> (Long.SIZE - 1 - point % SKIP_BITS);
+        List<Action> run = archive.actions(found.position().clock() - 1 + skipped, SAMPLE_RUN);
+        actions.addAll(run.isEmpty() ? List.of(found) : run);
       }
     }
-    actions.removeIf(action -> !range.contains(action.wallMicros()));
+
     return actions;
   }
 

@@ -72,11 +72,11 @@ final class Trails {
     if (amended && touch.action().origin() instanceof Origin.Called call) {
       String fate =
           touch.revision().offered() == null
-              ? "no longer makes this call"
+              ? "no longer calls it"
               : touch.before().isCancelled()
-                  ? "now makes this call"
-                  : "now calls with another input";
-      add(touch, "The action above " + fate + ".", null);
+                  ? "now calls it, and did not before"
+                  : "now calls it with another input";
+      add(touch, "Its caller " + fate + ".", null);
       return Query.Clue.action(call.source(), call.parent());
     }
     // If the effect's own action was never touched, it is a person who ruled on the result.
@@ -84,22 +84,18 @@ final class Trails {
         && evidence.touch(Query.Repair.LATEST, result.action()) != null) {
       add(
           touch,
-          "An outside effect of the action above was compensated, so its receiver's answer"
-              + " changed.",
+          "It took a receiver's answer to an outside effect that has been compensated.",
           null);
       repair = Query.Repair.LATEST;
       return Query.Clue.action(partition, result.action());
     }
-    add(touch, "The ruling covers this action.", null);
+    add(touch, "The ruling covers it.", null);
     return null;
   }
 
   private Query.Clue read(Touch touch, Trigger.Read read) {
     if (read.row().table() == RowRef.ANSWERS) {
-      add(
-          touch,
-          "Its author relied on the answer of the action above, which is now different.",
-          null);
+      add(touch, "Its author relied on a handler's answer that is now different.", null);
       return Query.Clue.action(read.partition(), Position.parse(read.row().key()));
     }
     Change cell =
@@ -112,12 +108,7 @@ final class Trails {
             .orElse(null);
     String name =
         "%s %s%s".formatted(cell.table(), cell.key(), read.cell() == 0 ? "" : " " + cell.field());
-    add(
-        touch,
-        seen != null
-            ? "This one read a value that the action above had made wrong."
-            : unseen(touch, read, name),
-        seen);
+    add(touch, seen != null ? "It read a value that was wrong." : unseen(touch, read, name), seen);
     return new Query.Clue(read.partition(), read.point(), read.row(), Cells.bit(read.cell()));
   }
 
@@ -125,12 +116,12 @@ final class Trails {
   private static String unseen(Touch touch, Trigger.Read read, String name) {
     for (Reads.Guard guard : touch.before().reads().guards()) {
       if (guard.row().equals(read.row()) && guard.cell() == read.cell()) {
-        return "This one checked that %s was at least %d, and was told %s. With that counter repaired, the answer is %s."
+        return "It checked that %s was at least %d, and was told %s. With that counter repaired, the answer is %s."
             .formatted(
                 name, guard.floor(), guard.held() ? "yes" : "no", guard.held() ? "no" : "yes");
       }
     }
-    return "This one depended on %s, which the action above had changed.".formatted(name);
+    return "It depended on %s, which was wrong.".formatted(name);
   }
 
   private void add(Touch touch, String because, @Nullable Change read) {

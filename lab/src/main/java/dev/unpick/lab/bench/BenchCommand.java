@@ -6,5 +6,13 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Time a scenario on a cluster of this machine, and check its result.",
-    subcommands = {Night.class, Old.class, FanOut.class, HotRow.class, Chain.class, Live.class})
+    subcommands = {
+      Night.class,
+      Old.class,
+      FanOut.class,
+      HotRow.class,
+      Chain.class,
+      Live.class,
+      OperatorWaits.class
+    })
 public final class BenchCommand {}

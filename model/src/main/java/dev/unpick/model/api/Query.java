@@ -101,8 +101,8 @@ public sealed interface Query extends Command {
       String principal, TimeRange range, long bucketMicros, @Nullable String cursor)
       implements Query {}
 
-  /** Answered with a {@link Sample}. */
-  record SampleRequests(String nameContains, TimeRange range) implements Query {}
+  /** Each round looks at other moments. Answered with a {@link Sample}. */
+  record SampleRequests(String nameContains, TimeRange range, int round) implements Query {}
 
   /** An answer to a query. */
   sealed interface Answer extends Reply {}

@@ -31,6 +31,9 @@ public interface Inspector {
   /** Keeps, undoes or replaces actions, or resolves outside effects. */
   Decided decide(DecisionOrder order);
 
+  /** Takes back the decisions in a finished repair: their actions await a decision again. */
+  Decided reopen(long repair, String reason);
+
   /**
    * The path from an action back to a ruling.
    *

@@ -5,9 +5,7 @@ import static dev.unpick.node.auth.Permission.HISTORY;
 import static dev.unpick.node.auth.Permission.INSPECT;
 import static dev.unpick.node.auth.Permission.SIGN_IN;
 
-import dev.unpick.client.RefusedException;
 import dev.unpick.core.inspect.Inspection;
-import dev.unpick.core.inspect.InspectionException;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.node.auth.Identity;
@@ -89,6 +87,10 @@ public final class InspectRoutes {
     get("/v1/decisions/groups", SIGN_IN, (cluster, in) -> cluster.decisionGroups(in.decisions()));
     get("/v1/decisions", SIGN_IN, (cluster, in) -> cluster.decisions(in.decisions(), in.paging()));
     routes.post("/v1/decisions", DECIDE_OWN, endpoint((cluster, in) -> cluster.decide(in.order())));
+    routes.post(
+        "/v1/repairs/:id/reopen",
+        Permission.OPERATE,
+        endpoint((cluster, in) -> cluster.reopen(in.repair(), in.author())));
   }
 
   /** An action's record shows what it read in other services, so a scoped token cannot have it. */
@@ -126,13 +128,7 @@ public final class InspectRoutes {
   }
 
   private Routes.Endpoint endpoint(BiFunction<Inspection, Parameters, Object> answer) {
-    return exchange -> {
-      try {
-        return answer.apply(
-            inspection(catalog, groups, exchange.identity()), new Parameters(exchange));
-      } catch (InspectionException e) {
-        throw new RefusedException(e.problem(), String.valueOf(e.getMessage()));
-      }
-    };
+    return exchange ->
+        answer.apply(inspection(catalog, groups, exchange.identity()), new Parameters(exchange));
   }
 }

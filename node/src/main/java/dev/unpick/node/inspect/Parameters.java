@@ -2,6 +2,7 @@ package dev.unpick.node.inspect;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.DecisionFilter;
@@ -90,11 +91,18 @@ record Parameters(Exchange exchange) {
         optional("handler"),
         oneOf("status", List.of(Status.values())),
         flag("drafts"),
-        Boolean.TRUE.equals(flag("detail")));
+        Boolean.TRUE.equals(flag("detail")),
+        Boolean.TRUE.equals(flag("wouldSucceed")));
   }
 
   DecisionFilter decisions() {
     return new DecisionFilter(number("plan"), optional("group"), optional("principal"));
+  }
+
+  private record Reasoned(String reason) {}
+
+  Control.Author author() {
+    return exchange.author(exchange.body(Reasoned.class).reason());
   }
 
   /** The key may come in the body or, as for every other order, in the header. */

@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DecisionsTest {
@@ -150,6 +151,33 @@ class DecisionsTest {
           .hasMessageContaining("has changed since it was shown");
     }
     assertThat(test.decisions()).hasSize(2);
+  }
+
+  @Test
+  void decisionsThatAreTakenBackAreAskedAgainWithTheirRecordedResults() {
+    List<ActionId> ids = remarks(3);
+    long revocation = test.revoke("pricer").id();
+    List<DecisionOrder> mistakes =
+        List.of(
+            DecisionOrder.of("undo", "oops", List.of(ids.get(0).toString())),
+            DecisionOrder.of("keep", "oops", List.of(ids.get(1).toString())),
+            DecisionOrder.of("replace", "oops", List.of(ids.get(2).toString()))
+                .withInput(json("{\"fields\":{\"note\":\"x\"}}")));
+    for (DecisionOrder mistake : mistakes) {
+      Decided reopened =
+          inspector.reopen(requireNonNull(decide(inspector, mistake).repair()), "too hasty");
+      test.finish(test.order(new Control.Show(requireNonNull(reopened.repair()))));
+    }
+
+    assertThat(test.decisions()).hasSize(3);
+    assertThat(Stream.of("0", "1", "2").map(line -> test.get(NOTE, line)))
+        .containsOnly("costs 9900");
+    assertThat(inPages(9, paging -> inspector.decisions(DecisionFilter.OPEN, paging)))
+        .flatExtracting(decision -> text(decision.reads()))
+        .hasSize(3)
+        .allMatch(read -> read.endsWith("9900 -> 110"));
+    assertThatThrownBy(() -> inspector.reopen(revocation, "why"))
+        .hasMessageContaining("no decision");
   }
 
   @Test
