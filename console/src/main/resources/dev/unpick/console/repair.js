@@ -333,7 +333,7 @@ export async function repairPage(page, { id }) {
   let summary = await counts();
   let examples = [];
   const latest = () => summary;
-  const details = tabs(latest, (found) => (examples = found));
+  const details = tabs(latest, (found) => draw(summary, (examples = found)));
   const { draw, elements } = overview(page, latest, (...tab) => {
     details.show(...tab);
     details.scrollIntoView({ behavior: "smooth" });

@@ -174,14 +174,10 @@ class ContractTest {
       }
     }
     JsonNode decision = call(operator, "decisions", "", "").at("/items/0/id");
-    awaitDone(
-        call(
-                operator,
-                "decide",
-                "",
-                "{'choice':'keep','reason':'r','ids':[%s]}".formatted(decision))
-            .path("repair")
-            .asText());
+    String keep = "{'choice':'keep','reason':'r','ids':[%s]}".formatted(decision);
+    String decided = call(operator, "decide", "", keep).path("repair").asText();
+    awaitDone(decided);
+    awaitDone(call(operator, "reopen", decided, "{'reason':'r'}").path("repair").asText());
     call(
         operator,
         "discard",

@@ -7,7 +7,6 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Doubt;
-import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
@@ -16,20 +15,18 @@ import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.Change;
 import dev.unpick.model.view.Diff;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Compares two runs of an action, for people. */
+/** Compares what two runs of an action did. */
 final class Comparison {
   /** An action can touch a hundred thousand cells. Its own record lists them all. */
-  private static final int MOST_ENTRIES = 200;
+  static final int MOST_ENTRIES = 200;
 
   private final Evidence evidence;
   private final Words words;
@@ -184,48 +181,5 @@ final class Comparison {
           }
         });
     return messages;
-  }
-
-  /** The cells that two runs both read, and found different. */
-  List<Change> reads(Reads saw, Reads right) {
-    var changes = new LinkedHashSet<Change>();
-    var rows = new HashMap<RowRef, Reads.Local>();
-    right.rows().forEach(read -> rows.putIfAbsent(read.row(), read));
-    for (Reads.Local one : saw.rows()) {
-      Reads.Local other = rows.get(one.row());
-      if (other != null) {
-        differing(
-            evidence.parts.id(),
-            one.row(),
-            one.mask() & other.mask(),
-            one.values(),
-            other.values(),
-            changes);
-      }
-    }
-    for (Reads.Remote one : saw.remotes()) {
-      right.remotes().stream()
-          .filter(other -> other.partition() == one.partition() && other.row().equals(one.row()))
-          .filter(other -> other.point().equals(one.point()) && one.row().table() != RowRef.ANSWERS)
-          .findFirst()
-          .ifPresent(
-              other ->
-                  differing(
-                      one.partition(),
-                      one.row(),
-                      one.mask() & other.mask(),
-                      one.values(),
-                      other.values(),
-                      changes));
-    }
-    return changes.stream().limit(MOST_ENTRIES).toList();
-  }
-
-  private void differing(
-      int owner, RowRef row, long mask, Cells saw, Cells right, Set<Change> changes) {
-    for (long rest = saw.differences(right) & mask; rest != 0; rest &= rest - 1) {
-      int cell = Cells.first(rest);
-      changes.add(words.change(owner, row, cell, saw.get(cell), right.get(cell), false));
-    }
   }
 }

@@ -191,7 +191,7 @@ final class OpenDecisions {
         touch.revision().repair(),
         evidence.words.label(touch.action()),
         doubt(touch).detail(),
-        comparison.reads(saw.reads(), now.reads()),
+        new Misreadings(evidence).between(saw.reads(), now.reads()),
         saw.isCancelled() ? List.of() : comparison.members(saw.input(), now.input()),
         now.input().isEmpty() ? null : evidence.parse(now.input()),
         comparison.diff(touch, now, Run.CANCELLED),

@@ -239,7 +239,7 @@ final class Provenance {
 
   private ActionRecord.Read read(int owner, RowRef row, long mask, Cells values, boolean cited) {
     if (row.table() == RowRef.ANSWERS) {
-      String service = parts.catalog().ofPartition(owner).name();
+      String service = words.service(owner);
       String action = new ActionId(owner, Position.parse(row.key())).toString();
       return new ActionRecord.Read(
           service + ".$answer", action, Json.MAPPER.createObjectNode(), cited);

@@ -5,7 +5,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.view.Change;
@@ -101,27 +100,21 @@ final class Trails {
     Change cell =
         evidence.words.change(read.partition(), read.row(), read.cell(), null, null, false);
     Change seen =
-        comparison.reads(touch.before().reads(), touch.after().reads()).stream()
-            .filter(each -> each.table().equals(cell.table()) && each.key().equals(cell.key()))
-            .filter(each -> each.field().equals(cell.field()))
-            .findFirst()
-            .orElse(null);
+        new Misreadings(evidence)
+            .between(touch.before().reads(), touch.after().reads()).stream()
+                .filter(each -> each.table().equals(cell.table()) && each.key().equals(cell.key()))
+                .filter(each -> each.field().equals(cell.field()))
+                .findFirst()
+                .orElse(null);
     String name =
         "%s %s%s".formatted(cell.table(), cell.key(), read.cell() == 0 ? "" : " " + cell.field());
-    add(touch, seen != null ? "It read a value that was wrong." : unseen(touch, read, name), seen);
+    add(
+        touch,
+        seen != null
+            ? "It read a value that was wrong."
+            : "It depended on " + name + ", which was wrong.",
+        seen);
     return new Query.Clue(read.partition(), read.point(), read.row(), Cells.bit(read.cell()));
-  }
-
-  /** Guards and scans record no value, only what came of it. */
-  private static String unseen(Touch touch, Trigger.Read read, String name) {
-    for (Reads.Guard guard : touch.before().reads().guards()) {
-      if (guard.row().equals(read.row()) && guard.cell() == read.cell()) {
-        return "It checked that %s was at least %d, and was told %s. With that counter repaired, the answer is %s."
-            .formatted(
-                name, guard.floor(), guard.held() ? "yes" : "no", guard.held() ? "no" : "yes");
-      }
-    }
-    return "It depended on %s, which was wrong.".formatted(name);
   }
 
   private void add(Touch touch, String because, @Nullable Change read) {

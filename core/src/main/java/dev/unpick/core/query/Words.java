@@ -40,8 +40,24 @@ final class Words {
         action.origin() instanceof Origin.Request request ? request.principal() : null);
   }
 
+  String service(int owner) {
+    requireKnown(owner <= catalog.partitionCount());
+    return catalog.ofPartition(owner).name();
+  }
+
   Table table(int owner, RowRef row) {
-    return catalog.ofPartition(owner).table(row.table());
+    List<Table> tables = catalog.serviceOrThrow(service(owner)).service().tables();
+    requireKnown(row.table() < tables.size());
+    return tables.get(row.table());
+  }
+
+  /** During a rolling deployment, a record can cite what only newer nodes know. */
+  private static void requireKnown(boolean known) {
+    if (!known) {
+      throw new IllegalArgumentException(
+          "The record names a service, table or field that this partition's leader has not loaded."
+              + " Finish the deployment, and ask again");
+    }
   }
 
   /** A cell of this partition. Null stands for a value that would take too long to find. */
@@ -61,6 +77,7 @@ final class Words {
       @Nullable Value after,
       boolean delta) {
     Table table = table(owner, row);
+    requireKnown(cell <= table.fields().size());
     Field<?> field = cell == 0 ? null : table.fields().get(cell - 1);
     return new Change(
         table.toString(),

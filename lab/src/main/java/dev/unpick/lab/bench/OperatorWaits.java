@@ -55,7 +55,7 @@ final class OperatorWaits extends Scenario {
     long ordinary = night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, 0L));
     var workload = new NightWorkload(firm, night, ordinary, Span.nowMicros());
     try (var trial = new Trial(options.layout(), options.site, workload, terminal)) {
-      trial.loadHistory();
+      trial.loadHistory(false);
       trial.startCluster(options.rate);
       editAfterReading(trial.bed(), night.exampleLine().orElseThrow());
       trial.startTraffic(options.rate);

@@ -156,7 +156,8 @@ class RepairViewsTest {
       assertThat(why.steps())
           .extracting(step -> step.affected().action().handler())
           .containsExactly("review", "charge", "order", "$edit");
-      assertThat(why.steps().getFirst().because()).contains("at least 5000");
+      assertThat(text(List.of(requireNonNull(why.steps().getFirst().read()))))
+          .containsExactly("books.account ann owed: \"at least 5000\" -> \"below 5000\"");
       assertThat(text(List.of(requireNonNull(why.steps().get(2).read()))))
           .containsExactly("shop.product tea price: 99.00 -> 1.10");
       assertThat(why.ruling()).isEqualTo("operator revoked pricer: a test");
