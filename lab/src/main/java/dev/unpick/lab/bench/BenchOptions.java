@@ -41,6 +41,12 @@ final class BenchOptions {
       description = "During the repair, kill a leader this often, and keep one service restarting.")
   @Nullable Double killEverySeconds;
 
+  @Option(
+      names = "--give-up-after",
+      paramLabel = "S",
+      description = "Fail if the repair has not settled by then. Default: ${DEFAULT-VALUE}.")
+  int giveUpSeconds = 3600;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
   long seed = ThreadLocalRandom.current().nextLong(1L << 48);
 

@@ -30,6 +30,7 @@ final class Live extends Scenario {
   /** The search ends when the rates that passed and failed are this close. */
   private static final double PRECISION = 1.06;
 
+  private static final int TRIES = 2;
   private static final int LOWEST_RATE = 100;
 
   /** One rate, held for one step. */
@@ -93,7 +94,11 @@ final class Live extends Scenario {
     double passed = 0;
     double failed = Double.POSITIVE_INFINITY;
     for (int rate = options.rate; rate >= LOWEST_RATE && failed > PRECISION * passed; ) {
-      if (hold(rate, traffic, steps, terminal) || hold(rate, traffic, steps, terminal)) {
+      boolean held = false;
+      for (int tries = 0; tries < TRIES && !held; tries++) {
+        held = hold(rate, traffic, steps, terminal);
+      }
+      if (held) {
         passed = rate;
       } else {
         failed = rate;

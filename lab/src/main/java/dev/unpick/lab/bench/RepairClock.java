@@ -6,9 +6,11 @@ import dev.unpick.client.wire.Orders;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -30,6 +32,7 @@ public final class RepairClock {
   private final Terminal terminal;
   private final long startMicros;
   private volatile RepairView view;
+  private Duration limit = Duration.ofHours(1);
   private long blockedMicros;
   private long doneMicros;
   private long settledMicros;
@@ -42,6 +45,12 @@ public final class RepairClock {
     var order = new Orders.Revoke(List.of(target), "It wrote wrong prices all night", apply);
     this.startMicros = Span.nowMicros();
     this.view = UnpickClient.await(operator.revoke(order));
+  }
+
+  /** Sets how long after the revocation waiting ends in a failure. */
+  RepairClock givingUpAfter(Duration duration) {
+    limit = duration;
+    return this;
   }
 
   public RepairView view() {
@@ -60,6 +69,15 @@ public final class RepairClock {
         throw new CommandFailure("The repair has stopped moving: " + RepairText.progress(view));
       }
       view = next;
+      if (Span.since(startMicros).seconds() > limit.toSeconds()) {
+        throw new CommandFailure(
+            "Gave up after %s s: %s, after %s and %s"
+                .formatted(
+                    limit.toSeconds(),
+                    RepairText.progress(view),
+                    Words.count(RepairText.sum(view, Tally::executions), "execution"),
+                    Words.count(view.fences(), "fence")));
+      }
       terminal.progress(RepairText.progress(view));
     }
     return view;

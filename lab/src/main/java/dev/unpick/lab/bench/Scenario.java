@@ -41,7 +41,8 @@ abstract class Scenario extends TerminalCommand {
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
       trial.startTraffic(options.rate);
-      RepairClock clock = trial.revoke(true);
+      RepairClock clock =
+          trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
       awaitDone(clock, trial, terminal);
       terminal.say("Repaired in " + clock.untilDone().seconds() + " s");
       trial.finishRepair(clock);

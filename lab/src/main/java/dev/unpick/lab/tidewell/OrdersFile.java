@@ -45,7 +45,11 @@ public final class OrdersFile {
   /** 1,234 may be a thousand or so, or just over one. */
   private static final Pattern AMBIGUOUS = Pattern.compile("[-+]?[1-9][0-9]{0,2},[0-9]{3}");
 
-  private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9]{0,20}[.,]?[0-9]{1,20}");
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?[0-9]{0,20}[.,]?[0-9]{1,20}([eE][-+]?[0-9]{1,2})?");
+
+  /** What a spreadsheet makes of a long id. */
+  private static final Pattern ROUNDED_ID = Pattern.compile("[0-9][.,][0-9]+E\\+[0-9]+");
 
   private final Path file;
   private final Map<String, Integer> columns = new HashMap<>();
@@ -182,10 +186,17 @@ public final class OrdersFile {
 
   /** Tools that take an id for a number write 17850 as 17850.0. */
   private String key(CSVRecord row, String column) {
+    if (ROUNDED_ID.matcher(text(row, column)).matches()) {
+      throw fault(
+          "the %s %s has lost digits. Save that column as text"
+              .formatted(column, text(row, column)));
+    }
     String text = text(row, column).replaceFirst("^([0-9]+)[.,]0+$", "$1");
     String key = URLEncoder.encode(text, StandardCharsets.UTF_8);
     if (key.isEmpty() || key.length() > MAX_KEY_CHARS) {
-      throw fault("the %s must have 1 to %d characters".formatted(column, MAX_KEY_CHARS));
+      throw fault(
+          "the %s must have 1 to %d characters. Delete the row if it is no order line"
+              .formatted(column, MAX_KEY_CHARS));
     }
     return key;
   }
