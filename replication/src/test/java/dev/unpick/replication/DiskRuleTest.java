@@ -53,7 +53,7 @@ class DiskRuleTest {
           "it has heard all but one",
           () -> suspect.log.status().waitingFor().equals(List.of(leader)));
       giveThemTimeToElect();
-      assertThat(List.of(suspect.leadingTerm, stale.leadingTerm)).containsOnly(0L);
+      assertThat(List.of(suspect.log.status(), stale.log.status())).noneMatch(LogStatus::leads);
       assertThat(suspect.disk()).isEqualTo(UNPROVEN);
 
       group.start(leader);

@@ -52,6 +52,7 @@ final class HostedGroups implements Groups {
 
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final Map<Integer, Balancer> balancers = new ConcurrentHashMap<>();
+  private final Set<Integer> leftOut = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final ScheduledExecutorService upkeep =
       Executors.newSingleThreadScheduledExecutor(
@@ -220,6 +221,7 @@ final class HostedGroups implements Groups {
           try {
             replica.dropDamagedCopy();
             balance(group, replica);
+            dropIfMoved(group, replica);
           } catch (RuntimeException e) {
             LOG.warn("group-{}: upkeep failed", group, e);
           }
@@ -238,6 +240,34 @@ final class HostedGroups implements Groups {
                   all -> balancer.successor(own, preferred, all).ifPresent(replica::handOver),
                   upkeep);
     }
+  }
+
+  /**
+   * Stops a replica that both the cluster file and the group's leader have left out. It waits a
+   * second round, since the leader may need this replica to commit the change itself.
+   */
+  private void dropIfMoved(int group, Replica replica) {
+    if (placement.nodesOf(group).contains(links.self())) {
+      return;
+    }
+    var _ =
+        admin
+            .survey(group)
+            .thenAccept(
+                all -> {
+                  if (all.stream().noneMatch(this::leadsWithoutThisNode)) {
+                    leftOut.remove(group);
+                  } else if (!leftOut.add(group) && replicas.remove(group, replica)) {
+                    LOG.info(
+                        "group-{} has moved to other nodes. Its folder here may be deleted", group);
+                    leftOut.remove(group);
+                    replica.stop();
+                  }
+                });
+  }
+
+  private boolean leadsWithoutThisNode(ReplicaStatus status) {
+    return status.state() == State.LEADER && !status.members().contains(links.self());
   }
 
   private CompletableFuture<?> retire(int group, Replica replica) {

@@ -37,6 +37,7 @@ final class Replica implements LocalReplica {
   private final Inbox inbox;
   private volatile @Nullable RunningReplica running;
   private volatile @Nullable String failure;
+  private String lastLogged = "";
   private volatile boolean stopping;
   private volatile boolean stopped;
 
@@ -141,7 +142,8 @@ final class Replica implements LocalReplica {
     boolean damaged =
         hasCause(error, CorruptionException.class) || hasCause(error, CorruptStoreException.class);
     String description = (damaged ? "Its files are damaged: " : "It failed: ") + error.getMessage();
-    if (!description.equals(failure)) {
+    if (!description.equals(lastLogged)) {
+      lastLogged = description;
       LOG.error("group-{}: the replica has stopped", group, error);
     }
     failure = description;

@@ -147,6 +147,7 @@ class RecoveryTest {
       await("d may follow", () -> cluster.status("d").state() == State.CATCHING_UP);
 
       cluster.node("out").changeReplicas(0, members).join();
+      await("the old replica stops", () -> cluster.node(leaving).localStatus().isEmpty());
       cluster.kill(leaving);
       cluster.awaitCaughtUp("d");
       cluster.kill(members.getFirst());

@@ -28,11 +28,16 @@ final class Applier extends StateMachineAdapter {
   private final LogListener listener;
 
   private volatile Position loadedSnapshot = Position.START;
+  private volatile long appliedIndex;
   private long lastTermLed;
 
   Applier(RaftGroup group, LogListener listener) {
     this.group = group;
     this.listener = listener;
+  }
+
+  long appliedIndex() {
+    return Math.max(appliedIndex, loadedSnapshot.index());
   }
 
   Position loadedSnapshot() {
@@ -42,9 +47,8 @@ final class Applier extends StateMachineAdapter {
   @Override
   public void onApply(Iterator entries) {
     for (; entries.hasNext(); entries.next()) {
-      if (entries.done() instanceof ProposalWindow.Slot slot) {
-        slot.committed(entries.getIndex());
-      } else {
+      appliedIndex = entries.getIndex();
+      if (!(entries.done() instanceof ProposalWindow.Slot slot && slot.commit(appliedIndex))) {
         ByteBuffer data = entries.getData();
         listener.committed(
             entries.getIndex(), data == null ? ByteBuffer.allocate(0) : data.slice());

@@ -37,10 +37,13 @@ final class ProposalWindow {
       this.proposal = proposal;
     }
 
-    void committed(long index) {
-      if (decide()) {
+    /** Returns false if the proposer was already told that it failed. */
+    boolean commit(long index) {
+      boolean first = decide();
+      if (first) {
         proposal.committed(index);
       }
+      return first;
     }
 
     /** JRaft runs this only for a failure. */

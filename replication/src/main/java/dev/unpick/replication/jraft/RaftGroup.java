@@ -61,6 +61,7 @@ final class RaftGroup implements ReplicatedLog {
   private final RaftDisk disk;
   private final NodeImpl node;
   private final Applier applier;
+  private final Membership membership;
   private final ElectionPace pace;
   private final DiskProver prover;
   private volatile boolean started;
@@ -73,6 +74,7 @@ final class RaftGroup implements ReplicatedLog {
     node = new NodeImpl(name, Peers.of(host.self()));
     disk = new RaftDisk(directory, host.marks(), this::fail);
     applier = new Applier(this, listener);
+    membership = new Membership(node, host.self(), host.workers());
     pace = new ElectionPace(node, this::turn);
     prover = new DiskProver(this, gate, host.client());
   }
@@ -291,7 +293,7 @@ final class RaftGroup implements ReplicatedLog {
         last,
         applied,
         gate.disk(),
-        members(),
+        membership.members(),
         gate.waitingFor());
   }
 
@@ -312,46 +314,15 @@ final class RaftGroup implements ReplicatedLog {
     host.workers().execute(() -> restand(term, this::leads));
   }
 
-  // One member at a time, because JRaft confirms reads with only one side of a joint configuration.
   @Override
   public CompletableFuture<List<String>> changeMembers(List<String> wanted) {
-    List<String> members = members();
-    List<String> next = new ArrayList<>(members);
-    List<String> joining = wanted.stream().filter(member -> !members.contains(member)).toList();
-    List<String> leaving = members.stream().filter(member -> !wanted.contains(member)).toList();
-    if (!joining.isEmpty()) {
-      next.add(joining.getFirst());
-    } else if (!leaving.isEmpty()) {
-      next.remove(leaving.getFirst().equals(host.self()) ? leaving.getLast() : leaving.getFirst());
-    }
-    var changed = new CompletableFuture<Status>();
-    node.changePeers(Peers.of(next), changed::complete);
-    return changed.thenComposeAsync(
-        status -> {
-          if (!status.isOk()) {
-            return CompletableFuture.failedFuture(new IOException(status.getErrorMsg()));
-          }
-          return joining.size() + leaving.size() <= 1
-              ? CompletableFuture.completedFuture(List.copyOf(next))
-              : changeMembers(wanted);
-        },
-        host.workers());
+    return membership.change(wanted);
   }
 
   @Override
   public void resumeWithout(Set<String> gone) {
-    List<String> members = members();
-    List<String> rest = members.stream().filter(member -> !gone.contains(member)).toList();
-    if (!rest.contains(host.self())) {
-      throw new IllegalArgumentException(host.self() + " would not be a member of " + name);
-    }
     LOG.warn("{}: resuming without {}, on an operator's word", name, gone);
-    if (rest.size() <= members.size() / 2) {
-      Status status = node.resetPeers(Peers.of(rest));
-      if (!status.isOk()) {
-        throw new IllegalStateException(status.getErrorMsg());
-      }
-    }
+    membership.shrinkIfNoMajority(gone);
     prover.excuse(gone);
   }
 
@@ -395,13 +366,13 @@ final class RaftGroup implements ReplicatedLog {
     return state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
   }
 
-  private List<String> members() {
-    return Peers.names(node.getCurrentConf());
-  }
-
+  /**
+   * A replica that still has much to apply goes last: it would win, and then keep writers waiting.
+   */
   private int turn() {
-    List<String> candidates = new ArrayList<>(members());
+    List<String> candidates = new ArrayList<>(membership.members());
     candidates.remove(followed);
-    return Math.max(0, candidates.indexOf(host.self()));
+    boolean behind = durableLast().index() - applier.appliedIndex() > 2 * MAX_PROPOSALS;
+    return Math.max(0, candidates.indexOf(host.self())) + (behind ? candidates.size() : 0);
   }
 }
