@@ -18,12 +18,14 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The HTTP API as curl sees it. Bodies are written with ' for ". */
 @SuppressWarnings("NullAway.Init")
+@Timeout(60)
 class ApiTest {
   private static ShopCluster shop;
   private static String agent;
@@ -149,6 +151,43 @@ class ApiTest {
     assertProblem(
         post(agent, "batch", "{}\n".repeat(Batches.MAX_REQUESTS + 1)), "too-large", "4096");
     assertProblem(post(agent, "batch", " ".repeat(Batches.MAX_BYTES + 1)), "too-large", "bytes");
+  }
+
+  @Test
+  void aConnectionOutlivesARefusalOfABodyThatWasNeverRead() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      assertProblem(
+          post("nonsense", "invoke", " ".repeat(Batches.MAX_BYTES)), "unauthenticated", "token");
+      item("x");
+    }
+  }
+
+  @Test
+  void answeredBodiesNoLongerCountAgainstTheNodesMemory() throws Exception {
+    String padded =
+        "{'service':'shop','table':'items','key':'x'}" + " ".repeat(Batches.MAX_BYTES / 2);
+    for (long sent = 0; sent < 300_000_000; sent += padded.length()) {
+      ok(post(agent, "get", padded));
+    }
+  }
+
+  @Test
+  void aPrincipalPastItsRateIsToldToRetry(@TempDir Path folder) throws Exception {
+    try (var strict = new ShopCluster(folder, 1, "limits: {requestsPerSecond: 20}").start()) {
+      String get =
+          "{'token':'%s','op':'get','service':'shop','table':'items','key':'x'}\n"
+              .replace('\'', '"');
+      String body =
+          get.formatted(strict.token("greedy", Role.AGENT)).repeat(1000)
+              + get.formatted(strict.token("modest", Role.AGENT));
+
+      List<String> results = strict.send(null, "POST", "/v1/batch", body).body().lines().toList();
+
+      assertThat(results)
+          .anyMatch(
+              line -> line.contains("greedy may send") && line.contains("\"retryable\":true"));
+      assertThat(results).anyMatch(line -> line.startsWith("{\"index\":1000,\"fields\""));
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.http.HttpApi;
 import dev.unpick.node.replica.Groups;
+import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.node.transport.ReplySink;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
@@ -68,6 +70,7 @@ public final class FrontDoorBenchmark {
     Set<Thread> caller = Set.of(Thread.currentThread());
     long[] before = {cpu(SERVER_THREADS), cpu(CLIENT_THREADS), cpu(caller)};
     var window = new Semaphore(WINDOW);
+    var failures = new LongAdder();
     int count = rate * ROUND_SECONDS;
     long start = System.nanoTime();
     for (int i = 0; i < count; i++) {
@@ -78,16 +81,22 @@ public final class FrontDoorBenchmark {
       var sale = new Shop.Sell("item-" + i % 100_000, 1 + i % 9, List.of("web", "gift"));
       var _ =
           client
-              .write(tokens.get(i * 31 % PRINCIPALS), Request.invoke(Shop.SELL, sale))
-              .thenRun(
-                  () -> {
-                    if (window.availablePermits() % 64 == 0) {
+              .write(tokens.get((int) (i * 31L % PRINCIPALS)), Request.invoke(Shop.SELL, sale))
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      failures.increment();
+                    }
+                    if (!CLIENT_THREADS.contains(Thread.currentThread())) {
                       CLIENT_THREADS.add(Thread.currentThread());
                     }
                     window.release();
                   });
     }
     window.acquireUninterruptibly(WINDOW);
+    if (failures.sum() > 0) {
+      throw new IllegalStateException(failures + " writes failed");
+    }
     CLIENT_THREADS.removeAll(caller);
     System.out.printf(
         "%,.0f writes/s; CPU microseconds a write: server %.2f, client I/O %.2f, caller %.2f%n",
@@ -106,13 +115,20 @@ public final class FrontDoorBenchmark {
 
   private static Groups idleReplicas() {
     var done = new Reply.Done(new ActionId(1, Position.live(1_800_000_000_000_000L, 1)), "", null);
+    var leading =
+        IntStream.range(0, 4)
+            .mapToObj(
+                group ->
+                    new ReplicaStatus(
+                        group, "n1", ReplicaStatus.State.LEADER, "n1", 1, 0, 0, List.of(), 0, null))
+            .toList();
     return (Groups)
         Proxy.newProxyInstance(
             Groups.class.getClassLoader(),
             new Class<?>[] {Groups.class},
             (_, method, given) -> {
               if (!method.getName().equals("execute")) {
-                return method.getName().equals("leader") ? "n1" : List.of();
+                return method.getName().equals("leader") ? "n1" : leading;
               }
               SERVER_THREADS.add(Thread.currentThread());
               return CompletableFuture.runAsync(

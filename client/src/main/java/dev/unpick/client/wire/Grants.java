@@ -12,7 +12,7 @@ public final class Grants {
       String principal, String role, String scope, List<String> via, String expires) {}
 
   /**
-   * Asks for a token for an agent named {@code CALLER/name}.
+   * Asks for a token for an agent named {@code CALLER~name}.
    *
    * @param scope null for the caller's own
    * @param lifetimeSeconds null for as long as the caller's token lives

@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
 /** What a token says. No identity can name one of Unpick's own principals, which start with $. */
 public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
   private static final Pattern PRINCIPAL =
-      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_.:@+/-]{0,254}");
+      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_.:@+/~-]{0,254}");
+  private static final String DELEGATED = "~";
   private static final int MAX_VIA = 16;
 
   public Identity {
@@ -31,6 +32,7 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
 
   /** A principal with its role's rights in every service. */
   public static Identity of(String principal, Role role, Duration lifetime) {
+    checkUndelegated(principal);
     if (!lifetime.isPositive()) {
       throw new IllegalArgumentException("A token's lifetime must be above zero");
     }
@@ -42,6 +44,15 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
       throw new IllegalArgumentException(
           "The principal \"%.300s\" must start with a letter or digit and have at most 255 letters, digits or _.:@+/-"
               .formatted(name));
+    }
+  }
+
+  /** Only delegation makes a name with its mark, so no delegate can share a name with another. */
+  private static void checkUndelegated(String name) {
+    checkPrincipal(name);
+    if (name.contains(DELEGATED)) {
+      throw new IllegalArgumentException(
+          "The name " + name + " has a " + DELEGATED + ", which only delegation adds");
     }
   }
 
@@ -62,7 +73,7 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
    * starts with this one's, so that delegating cannot impersonate anybody else.
    */
   public Identity delegate(String name, String grant, Scope narrower, Instant until) {
-    checkPrincipal(name);
+    checkUndelegated(name);
     if (!scope.includes(narrower)) {
       throw new RefusedException(
           Problem.FORBIDDEN,
@@ -72,7 +83,7 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
     via.add(principal());
     via.add(grant);
     return new Identity(
-        new Caller(principal() + "/" + name, List.copyOf(via)),
+        new Caller(principal() + DELEGATED + name, List.copyOf(via)),
         Role.AGENT,
         narrower,
         until.isBefore(expires) ? until : expires);

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -73,6 +74,15 @@ public record LayoutRecord(
         services.stream()
             .map(it -> it.name() + " (" + it.partitions() + ")")
             .collect(joining(", ")));
+    // Empty replicas that hear only each other would found the group anew, with no data.
+    for (int group = 0; group < replicas.size(); group++) {
+      GroupSpec now = next.groups().get(group);
+      check(
+          !Collections.disjoint(now.nodeNames(), replicas.get(group)),
+          "%s must keep at least one of its nodes, %s. To replace them all, move it twice",
+          now.name(),
+          replicas.get(group));
+    }
     String moved =
         next.groups().stream()
             .limit(replicas.size())

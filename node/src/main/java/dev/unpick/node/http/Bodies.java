@@ -21,10 +21,11 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Bodies {
   private static final long ARRIVAL_MILLIS = 10_000;
+  private static final long MOST_HELD_BYTES = 256 << 20;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private final long budget =
-      Math.max(2L * Batches.MAX_BYTES, Runtime.getRuntime().maxMemory() / 16);
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2L * Batches.MAX_BYTES, MOST_HELD_BYTES);
   private final AtomicLong held = new AtomicLong();
 
   /** Call it before the handler that received the request returns. */

@@ -100,7 +100,9 @@ class TokensTest {
     Identity parent = agent.withScope(Scope.parse("orders:write billing:read"));
     Identity child = parent.delegate("helper", "grant:1", Scope.parse("orders:read"), Instant.MAX);
 
-    assertThat(child.principal()).isEqualTo("pricing/helper");
+    assertThat(child.principal()).isEqualTo("pricing~helper");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Identity.of(child.principal(), Role.STAFF, Duration.ofHours(1)));
     assertThat(child.caller().via()).containsExactly("pricing", "grant:1");
     assertThat(child.expires()).isEqualTo(parent.expires());
     for (String wider : List.of("billing:write", "*:read", "stock:read")) {

@@ -137,4 +137,21 @@ class ClusterFileTest {
         .isThrownBy(() -> LayoutRecord.verify(after, after.nodeOrThrow("n1")))
         .withMessageContaining(expected);
   }
+
+  @Test
+  void aGroupMovesOnlyToNodesOfWhichOneHoldsIt() throws IOException {
+    String six = USUAL.replace("count: 3", "count: 6");
+    Cluster before = read(six + "coordinator: {placement: [n1, n2, n3]}");
+    String pinned =
+        six.replace("partitions: 2", "partitions: 2, placement: [[n4, n5, n6], [n1, n2, n3]]");
+    NodeSpec node = before.nodeOrThrow("n1");
+    LayoutRecord.save(before, node);
+
+    LayoutRecord.verify(read(pinned + "coordinator: {placement: [n3, n4, n5]}"), node);
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                LayoutRecord.verify(read(pinned + "coordinator: {placement: [n4, n5, n6]}"), node))
+        .withMessageContaining("coordinator must keep at least one");
+  }
 }
