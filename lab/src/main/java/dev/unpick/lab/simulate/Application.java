@@ -7,6 +7,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
@@ -46,10 +47,11 @@ final class Application {
     if (dice.percent(50)) {
       service.independent(own.item.plain().getFirst(), own.item.plain().getLast());
     }
-    Endpoint<Job> next = dice.pick(blueprints).retry;
+    Blueprint next = blueprints.get((blueprints.indexOf(own) + 1) % blueprints.size());
     return service
         .handler(Handler.of(own.seed, 1, (context, job) -> seed(own, context, job)))
-        .handler(Handler.of(own.retry, 1, (context, job) -> retry(own, next, context, job)))
+        .handler(Handler.of(own.retry, 1, (context, job) -> retry(own, next.retry, context, job)))
+.handler(Handler.of(own.churn, 1, (context, job) -> churn(own, next.churn, context, job)))
         .handler(Handler.of(own.booked, 1, (context, in) -> booked(own, context, in)).internal())
         .handler(Handler.of(own.post, 1, (context, in) -> post(own, context, in)).internal())
         .build();
@@ -70,7 +72,18 @@ final class Application {
     }
   }
 
-  private static void booked(Blueprint own, Context context, Booked result) {
+  /** Every result depends on every earlier one, here and in the next service. */
+private static void churn(Blueprint own, Endpoint<Job> next, Context context, Job job) {
+Row hot = context.row(own.item.table(), job.key() + "/hot");
+Field<Long> field = own.item.plain().getFirst();
+long value = (hot.find(field).orElse(0L) * 31 + job.value() + 1) % 1_000_003;
+hot.insert().set(field, value);
+if (job.fuel() > 0) {
+context.call("on", next, new Job(job.key(), (int) value, job.fuel() - 1));
+}
+}
+
+private static void booked(Blueprint own, Context context, Booked result) {
     Row item = context.row(own.item.table(), result.key());
     if (item.exists()) {
       item.set(own.item.plain().getLast(), (long) result.tracking());

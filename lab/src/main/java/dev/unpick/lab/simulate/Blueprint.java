@@ -45,6 +45,7 @@ final class Blueprint {
   final List<Endpoint<Job>> jobs;
   final Endpoint<Job> seed;
   final Endpoint<Job> retry;
+final Endpoint<Job> churn;
   final Endpoint<Booked> booked;
   final Endpoint<Note> post;
   final List<EffectKind<Note>> kinds;
@@ -56,7 +57,8 @@ final class Blueprint {
     jobs = IntStream.range(0, jobCount).mapToObj(i -> endpoint("job" + i, Job.class)).toList();
     seed = endpoint("seed", Job.class);
     retry = endpoint("retry", Job.class);
-    booked = endpoint("booked", Booked.class);
+    churn = endpoint("churn", Job.class);
+booked = endpoint("booked", Booked.class);
     post = endpoint("post", Note.class);
     Duration day = Duration.ofDays(1);
     kinds =

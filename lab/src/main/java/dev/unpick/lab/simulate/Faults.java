@@ -13,12 +13,13 @@ import java.util.function.Consumer;
 
 /** Breaks things at random until it is told to stop. Each fault also ends by itself. */
 final class Faults {
-  private static final int MAX_SKEW_MILLIS = 60;
+  
 
   private final Dice dice;
   private final MemoryCluster cluster;
   private final List<Consumer<Group>> menu = new ArrayList<>();
   private final long gapMicros;
+private final int maxSkewMillis;
   private boolean stopped;
   private int count;
 
@@ -26,7 +27,8 @@ final class Faults {
     this.dice = dice;
     this.cluster = cluster;
     gapMicros = dice.oneOf(15_000, 40_000, 120_000);
-    var kinds = new EnumMap<Feature, Consumer<Group>>(Feature.class);
+    maxSkewMillis = dice.oneOf(20, 100, 1000);
+var kinds = new EnumMap<Feature, Consumer<Group>>(Feature.class);
     kinds.put(Feature.CRASHES, this::crash);
     kinds.put(Feature.DEPOSED_LEADERS, this::depose);
     kinds.put(Feature.OUTAGES, this::takeDown);
@@ -121,6 +123,6 @@ final class Faults {
   }
 
   private void skew(Group group) {
-    group.skew(Duration.ofMillis(dice.between(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS)));
+    group.skew(Duration.ofMillis(dice.between(-maxSkewMillis, maxSkewMillis)));
   }
 }

@@ -29,7 +29,9 @@ enum Feature {
   RETENTION(12),
   /** Traffic goes on until the repairs are done, and they must still end. */
   ENDLESS_TRAFFIC(12),
-  TINY_CACHES(50),
+  /** Rows whose taint never dies out feed each other, so that only a fence can end a repair. */
+HOT_ROWS(6),
+TINY_CACHES(50),
   SLOW_LINKS(60),
   LOSS(50),
   CRASHES(55),
@@ -53,6 +55,11 @@ enum Feature {
         drawn.add(feature);
       }
     }
-    return drawn;
+    if (drawn.contains(HOT_ROWS)) {
+// A chain is serial, so over slow links it would only take long.
+drawn.remove(SLOW_LINKS);
+drawn.add(ENDLESS_TRAFFIC);
+}
+return drawn;
   }
 }

@@ -36,7 +36,7 @@ final class LiveWritesContinue implements Checker {
       case REJECTED, HANDLER_FAILED -> refusal.action() != null;
       case UNDER_REPAIR -> wasApplyingSince(exchange.sentAt() - HEARSAY_MICROS);
       case STALE_RECEIPT ->
-          !write.receipts().isEmpty() && (wasApplyingSince(0) || citesOld(write, exchange));
+          !write.receipts().isEmpty() && (isAnythingFinal() || citesOld(write, exchange));
       case REVOKED ->
           repairs.views().stream()
               .anyMatch(view -> RevokedAgentsAreBlocked.names(view, write.caller()));
@@ -44,7 +44,12 @@ final class LiveWritesContinue implements Checker {
     };
   }
 
-  private boolean wasApplyingSince(long time) {
+  /** No draft is final, and so no receipt wrong for good, until every partition has confirmed. */
+private boolean isAnythingFinal() {
+return repairs.all().stream().anyMatch(repair -> repair.appliedAt != Repairs.NEVER && repair.blockedAt != Repairs.NEVER);
+}
+
+private boolean wasApplyingSince(long time) {
     return repairs.all().stream()
         .anyMatch(repair -> repair.appliedAt != Repairs.NEVER && repair.doneAt >= time);
   }

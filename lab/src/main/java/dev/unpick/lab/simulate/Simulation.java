@@ -27,7 +27,9 @@ final class Simulation {
   private static final Duration RETRY_PAUSE = Duration.ofMinutes(20);
 
   private static final int RETRY_ROUNDS = 50;
-  private static final int MAX_RECORDS = 200_000;
+  
+/** A usual run enters handlers a thousand times. */
+private static final int MAX_HANDLER_STEPS = 400_000;
 
   /** What a run did, to show that it tested something. */
   record Coverage(long actions, long changedActions, long decisions, long repairs, long faults) {
@@ -56,7 +58,7 @@ final class Simulation {
   private final Operator operator;
   private final StateEqualsSerialReplay replay;
   private final List<Checker> checkers;
-  private long records;
+  private long handlerSteps;
 
   Simulation(long seed) {
     dice = new Dice(seed, "run");
@@ -104,14 +106,13 @@ final class Simulation {
         usual.retention(),
         tiny ? dice.oneOf(1, 2, 8) : usual.cacheEntries(),
         dice.oneOf(1, 2, 8, usual.sliceSteps()),
-        usual.beforeHandler());
+        () -> handlerSteps++);
   }
 
   private void committed(int group, Batch batch) {
-    records += batch.records().size();
-    if (records > MAX_RECORDS) {
-      throw new Violation(EverythingEnds.class, "More than " + MAX_RECORDS + " actions ran");
-    }
+    if (handlerSteps > MAX_HANDLER_STEPS) {
+throw new Violation(EverythingEnds.class, "The work has no bound, at " + cluster.timeline().now() + repairs);
+}
     if (group == Catalog.COORDINATOR) {
       repairs
           .committed(batch)
