@@ -34,7 +34,7 @@ record Desk(
         new RemoteValues(parts.staging(), space),
         new Messenger(parts, space, epoch),
         new Tallies(parts.staging(), space),
-        new Pace());
+        new Pace(parts.settings().sliceSteps()));
   }
 
   /** The action at a position, which may so far exist only in this epoch. */

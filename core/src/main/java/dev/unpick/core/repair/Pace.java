@@ -17,11 +17,12 @@ import org.jspecify.annotations.Nullable;
  * <p>It only ever delays work, and none of it is stored.
  */
 final class Pace {
-  private static final int WINDOW = 512;
+  private static final int SLICES_PER_WINDOW = 16;
   private static final long FREE_STRIDE = 4096;
 
   private final TreeSet<Position> hinted = new TreeSet<>();
   private final Map<Kind, Stride> strides = new HashMap<>();
+  private final int window;
   private Position safe = Position.START;
   private @Nullable Position waitingAt;
   private boolean careful;
@@ -33,6 +34,10 @@ final class Pace {
   private static final class Stride {
     long length;
     long left;
+  }
+
+  Pace(int sliceSteps) {
+    window = SLICES_PER_WINDOW * sliceSteps;
   }
 
   boolean isCareful() {
@@ -59,7 +64,7 @@ final class Pace {
 
   void drafted(boolean again) {
     repeated += again ? 1 : 0;
-    if (++drafted == WINDOW) {
+    if (++drafted == window) {
       if (2 * repeated > drafted) {
         careful = true;
         strides.clear();

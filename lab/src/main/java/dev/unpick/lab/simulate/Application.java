@@ -51,7 +51,7 @@ final class Application {
     return service
         .handler(Handler.of(own.seed, 1, (context, job) -> seed(own, context, job)))
         .handler(Handler.of(own.retry, 1, (context, job) -> retry(own, next.retry, context, job)))
-.handler(Handler.of(own.churn, 1, (context, job) -> churn(own, next.churn, context, job)))
+        .handler(Handler.of(own.churn, 1, (context, job) -> churn(own, next.churn, context, job)))
         .handler(Handler.of(own.booked, 1, (context, in) -> booked(own, context, in)).internal())
         .handler(Handler.of(own.post, 1, (context, in) -> post(own, context, in)).internal())
         .build();
@@ -73,17 +73,17 @@ final class Application {
   }
 
   /** Every result depends on every earlier one, here and in the next service. */
-private static void churn(Blueprint own, Endpoint<Job> next, Context context, Job job) {
-Row hot = context.row(own.item.table(), job.key() + "/hot");
-Field<Long> field = own.item.plain().getFirst();
-long value = (hot.find(field).orElse(0L) * 31 + job.value() + 1) % 1_000_003;
-hot.insert().set(field, value);
-if (job.fuel() > 0) {
-context.call("on", next, new Job(job.key(), (int) value, job.fuel() - 1));
-}
-}
+  private static void churn(Blueprint own, Endpoint<Job> next, Context context, Job job) {
+    Row hot = context.row(own.item.table(), job.key() + "/hot");
+    Field<Long> field = own.item.plain().getFirst();
+    long value = (hot.find(field).orElse(0L) * 31 + job.value() + 1) % 1_000_003;
+    hot.insert().set(field, value);
+    if (job.fuel() > 0) {
+      context.call("on", next, new Job(job.key(), (int) value, job.fuel() - 1));
+    }
+  }
 
-private static void booked(Blueprint own, Context context, Booked result) {
+  private static void booked(Blueprint own, Context context, Booked result) {
     Row item = context.row(own.item.table(), result.key());
     if (item.exists()) {
       item.set(own.item.plain().getLast(), (long) result.tracking());

@@ -45,7 +45,7 @@ final class Blueprint {
   final List<Endpoint<Job>> jobs;
   final Endpoint<Job> seed;
   final Endpoint<Job> retry;
-final Endpoint<Job> churn;
+  final Endpoint<Job> churn;
   final Endpoint<Booked> booked;
   final Endpoint<Note> post;
   final List<EffectKind<Note>> kinds;
@@ -58,7 +58,7 @@ final Endpoint<Job> churn;
     seed = endpoint("seed", Job.class);
     retry = endpoint("retry", Job.class);
     churn = endpoint("churn", Job.class);
-booked = endpoint("booked", Booked.class);
+    booked = endpoint("booked", Booked.class);
     post = endpoint("post", Note.class);
     Duration day = Duration.ofDays(1);
     kinds =

@@ -157,10 +157,10 @@ final class Clients {
   }
 
   private void write(List<Receipt> receipts) {
-if (features.contains(Feature.HOT_ROWS) && dice.percent(60)) {
-invoke(dice.pick(application.blueprints()).churn, new Job(Blueprint.key(0), 1, 2), List.of());
-return;
-}
+    if (features.contains(Feature.HOT_ROWS) && dice.percent(60)) {
+      invoke(dice.pick(application.blueprints()).churn, new Job(Blueprint.key(0), 1, 2), List.of());
+      return;
+    }
     if (dice.percent(70)) {
       invoke(dice.pick(dice.pick(application.blueprints()).jobs), job(), receipts);
       return;

@@ -13,13 +13,12 @@ import java.util.function.Consumer;
 
 /** Breaks things at random until it is told to stop. Each fault also ends by itself. */
 final class Faults {
-  
 
   private final Dice dice;
   private final MemoryCluster cluster;
   private final List<Consumer<Group>> menu = new ArrayList<>();
   private final long gapMicros;
-private final int maxSkewMillis;
+  private final int maxSkewMillis;
   private boolean stopped;
   private int count;
 
@@ -28,7 +27,7 @@ private final int maxSkewMillis;
     this.cluster = cluster;
     gapMicros = dice.oneOf(15_000, 40_000, 120_000);
     maxSkewMillis = dice.oneOf(20, 100, 1000);
-var kinds = new EnumMap<Feature, Consumer<Group>>(Feature.class);
+    var kinds = new EnumMap<Feature, Consumer<Group>>(Feature.class);
     kinds.put(Feature.CRASHES, this::crash);
     kinds.put(Feature.DEPOSED_LEADERS, this::depose);
     kinds.put(Feature.OUTAGES, this::takeDown);

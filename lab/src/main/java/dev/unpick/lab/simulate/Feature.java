@@ -30,10 +30,11 @@ enum Feature {
   /** Traffic goes on until the repairs are done, and they must still end. */
   ENDLESS_TRAFFIC(12),
   /** Rows whose taint never dies out feed each other, so that only a fence can end a repair. */
-HOT_ROWS(6),
-TINY_CACHES(50),
+  HOT_ROWS(2),
+  TINY_CACHES(50),
   SLOW_LINKS(60),
   LOSS(50),
+  REORDERING(60),
   CRASHES(55),
   DEPOSED_LEADERS(35),
   OUTAGES(35),
@@ -56,10 +57,10 @@ TINY_CACHES(50),
       }
     }
     if (drawn.contains(HOT_ROWS)) {
-// A chain is serial, so over slow links it would only take long.
-drawn.remove(SLOW_LINKS);
-drawn.add(ENDLESS_TRAFFIC);
-}
-return drawn;
+      // A chain is serial, so over slow links it would only take long.
+      drawn.remove(SLOW_LINKS);
+      drawn.add(ENDLESS_TRAFFIC);
+    }
+    return drawn;
   }
 }

@@ -45,11 +45,12 @@ final class LiveWritesContinue implements Checker {
   }
 
   /** No draft is final, and so no receipt wrong for good, until every partition has confirmed. */
-private boolean isAnythingFinal() {
-return repairs.all().stream().anyMatch(repair -> repair.appliedAt != Repairs.NEVER && repair.blockedAt != Repairs.NEVER);
-}
+  private boolean isAnythingFinal() {
+    return repairs.all().stream()
+        .anyMatch(repair -> repair.appliedAt != Repairs.NEVER && repair.blockedAt != Repairs.NEVER);
+  }
 
-private boolean wasApplyingSince(long time) {
+  private boolean wasApplyingSince(long time) {
     return repairs.all().stream()
         .anyMatch(repair -> repair.appliedAt != Repairs.NEVER && repair.doneAt >= time);
   }

@@ -27,9 +27,9 @@ final class Simulation {
   private static final Duration RETRY_PAUSE = Duration.ofMinutes(20);
 
   private static final int RETRY_ROUNDS = 50;
-  
-/** A usual run enters handlers a thousand times. */
-private static final int MAX_HANDLER_STEPS = 400_000;
+
+  /** A usual run enters handlers a thousand times. */
+  private static final int MAX_HANDLER_STEPS = 400_000;
 
   /** What a run did, to show that it tested something. */
   record Coverage(long actions, long changedActions, long decisions, long repairs, long faults) {
@@ -65,7 +65,7 @@ private static final int MAX_HANDLER_STEPS = 400_000;
     features = featuresOf(seed);
     var application = new Application(new Dice(seed, "application"), features);
     cluster = MemoryCluster.start(Rollout.firstRelease(application), settings());
-    weather = new Weather(new Dice(seed, "weather"), features, cluster.groups().size());
+    weather = new Weather(new Dice(seed, "weather"), features, cluster);
     receivers =
         new FlakyReceivers(new Dice(seed, "world"), features, application, cluster.receivers());
     faults = new Faults(new Dice(seed, "faults"), features, cluster);
@@ -111,8 +111,9 @@ private static final int MAX_HANDLER_STEPS = 400_000;
 
   private void committed(int group, Batch batch) {
     if (handlerSteps > MAX_HANDLER_STEPS) {
-throw new Violation(EverythingEnds.class, "The work has no bound, at " + cluster.timeline().now() + repairs);
-}
+      throw new Violation(
+          EverythingEnds.class, "The work has no bound, at " + cluster.timeline().now() + repairs);
+    }
     if (group == Catalog.COORDINATOR) {
       repairs
           .committed(batch)

@@ -1,6 +1,8 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.testkit.Conditions;
+import dev.unpick.testkit.MemoryCluster;
+import dev.unpick.testkit.Timeline;
 import java.util.Arrays;
 import java.util.Set;
 
@@ -10,11 +12,18 @@ final class Weather implements Conditions {
   private final long[][] linkMicros;
   private final long[] commitMicros;
   private final long[] turnMicros;
+  private final long[][] lastArrivals;
+  private final Timeline timeline;
+  private final boolean reorders;
   private final int lossPercent;
   private boolean healed;
 
-  Weather(Dice dice, Set<Feature> features, int groups) {
+  Weather(Dice dice, Set<Feature> features, MemoryCluster cluster) {
     this.dice = dice;
+    timeline = cluster.timeline();
+    reorders = features.contains(Feature.REORDERING);
+    int groups = cluster.groups().size();
+    lastArrivals = new long[groups][groups];
     boolean slow = features.contains(Feature.SLOW_LINKS);
     linkMicros = new long[groups][groups];
     commitMicros = new long[groups];
@@ -31,7 +40,9 @@ final class Weather implements Conditions {
     healed = false;
   }
 
-  /** Delays go on, but nothing more is lost. */
+  /**
+   * Delays go on, but a link loses nothing more and keeps its order, as a sound connection does.
+   */
   void heal() {
     healed = true;
   }
@@ -39,6 +50,10 @@ final class Weather implements Conditions {
   @Override
   public long[] messageDelays(int from, int to) {
     long delay = dice.around(linkMicros[from][to]);
+    if (healed || !reorders) {
+      delay = Math.max(delay, lastArrivals[from][to] - timeline.now());
+      lastArrivals[from][to] = timeline.now() + delay;
+    }
     if (!healed && dice.percent(lossPercent)) {
       // A duplicate is most dangerous when it comes long after the original.
       return dice.percent(60) ? new long[0] : new long[] {delay, dice.around(150_000)};
