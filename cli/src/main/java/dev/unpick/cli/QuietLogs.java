@@ -27,6 +27,8 @@ public final class QuietLogs extends ContextAwareBase implements Configurator {
     root.addAppender(appender);
     // It logs each connection that a dying node resets. The client retries, and says if that fails.
     context.getLogger("io.vertx.core.net.impl.ConnectionBase").setLevel(Level.OFF);
+    // It logs each connection to a node that has died, which the client deals with itself.
+    context.getLogger("io.vertx.core.net.impl.ConnectionBase").setLevel(Level.OFF);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 }

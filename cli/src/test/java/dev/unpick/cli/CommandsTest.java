@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The commands as an operator types them, against three node processes that talk TLS. */
+/** The commands as an operator types them, against four node processes that talk TLS. */
 @SuppressWarnings("NullAway.Init") // JUnit sets the folder.
 class CommandsTest {
   @TempDir static Path folder;
@@ -38,9 +38,14 @@ class CommandsTest {
   static void up() throws IOException, URISyntaxException {
     Path classes = Path.of(Cafe.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     var file =
-        new StringBuilder("name: cafe\ntls: true\nservices: [{name: cafe, partitions: 2}]\n");
+        new StringBuilder(
+            "name: cafe\n"
+                + "tls: true\n"
+                + "services: [{name: cafe, partitions: 2, placement: [[n1, n2, n3], [n2, n3,"
+                + " n1]]}]\n");
+    file.append("coordinator: {placement: [n3, n1, n2]}\n");
     file.append("jars: [{path: '").append(classes).append("'}]\nnodes:\n");
-    for (int node = 1; node <= 3; node++) {
+    for (int node = 1; node <= 4; node++) {
       try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
           var peerPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         file.append(
@@ -55,7 +60,7 @@ class CommandsTest {
   @AfterAll
   static void down() {
     try {
-      assertThat(ok("down", "--json").json().get("stopped")).hasSize(3);
+      assertThat(ok("down", "--json").json().get("stopped")).hasSize(4);
       assertThat(run("status").err()).contains("No node answers");
     } finally {
       LocalCluster.of(clusterFile).kill();
@@ -157,6 +162,17 @@ class CommandsTest {
     assertThat(restarted.findValuesAsText("node")).containsExactly("n3", "n1");
     assertThat(ok("get", "cafe.menu", "scone").out()).contains("price: 30");
     assertThat(ok("replica", "list", "cafe/0").out()).contains("n1", "n2", "n3");
+  }
+
+  @Test
+  void aReplicaMovesToWhereTheFileNowPlacesIt() throws IOException {
+    Files.writeString(
+        clusterFile, Files.readString(clusterFile).replace("[n2, n3, n1]", "[n2, n3, n4]"));
+    assertThat(ok("replica", "move", "--reason=Test", "--json").json().get("groups").fieldNames())
+        .toIterable()
+        .containsExactly("cafe/1");
+    assertThat(ok("replica", "list", "cafe/1").out()).contains("n4").doesNotContain("n1");
+    assertThat(ok("replica", "move", "--reason=Again").out()).contains("No group needs that");
   }
 
   @Test

@@ -4,7 +4,6 @@ import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionGroup;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What awaits a decision, and what each choice would do. */
@@ -18,16 +17,18 @@ public final class DecisionText {
       return "Nothing awaits a decision.";
     }
     long count = groups.stream().mapToLong(DecisionGroup::count).sum();
-    return groups.stream()
-        .map(DecisionText::group)
-        .collect(
-            Collectors.joining(
-                "\n\n",
-                Words.count(count, "decision")
-                    + " in "
-                    + Words.count(groups.size(), "group")
-                    + "\n\n",
-                ""));
+    var parts = new ArrayList<String>();
+    parts.add(Words.count(count, "decision") + " in " + Words.count(groups.size(), "group"));
+    groups.forEach(group -> parts.add(group(group)));
+    parts.add(
+        ChangeText.block(
+            "The choices",
+            groups.stream()
+                .flatMap(group -> group.options().stream())
+                .distinct()
+                .map(option -> option.choice() + ": " + option.consequence())
+                .toList()));
+    return String.join("\n\n", parts);
   }
 
   public static String group(DecisionGroup group) {
@@ -36,7 +37,9 @@ public final class DecisionText {
     if (group.example() != null) {
       lines.add("For example, " + decision(group.example()));
     }
-    group.options().forEach(option -> lines.add(option.choice() + ": " + option.consequence()));
+    lines.add(
+        "Choose from: "
+            + Words.some(group.options().stream().map(DecisionGroup.Option::choice).toList()));
     return ChangeText.block(group.id() + " (" + Words.number(group.count()) + ")", lines);
   }
 

@@ -8,9 +8,12 @@ import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.node.config.Cluster;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,10 +44,12 @@ public final class ReplicaCommand {
 
     /** Returns nothing for a group that it has no business with. */
     abstract Optional<Replicas> visit(
-        Terminal terminal, Connection connection, ClusterStatus.Group group);
+        Terminal terminal, Connection connection, ClusterStatus.Group group)
+        throws IOException, InterruptedException;
 
     @Override
-    protected final Groups run(Terminal terminal, Connection connection) {
+    protected final Groups run(Terminal terminal, Connection connection)
+        throws IOException, InterruptedException {
       List<ClusterStatus.Group> all = await(connection.operator().status()).groups();
       List<String> known = all.stream().map(ClusterStatus.Group::name).toList();
       for (String name : names) {
@@ -78,19 +83,40 @@ public final class ReplicaCommand {
       description =
           "Move replicas to where the cluster file now places them. Start any new node first.")
   static final class Move extends ForGroups {
+    private static final int SECONDS_TO_TAKE_UP = 10;
+
     @Mixin private ReasonOption reason = new ReasonOption();
 
     @Override
-    Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group) {
-      if (Replicas.of(connection, group).areOn(group.replicas())) {
+    Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group)
+        throws IOException, InterruptedException {
+      Cluster cluster = cluster();
+      if (group.number() >= cluster.groups().size()) {
+        throw new CommandFailure(cluster.file() + " is out of date: it has no " + group.name());
+      }
+      List<String> wanted = cluster.groups().get(group.number()).nodeNames();
+      if (Replicas.of(connection, group).areOn(wanted)) {
         return Optional.empty();
       }
-      // Copying a replica can outlast any request, and the order is safe to repeat.
+      // A node moves a group to where its own copy of the file says, which it reads once a second.
+      for (int second = 0; second < SECONDS_TO_TAKE_UP; second++) {
+        Thread.sleep(Duration.ofSeconds(1));
+        terminal.progress("moving " + group.name() + " to " + String.join(", ", wanted));
+        Replicas replicas = move(connection, group);
+        if (replicas.areOn(wanted)) {
+          return Optional.of(replicas);
+        }
+      }
+      throw new CommandFailure(
+          "The nodes do not place %s as %s does. Copy it to every machine. A node that refuses it says why in its log"
+              .formatted(group.name(), cluster.file()));
+    }
+
+    /** Copying a replica can outlast any request, and the order is safe to repeat. */
+    private Replicas move(Connection connection, ClusterStatus.Group group) {
       while (true) {
-        terminal.progress("moving " + group.name() + " to " + String.join(", ", group.replicas()));
         try {
-          return Optional.of(
-              await(Replicas.order(connection, group, "move", new Orders.Move(reason.text()))));
+          return await(Replicas.order(connection, group, "move", new Orders.Move(reason.text())));
         } catch (RefusedException refused) {
           if (!refused.problem().retryable()) {
             throw new CommandFailure(

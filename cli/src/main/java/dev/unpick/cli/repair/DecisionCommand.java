@@ -78,8 +78,7 @@ public final class DecisionCommand {
 
     private List<String> examples(DecisionGroup first) {
       String which = "--group '" + first.id() + "'" + (plan == null ? "" : " --plan " + plan);
-      String choice =
-          (first.outside() ? "resolve --outcome " : "") + first.options().getFirst().choice();
+      String choice = first.outside() ? "resolve --outcome CHOICE" : "CHOICE";
       return List.of(
           "unpick decision list " + which,
           "unpick decision %s %s --seen '%s' --reason TEXT".formatted(choice, which, first.seen()));
