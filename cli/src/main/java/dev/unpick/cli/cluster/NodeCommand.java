@@ -36,6 +36,7 @@ public final class NodeCommand extends TerminalCommand {
   protected Starting run(Terminal terminal) throws IOException {
     var local = LocalCluster.of(file);
     NodeSpec node = local.cluster().nodeOrThrow(name);
+    local.checkLayout();
     StartCache.prepare(terminal::progress);
     List<String> command = NodeCommandLine.of(local.cluster(), node);
     String handover = System.getProperty(HANDOVER_PROPERTY);

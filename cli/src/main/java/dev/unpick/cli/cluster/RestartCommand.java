@@ -43,6 +43,7 @@ public final class RestartCommand extends ConnectedCommand {
       throws IOException, InterruptedException {
     var local = new LocalCluster(cluster());
     local.checkServices();
+    local.checkLayout();
     StartCache.prepare(terminal::progress);
     List<LocalNode> nodes =
         names.isEmpty() ? local.nodes() : names.stream().map(local::node).toList();

@@ -4,9 +4,11 @@ import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.services.ServiceJar;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Path;
@@ -62,6 +64,20 @@ public final class LocalCluster {
                 .toList());
   }
 
+  /**
+   * Throws if the file does not fit any node's data. A new node cannot tell that by itself, and
+   * would found an empty group in place of one that has been moved to it by mistake.
+   */
+  public void checkLayout() {
+    try {
+      for (LocalNode node : nodes) {
+        LayoutRecord.verify(cluster, node.spec());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Makes the keys and certificates that are missing. {@link #up} does this too. */
   public void createSecrets() {
     if (nodes.size() < cluster.nodes().size()) {
@@ -93,6 +109,7 @@ public final class LocalCluster {
     if (nodes.isEmpty()) {
       throw new LocalFailure("No node of " + cluster.file() + " has this machine as its host");
     }
+    checkLayout();
     createSecrets();
     StartCache.prepare(progress);
     List<LocalNode> stopped = nodes.stream().filter(node -> !node.isRunning()).toList();
