@@ -30,6 +30,8 @@
     <gjf.version>1.37.0</gjf.version>
     <errorprone.source>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone.source>
     <format>check</format>
+    <!-- Select a toolchain even when Maven itself runs on JDK 25, or the formatter gets the PATH's java. -->
+    <toolchain.jdk.mode>Never</toolchain.jdk.mode>
   </properties>
   <dependencyManagement><dependencies>
     <dependency><groupId>org.junit</groupId><artifactId>junit-bom</artifactId><version>6.1.3</version><type>pom</type><scope>import</scope></dependency>
@@ -105,7 +107,7 @@
     <!-- What ./unpick builds: no checks or tests, and in its own folder, so that a full build never takes unchecked classes as up to date. -->
     <profile><id>quick</id>
       <activation><property><name>quick</name></property></activation>
-      <properties><maven.test.skip>true</maven.test.skip><exec.skip>true</exec.skip></properties>
+      <properties><maven.test.skip>true</maven.test.skip><exec.skip>true</exec.skip><toolchain.jdk.mode>IfMatch</toolchain.jdk.mode></properties>
       <build><directory>${project.basedir}/target/quick</directory><plugins>
         <plugin><artifactId>maven-compiler-plugin</artifactId>
           <configuration combine.self="override"><proc>none</proc></configuration>
