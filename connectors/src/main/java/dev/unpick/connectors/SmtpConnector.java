@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Sends mail over reused connections. A server may deliver a message only once it has the final
  * dot, so a failure before the dot is certain, and silence after it is an unknown outcome.
  */
-final class SmtpConnector implements Connector {
+class SmtpConnector implements Connector {
   private static final int MAX_CONNECTIONS = 16;
 
   private final ConnectorConfig.Smtp config;
@@ -83,9 +83,14 @@ final class SmtpConnector implements Connector {
     }
     // This comes last: from here on the connection, and all it has noted, is another thread's.
     if (outcome.kind() == Outcome.Kind.DONE) {
-      idle.addFirst(connection);
+      handBack(connection);
     }
     return outcome;
+  }
+
+  /** A test overrides this, to be the other thread. */
+  void handBack(Connection connection) {
+    idle.addFirst(connection);
   }
 
   @Override
@@ -96,7 +101,7 @@ final class SmtpConnector implements Connector {
   }
 
   /** One connection, which notes how far its current mail has come. */
-  private final class Connection extends SMTPTransport {
+  final class Connection extends SMTPTransport {
     private boolean open;
     private boolean greeted;
     private boolean dotSent;

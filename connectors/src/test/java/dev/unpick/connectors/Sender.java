@@ -36,19 +36,23 @@ final class Sender implements AutoCloseable {
     return this;
   }
 
+  static Attempt of(
+      Attempt.Verb verb, String reference, Object payload, long deadlineMicros, String... amends) {
+    return new Attempt(
+        EffectId.parse("1-5:it"),
+        1,
+        verb,
+        new Attempt.Outside("out"),
+        "thing",
+        "k1",
+        reference,
+        Json.write(payload),
+        List.of(amends),
+        deadlineMicros);
+  }
+
   Outcome attempt(Attempt.Verb verb, String reference, Object payload, String... amends) {
-    var attempt =
-        new Attempt(
-            EffectId.parse("1-5:it"),
-            1,
-            verb,
-            new Attempt.Outside("out"),
-            "thing",
-            "k1",
-            reference,
-            Json.write(payload),
-            List.of(amends),
-            deadlineMicros);
+    Attempt attempt = of(verb, reference, payload, deadlineMicros, amends);
     var outcome = new CompletableFuture<Outcome>();
     connectors.dispatch(attempt, report -> outcome.complete(report.outcome()));
     return outcome.join();

@@ -125,6 +125,29 @@ class SmtpConnectorTest {
     }
   }
 
+  @Test
+  void aMailIsNotSentAgainBecauseItsConnectionsNextUserFailed() {
+    Attempt timely = Sender.of(Attempt.Verb.SEND, "ann@example.com", MAIL, 1);
+    Attempt late = Sender.of(Attempt.Verb.SEND, "bob@example.com", MAIL, -1);
+    var config = ConnectorConfig.Smtp.of("127.0.0.1", SERVER.getSmtp().getPort(), "a@example.com");
+    var handedBack = new AtomicInteger();
+    try (var connector =
+        new SmtpConnector(config, null, Attempt::notAfterMicros) {
+          @Override
+          void handBack(Connection connection) {
+            super.handBack(connection);
+            if (handedBack.incrementAndGet() == 2) {
+              assertThat(carryOut(late).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
+            }
+          }
+        }) {
+      connector.carryOut(timely);
+      connector.carryOut(timely);
+    }
+
+    assertThat(SERVER.getReceivedMessages()).hasSize(2);
+  }
+
   /** Says yes to all but one command. */
   private static final class Scripted implements AutoCloseable {
     final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());

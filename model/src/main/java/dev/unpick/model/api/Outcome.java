@@ -51,8 +51,8 @@ public record Outcome(Kind kind, String text, long retryAfterMicros) {
   public static Outcome of(Reply reply) {
     return switch (reply) {
       case Reply.Done done -> done(done.answer());
-      case Reply.Refused refusal when !refusal.problem().retryable() -> refused(refusal.detail());
-      // A host may have tried several leaders, so even a plain "busy" proves nothing.
+      case Reply.Refused refusal when refusal.action() != null -> refused(refusal.detail());
+      // A host may have tried several leaders, so only a recorded refusal proves anything.
       case Reply.Refused refusal -> unknown(refusal.detail());
       default -> throw new IllegalArgumentException("An invocation was answered with " + reply);
     };
