@@ -57,6 +57,7 @@ includes its operation's.
 
 **A wrong test.** `RandomOutboxTest` first failed at seed 9. Its simulated person read the list of decisions once, and
 then answered each. The first answer settled a whole merged correction, so the second landed on a new question about
-the same effect. The person now reads the list again, and 5,000 seeds pass. The hazard is real for people too: a
-resolution names an effect, not the question that was shown. One command for many effects is safe, since it is checked
-as a whole.
+the same effect. The person now reads the list again, and 5,000 seeds pass. The hazard is real for people too: at the
+outbox, a resolution names an effect, not the question that was shown. One command for many effects is safe, since it is
+checked as a whole, and the API's `seen` refuses an order whose questions have changed. That check is a read before the
+command, so a small gap remains.
