@@ -175,6 +175,18 @@ class ReplicatedLogTest {
     }
   }
 
+  @Test
+  void aLeaderRemovesItself() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      TestNode leaving = group.leader();
+      List<String> rest = group.followers();
+      assertThat(leaving.log.changeMembers(rest).join()).isEqualTo(rest);
+      group.kill(leaving.name);
+      group.write("1");
+      assertThat(group.leader().log.status().members()).isEqualTo(rest);
+    }
+  }
+
   private static Path find(Path folder, String name) throws IOException {
     try (Stream<Path> files =
         Files.find(folder, 3, (Path path, BasicFileAttributes _) -> path.endsWith(name))) {

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides, for one replica and about once a second, whether it should hand its leadership over. */
+/** Decides, for one replica and about once a second, whether it should hand over or leave. */
 final class Balancer {
   /** A node that has only just started is slow, and may be about to die again. */
   static final int FIT_ROUNDS = 5;
@@ -13,9 +13,10 @@ final class Balancer {
   private static final long MAX_LAG_ENTRIES = 200;
 
   private int fitRounds;
+  private int removedRounds;
 
   /** Whether it is worth asking the other replicas how they are. */
-  boolean isRestless(ReplicaStatus own, String preferred) {
+  synchronized boolean isRestless(ReplicaStatus own, String preferred) {
     boolean leads = own.node().equals(own.leader());
     if (!leads) {
       fitRounds = 0;
@@ -23,7 +24,8 @@ final class Balancer {
     return leads && (own.problem() != null || !own.node().equals(preferred));
   }
 
-  Optional<String> successor(ReplicaStatus own, String preferred, List<ReplicaStatus> all) {
+  synchronized Optional<String> successor(
+      ReplicaStatus own, String preferred, List<ReplicaStatus> all) {
     boolean preferredIsFit =
         all.stream().anyMatch(other -> other.node().equals(preferred) && isFit(other, own));
     boolean mustLeave = own.problem() != null && bestSuccessor(own, all).isPresent();
@@ -33,6 +35,15 @@ final class Balancer {
     }
     fitRounds = 0;
     return preferredIsFit ? Optional.of(preferred) : bestSuccessor(own, all);
+  }
+
+  /** It takes two rounds, since the leader may need this replica to commit the change itself. */
+  synchronized boolean hasBeenRemoved(ReplicaStatus own, List<ReplicaStatus> all) {
+    boolean leftOut =
+        all.stream()
+            .anyMatch(it -> it.state() == State.LEADER && !it.members().contains(own.node()));
+    removedRounds = leftOut ? removedRounds + 1 : 0;
+    return removedRounds >= 2;
   }
 
   static Optional<String> bestSuccessor(ReplicaStatus own, List<ReplicaStatus> all) {

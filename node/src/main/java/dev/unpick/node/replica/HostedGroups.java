@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -51,8 +50,7 @@ final class HostedGroups implements Groups {
   private static final Executor WORKERS = Thread::startVirtualThread;
 
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
-  private final Map<Integer, Balancer> balancers = new ConcurrentHashMap<>();
-  private final Set<Integer> leftOut = ConcurrentHashMap.newKeySet();
+
   private final AtomicBoolean closed = new AtomicBoolean();
   private final ScheduledExecutorService upkeep =
       Executors.newSingleThreadScheduledExecutor(
@@ -184,9 +182,14 @@ final class HostedGroups implements Groups {
     }
   }
 
+  /** A replica that the cluster file has moved away is still a member until its log says not. */
   private synchronized void startReplicas() {
-    for (int group : placement.groupsOn(links.self())) {
-      if (!replicas.containsKey(group)) {
+    for (int number = 0; number < placement.replicas().size(); number++) {
+      int group = number;
+      boolean belongsHere =
+          placement.nodesOf(group).contains(links.self())
+              || Files.exists(GroupsConfig.replicaFolder(services.config().data(), group));
+      if (belongsHere && !replicas.containsKey(group)) {
         var replica = new Replica(group, services, () -> placement.nodesOf(group));
         replicas.put(group, replica);
         replica.start();
@@ -216,58 +219,10 @@ final class HostedGroups implements Groups {
 
   private void keepUp() {
     services.diskSpace().measure();
-    replicas.forEach(
-        (group, replica) -> {
-          try {
-            replica.dropDamagedCopy();
-            balance(group, replica);
-            dropIfMoved(group, replica);
-          } catch (RuntimeException e) {
-            LOG.warn("group-{}: upkeep failed", group, e);
-          }
-        });
-  }
-
-  private void balance(int group, Replica replica) {
-    Balancer balancer = balancers.computeIfAbsent(group, _ -> new Balancer());
-    ReplicaStatus own = replica.status();
-    String preferred = placement.nodesOf(group).getFirst();
-    if (balancer.isRestless(own, preferred)) {
-      var _ =
-          admin
-              .survey(group)
-              .thenAcceptAsync(
-                  all -> balancer.successor(own, preferred, all).ifPresent(replica::handOver),
-                  upkeep);
+    if (replicas.values().removeIf(Replica::hasLeft) && !closed.get()) {
+      startReplicas();
     }
-  }
-
-  /**
-   * Stops a replica that both the cluster file and the group's leader have left out. It waits a
-   * second round, since the leader may need this replica to commit the change itself.
-   */
-  private void dropIfMoved(int group, Replica replica) {
-    if (placement.nodesOf(group).contains(links.self())) {
-      return;
-    }
-    var _ =
-        admin
-            .survey(group)
-            .thenAccept(
-                all -> {
-                  if (all.stream().noneMatch(this::leadsWithoutThisNode)) {
-                    leftOut.remove(group);
-                  } else if (!leftOut.add(group) && replicas.remove(group, replica)) {
-                    LOG.info(
-                        "group-{} has moved to other nodes. Its folder here may be deleted", group);
-                    leftOut.remove(group);
-                    replica.stop();
-                  }
-                });
-  }
-
-  private boolean leadsWithoutThisNode(ReplicaStatus status) {
-    return status.state() == State.LEADER && !status.members().contains(links.self());
+    replicas.values().forEach(Replica::keepUp);
   }
 
   private CompletableFuture<?> retire(int group, Replica replica) {

@@ -30,6 +30,10 @@ final class Replica implements LocalReplica {
 
   private static final Duration RETRY = Duration.ofSeconds(1);
 
+  private static final String DAMAGED = ".damaged";
+  private static final String MOVED = ".moved";
+
+  private final Balancer balancer = new Balancer();
   private final int group;
   private final Services services;
   private final Supplier<List<String>> placedOn;
@@ -40,6 +44,7 @@ final class Replica implements LocalReplica {
   private String lastLogged = "";
   private volatile boolean stopping;
   private volatile boolean stopped;
+  private volatile boolean removed;
 
   Replica(int group, Services services, Supplier<List<String>> placedOn) {
     this.group = group;
@@ -112,11 +117,37 @@ final class Replica implements LocalReplica {
     return thread.join(limit);
   }
 
-  /** Drops the copy that was kept from a rebuild, once the replica no longer lacks anything. */
-  void dropDamagedCopy() {
-    if (Files.exists(damagedCopy()) && status().healthy()) {
-      Folders.delete(damagedCopy());
+  /** Once a second, from one thread. */
+  void keepUp() {
+    try {
+      ReplicaStatus own = status();
+      if (own.healthy() && Files.exists(sibling(DAMAGED))) {
+        Folders.delete(sibling(DAMAGED));
+      }
+      List<String> nodes = placedOn.get();
+      boolean placedHere = nodes.contains(own.node());
+      if (balancer.isRestless(own, nodes.getFirst()) || !placedHere) {
+        var _ =
+            services
+                .survey()
+                .apply(group)
+                .thenAccept(
+                    all -> {
+                      balancer.successor(own, nodes.getFirst(), all).ifPresent(this::handOver);
+                      if (!placedHere && balancer.hasBeenRemoved(own, all)) {
+                        removed = true;
+                        stop();
+                      }
+                    });
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("group-{}: upkeep failed", group, e);
     }
+  }
+
+  /** Whether it has moved to other nodes, and has stopped. */
+  boolean hasLeft() {
+    return removed && !thread.isAlive();
   }
 
   private void run() {
@@ -136,6 +167,9 @@ final class Replica implements LocalReplica {
         recover(e);
       }
     }
+    if (removed && moveFolder(MOVED)) {
+      LOG.info("group-{} has moved to other nodes. {} may be deleted", group, sibling(MOVED));
+    }
   }
 
   private void recover(Throwable error) {
@@ -152,8 +186,11 @@ final class Replica implements LocalReplica {
       return;
     }
     boolean worthless = hasCause(error, CorruptionException.InFetchedSnapshot.class);
-    while (!stopped && !((worthless || majorityRuns()) && setAside())) {
+    while (!stopped && !((worthless || majorityRuns()) && moveFolder(DAMAGED))) {
       pause();
+    }
+    if (!stopped) {
+      LOG.warn("group-{}: rebuilding from peers. The old files are in {}", group, sibling(DAMAGED));
     }
   }
 
@@ -166,21 +203,20 @@ final class Replica implements LocalReplica {
     return all.stream().filter(ReplicaStatus::running).count() > placedOn.get().size() / 2;
   }
 
-  private boolean setAside() {
+  private boolean moveFolder(String suffix) {
     try {
-      Folders.delete(damagedCopy());
-      Files.move(GroupsConfig.replicaFolder(services.config().data(), group), damagedCopy());
-      LOG.warn("group-{}: rebuilding from peers. The old files are in {}", group, damagedCopy());
+      Folders.delete(sibling(suffix));
+      Files.move(sibling(""), sibling(suffix));
       return true;
     } catch (IOException | RuntimeException e) {
-      failure = "Its damaged files cannot be moved aside: " + e.getMessage();
+      failure = "Its files cannot be moved aside: " + e.getMessage();
       return false;
     }
   }
 
-  private Path damagedCopy() {
+  private Path sibling(String suffix) {
     Path folder = GroupsConfig.replicaFolder(services.config().data(), group);
-    return folder.resolveSibling(folder.getFileName() + ".damaged");
+    return folder.resolveSibling(folder.getFileName() + suffix);
   }
 
   private void pause() {

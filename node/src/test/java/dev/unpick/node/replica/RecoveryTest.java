@@ -134,7 +134,7 @@ class RecoveryTest {
   }
 
   @Test
-  void theLeadersReplicaMovesToANewNode() throws IOException {
+  void aReplicaServesUntilItHasMovedToANewNode() throws IOException {
     try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
       cluster.add(0);
       String leaving = cluster.leader(0);
@@ -143,11 +143,17 @@ class RecoveryTest {
       cluster.placement = new Placement(List.of(members));
       Stream.of("a", "b", "c", "out")
           .forEach(name -> cluster.node(name).reconfigure(cluster.addresses, cluster.placement));
+      // A restart between the edit and the move must not take the old replica away.
+      cluster.kill(leaving);
+      cluster.start(leaving);
+      await("the old replica is back", () -> cluster.status(leaving).healthy());
+      cluster.leader(0);
       cluster.start("d");
       await("d may follow", () -> cluster.status("d").state() == State.CATCHING_UP);
 
       cluster.node("out").changeReplicas(0, members).join();
       await("the old replica stops", () -> cluster.node(leaving).localStatus().isEmpty());
+      assertThat(GroupsConfig.replicaFolder(cluster.data(leaving), 0)).doesNotExist();
       cluster.kill(leaving);
       cluster.awaitCaughtUp("d");
       cluster.kill(members.getFirst());
