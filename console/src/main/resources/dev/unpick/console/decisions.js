@@ -21,8 +21,9 @@ const label = (choice, which) =>
   choice === "happened" ? `Mark ${which} as done` : `${capital(choice)} ${which}`;
 
 /** One box for each member of an input. Only the boxes that were changed go into the patch. */
-function inputEditor(input) {
-  const boxes = leaves(input).map(([path, leaf]) => {
+function inputEditor({ action, input }) {
+  const editable = action.handler === "$edit" ? { fields: input.fields ?? {} } : input;
+  const boxes = leaves(editable).map(([path, leaf]) => {
     const shown = typeof leaf === "string" ? leaf : JSON.stringify(leaf);
     const box = h("textarea", { name: path.join("."), rows: 1 }, shown);
     return { path, box, shown: box.value, isText: typeof leaf === "string" };
@@ -53,7 +54,7 @@ function inputEditor(input) {
 
 /** Confirms a choice for `size` decisions. `target` names them, and `example` is one of them. */
 function decide({ plan, decided }, option, size, target, example) {
-  const editor = option.choice === "replace" && inputEditor(example.input);
+  const editor = option.choice === "replace" && inputEditor(example);
   const body = [
     h("p", {}, option.consequence),
     editor && [
@@ -211,9 +212,9 @@ function groupCard(inbox, group) {
   );
 }
 
-/** The open decisions, or those that a plan would ask. */
-function decisionInbox(plan) {
-  const [outcome, groups] = [h("div"), h("div.stack", {}, empty("Loading…"))];
+/** The open decisions, or those that a plan would ask. What is decided is reported in `outcome`. */
+function decisionInbox(outcome, plan) {
+  const groups = h("div.stack", {}, empty("Loading…"));
   const load = async () => {
     const found = await get("decisions/groups", { plan });
     put(
@@ -251,7 +252,10 @@ function decisionInbox(plan) {
       ),
     );
     put(groups, empty("Applying the decision…"));
-    settle(result.repair).then(load).catch(fail);
+    outcome.scrollIntoView({ block: "nearest" });
+    settle(result.repair)
+      .then(() => groups.isConnected && load())
+      .catch(fail);
   };
   const fail = (error) => put(groups, problem(error));
   const inbox = {
@@ -260,16 +264,19 @@ function decisionInbox(plan) {
     mayDecide: plan ? session.mayOperate : session.identity.role !== "auditor",
   };
   load().catch(fail);
-  return h("div.stack", {}, outcome, groups);
+  return groups;
 }
 
 /** A repair's tab. `showOutside` lists the outside effects that it leaves to a person. */
-export function decisionsTab({ repair, services }, showOutside) {
+export function decisionsTab({ repair, services }, outcome, showOutside) {
   if (repair.state === "discarded") return empty("A discarded plan asks nothing.");
   if (["waiting", "drafting"].includes(repair.state))
     return empty("The questions come once the plan is ready.");
   if (repair.state !== "planned")
-    return [h("small", {}, "Everything that is open now, from any repair."), decisionInbox()];
+    return [
+      h("small", {}, "Everything that is open now, from any repair."),
+      decisionInbox(outcome),
+    ];
   const outside = sum(
     services.flatMap((each) => Object.values(each.outside)),
     (each) => each.awaitingDecision,
@@ -283,11 +290,12 @@ export function decisionsTab({ repair, services }, showOutside) {
         `Once it is applied, you will also be asked about ${plural(outside, "outside effect")}. `,
         list,
       ),
-    decisionInbox(repair.id),
+    decisionInbox(outcome, repair.id),
   ];
 }
 
 export function decisionsPage() {
+  const outcome = h("div");
   return [
     h("h1", {}, "Decisions"),
     h(
@@ -295,6 +303,7 @@ export function decisionsPage() {
       {},
       "What could not be replayed safely keeps its recorded result until somebody decides. Nothing is locked meanwhile.",
     ),
-    decisionInbox(),
+    outcome,
+    decisionInbox(outcome),
   ];
 }

@@ -37,6 +37,8 @@ export function region(tag, draw) {
   const element = h(tag);
   let shown;
   element.show = (...data) => {
+    // Replacing what is being pressed would lose the click. The next poll catches up.
+    if (element.matches(":active")) return;
     const text = JSON.stringify(data);
     if (text !== shown) put(element, draw(...data));
     shown = text;

@@ -122,13 +122,13 @@ async function route() {
 }
 
 addEventListener("hashchange", route);
-if (JSON.rawJSON && Map.groupBy) route();
+if (JSON.rawJSON && Object.groupBy) route();
 else
   put(
     main,
     problem(
       new Error(
-        "This browser would round the numbers in your data. Use Chrome 117, Firefox 135, Safari 18.4 or later.",
+        "This browser would round the numbers in your data. Use Chrome 123, Firefox 135, Safari 18.4 or later.",
       ),
     ),
   );

@@ -19,6 +19,8 @@ import {
 import { damageGraph, statusBar, total } from "./graph.js";
 import { liveTraffic } from "./live.js";
 
+const MOST_HOLDERS = 4;
+
 const revocations = (repair) => repair.rulings.filter((ruling) => ruling["@type"] === "Revoke");
 
 function apply({ repair, actions, outsideCount }) {
@@ -163,51 +165,50 @@ function tiles({ actions, outsideCount, wouldSucceed, services }, open) {
   ];
 }
 
-function progress({ repair, services }, began) {
+function progress(repair, began) {
   const done = repair.state === "done";
   const end = done ? repair.doneMicros : Math.max(Date.now() * 1000, repair.createdMicros);
   const frontier = done ? end : Math.min(Math.max(repair.frontierMicros, began), end);
-  const row = (each) =>
-    h(
-      "tr",
-      {},
-      h("td", {}, each.service),
-      h("td.wide", {}, statusBar(each.actions, each.published)),
-      h("td.number", {}, `${count(each.published)} of ${count(total(each.actions))}`),
-    );
+  const reached = `${repair.state === "drafting" ? "Drafted" : "Final"} up to ${moment(frontier)}`;
+  const holders = repair.holdingUp
+    .slice(0, MOST_HOLDERS)
+    .map((each) => [h("b", {}, each.partition), ` ${each.why}. `]);
+  const others = repair.holdingUp.length - holders.length;
   return [
     h("progress", { value: frontier - began, max: end - began || 1, "aria-label": "Frontier" }),
     h(
       "div.spread",
       {},
       h("small", {}, moment(began)),
-      h(
-        "b",
-        {},
-        done
-          ? "All final"
-          : `${repair.state === "drafting" ? "Drafted" : "Final"} up to ${moment(frontier)}`,
-      ),
+      h("b", {}, done ? "All final" : reached),
       h("small", {}, done ? moment(end) : "now"),
     ),
-    services.length > 0 && table(["Service", "", "#Published"], services.map(row)),
     !done &&
-      repair.holdingUp.length > 0 &&
       h(
         "p.holdup",
         {},
-        "Waiting for ",
-        repair.holdingUp
-          .slice(0, 4)
-          .map((each) => h("span", {}, h("b", {}, each.partition), ` ${each.why}. `)),
+        holders.length > 0 ? ["Holding it up: ", holders] : "Nothing holds it up.",
+        others > 0 && `And ${count(others)} more.`,
       ),
     repair.fences > 0 &&
       h(
         "small",
         {},
-        `Writes to rows under repair were briefly refused ${plural(repair.fences, "time")}.`,
+        `Writes to rows under repair were briefly paused ${plural(repair.fences, "time")}.`,
       ),
   ];
+}
+
+function publication(services) {
+  const row = ({ service, actions, published }) =>
+    h(
+      "tr",
+      {},
+      h("td", {}, service),
+      h("td.wide", {}, statusBar(actions, published)),
+      h("td.number", {}, `${count(published)} of ${count(total(actions))}`),
+    );
+  return services.length > 0 && table(["Service", "", "#Published"], services.map(row));
 }
 
 function compensations(counts) {
@@ -228,20 +229,26 @@ function compensations(counts) {
         ),
       ),
     );
-  return counts.length > 0 && h("div.outside-counts", {}, table(["Outside", ""], counts.map(row)));
+  return counts.length > 0 && table(["Outside", ""], counts.map(row));
 }
 
 /** `refresh` fetches the examples anew, which costs every partition some work, and redraws the tab. */
 function tabs(latest, onExamples) {
   const body = h("div.tab-body", {}, empty("Loading…"));
   const id = latest().repair.id;
+  // A decision makes the plan redraft and the tab redraw, and its confirmation must outlast that.
+  const outcome = h("div");
   let withExamples;
   const all = {
     Examples: () => examplesTab(withExamples, (service) => show("Actions", { service })),
     Actions: (filter) => actionsTab(latest(), filter),
     "Outside effects": (filter) => outsideTab(latest(), filter),
-    Decisions: () =>
-      decisionsTab(latest(), () => show("Outside effects", { status: "awaiting-decision" })),
+    Decisions: () => [
+      outcome,
+      decisionsTab(latest(), outcome, () =>
+        show("Outside effects", { status: "awaiting-decision" }),
+      ),
+    ],
     Record: () => recordTab(latest()),
   };
   const buttons = Object.keys(all).map((name) =>
@@ -281,8 +288,13 @@ function overview(page, latest, open) {
   const [lead, warned, frontier] = [h("p.lead"), h("div.stack"), h("div.stack")];
   const numbers = region("div.tiles", (counts) => tiles(counts, open));
   const graph = region("div.graph", (...data) => damageGraph(...data, open));
-  const outside = region("div", compensations);
-  const watch = h("div.pair.watch", {}, card("Progress", frontier, outside), liveTraffic(page));
+  const [published, outside] = [region("div.tall", publication), region("div.tall", compensations)];
+  const watch = h(
+    "div.pair.watch",
+    {},
+    card("Progress", frontier, published, outside),
+    liveTraffic(page),
+  );
   const draw = (summary, examples) => {
     const { repair, services } = summary;
     const principals = [...new Set(revocations(repair).map((ruling) => ruling.principal))];
@@ -295,12 +307,13 @@ function overview(page, latest, open) {
     put(lead, story(summary));
     put(warned, warnings(repair));
     numbers.show({ ...summary, repair: null });
+    published.show(services);
     graph.show(services, summary.flows, principals, entries);
     // Traffic is sampled while this is hidden, so that it has a "before" once the plan is applied.
     watch.hidden = ["planned", "waiting", "discarded"].includes(repair.state);
     put(
       frontier,
-      progress(summary, Math.min(repair.createdMicros, ...actions.map((each) => each.atMicros))),
+      progress(repair, Math.min(repair.createdMicros, ...actions.map((each) => each.atMicros))),
     );
   };
   const { repair } = latest();
