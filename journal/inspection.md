@@ -41,7 +41,9 @@ Replacing an input is a write. A revoked agent could have written through its ol
 its questions about decisions.
 
 Using the console showed that "undo all 10,000" had no way back. `reopen` needed nothing new in the engine: a verdict to
-keep that has seen nothing replaces the earlier verdict and holds for nothing, so the action asks again.
+keep that has seen nothing replaces the earlier verdict and holds for nothing, so the action asks again. That was meant to
+cover replacements too, and the test showed that it did nothing to them: a keep inherits an earlier replacement, and the
+last run that a doubt keeps would be the replaced one. So `reopen` leaves them out and says so.
 
 ## Finding the agent
 

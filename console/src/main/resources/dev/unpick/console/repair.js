@@ -74,11 +74,11 @@ function reinstate(principal) {
   );
 }
 
-function reopen({ repair, verdicts }) {
+function reopen({ repair }) {
   const body = h(
     "p",
     {},
-    `${plural(verdicts, "action")} will get their recorded results back, and await a decision again. Outside effects follow, which may mean sending them again.`,
+    "What this repair kept or undid gets its recorded results back, and awaits a decision again. Outside effects follow, which may mean sending them again. Replacements stand.",
   );
   confirmWithReason(
     { title: "Take the decisions back", body, verb: "Take back" },

@@ -156,25 +156,30 @@ public final class Inspection implements Inspector {
       throw new InspectionException(Problem.FORBIDDEN, "Only an operator takes decisions back");
     }
     RepairView view = partitions.repair(repair);
+    var choices = new LinkedHashMap<ActionId, Ruling.Choice>();
+    for (Ruling ruling : view.rulings()) {
+      if (ruling instanceof Ruling.Verdict verdict) {
+        choices.put(verdict.action(), verdict.choice());
+      }
+    }
     List<Ruling.Verdict> verdicts =
-        view.rulings().stream()
-            .filter(Ruling.Verdict.class::isInstance)
-            .map(
-                verdict ->
-                    new Ruling.Verdict(
-                        ((Ruling.Verdict) verdict).action(), Ruling.Choice.KEEP, "", 0))
-            .distinct()
+        choices.entrySet().stream()
+            .filter(each -> each.getValue() != Ruling.Choice.REPLACE)
+            .map(each -> new Ruling.Verdict(each.getKey(), Ruling.Choice.KEEP, "", 0))
             .toList();
     boolean automatic = view.orders().getFirst().principal().startsWith("$");
     if (view.state() != RepairView.State.DONE || verdicts.isEmpty() || automatic) {
       throw new InspectionException(
           Problem.CONFLICT,
-          "Repair " + repair + " has applied no decision of a person or an agent");
+          "Repair "
+              + repair
+              + " has applied nobody's decision to keep or undo. A replacement cannot be taken"
+              + " back");
     }
     var order = new Control.Decide(author, null, verdicts);
     RepairView followUp =
         partitions.ask(Catalog.COORDINATOR, order, Reply.Repairs.class).repairs().getFirst();
-    return new Decided(verdicts.size(), followUp.id(), 0);
+    return new Decided(verdicts.size(), followUp.id(), choices.size() - verdicts.size());
   }
 
   @Override

@@ -31,7 +31,10 @@ public interface Inspector {
   /** Keeps, undoes or replaces actions, or resolves outside effects. */
   Decided decide(DecisionOrder order);
 
-  /** Takes back the decisions in a finished repair: their actions await a decision again. */
+  /**
+   * Takes back a finished repair's decisions to keep and to undo, so that they are asked again.
+   * Replacements stand, and are counted as {@link Decided#remaining}.
+   */
   Decided reopen(long repair, String reason);
 
   /**

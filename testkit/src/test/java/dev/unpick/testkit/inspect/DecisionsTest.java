@@ -160,9 +160,8 @@ class DecisionsTest {
     List<DecisionOrder> mistakes =
         List.of(
             DecisionOrder.of("undo", "oops", List.of(ids.get(0).toString())),
-            DecisionOrder.of("keep", "oops", List.of(ids.get(1).toString())),
-            DecisionOrder.of("replace", "oops", List.of(ids.get(2).toString()))
-                .withInput(json("{\"fields\":{\"note\":\"x\"}}")));
+            DecisionOrder.of(
+                "keep", "oops", List.of(ids.get(1).toString(), ids.get(2).toString())));
     for (DecisionOrder mistake : mistakes) {
       Decided reopened =
           inspector.reopen(requireNonNull(decide(inspector, mistake).repair()), "too hasty");
@@ -177,7 +176,20 @@ class DecisionsTest {
         .hasSize(3)
         .allMatch(read -> read.endsWith("9900 -> 110"));
     assertThatThrownBy(() -> inspector.reopen(revocation, "why"))
-        .hasMessageContaining("no decision");
+        .hasMessageContaining("nobody's decision");
+  }
+
+  @Test
+  void takingAReplacementBackIsRefusedAndNotSilentlyIgnored() {
+    remarks(1);
+    test.revoke("pricer");
+    DecisionOrder order =
+        DecisionOrder.ofGroup("replace", "oops", NOTES)
+            .withInput(json("{\"fields\":{\"note\":\"x\"}}"));
+    long repair = requireNonNull(decide(inspector, order).repair());
+
+    assertThatThrownBy(() -> inspector.reopen(repair, "too hasty"))
+        .hasMessageContaining("A replacement cannot be taken back");
   }
 
   @Test
