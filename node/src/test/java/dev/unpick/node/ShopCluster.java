@@ -1,7 +1,8 @@
 package dev.unpick.node;
 
-import dev.unpick.client.Request;
+import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
@@ -58,18 +59,22 @@ final class ShopCluster implements AutoCloseable {
     return sockets.stream().map(ServerSocket::getLocalPort).toList();
   }
 
-  /** Returns once every group answers. */
+  /** Returns once every group has a leader and every replica is healthy. */
   ShopCluster start() throws IOException {
     for (var node : cluster.nodes()) {
       running.put(node.name(), Node.start(cluster, node.name(), Shop.SERVICES, () -> {}));
     }
     try (UnpickClient client = client()) {
-      String operator = token("admin", Role.OPERATOR);
-      client.operator(operator).list(Long.MAX_VALUE, 1).join();
-      for (String key : List.of("a", "d")) {
-        client.get(operator, Request.get("shop", "items", key)).join();
-      }
-      client.get(operator, Request.get("sales", "quotes", "a")).join();
+      Operator operator = client.operator(token("admin", Role.OPERATOR));
+      long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+      ClusterStatus status;
+      do {
+        status = operator.status().join();
+        if (System.nanoTime() - deadline > 0) {
+          throw new IllegalStateException("The cluster did not become healthy: " + status);
+        }
+      } while (!status.allLed()
+          || status.groups().stream().anyMatch(group -> !group.troubles().isEmpty()));
     }
     return this;
   }

@@ -2,16 +2,13 @@ package dev.unpick.node.config;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import dev.unpick.model.Json;
 import java.io.IOException;
@@ -45,7 +42,7 @@ public final class ClusterFile {
     } catch (NoSuchFileException e) {
       throw new IllegalArgumentException("There is no cluster file at " + file, e);
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(file + ": " + explain(e), e);
+      throw new IllegalArgumentException(file + ": " + Mistakes.explain(e), e);
     } catch (IOException | IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
@@ -61,27 +58,6 @@ public final class ClusterFile {
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
     mapper.setDefaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL));
     return mapper;
-  }
-
-  private static String explain(JsonProcessingException error) {
-    if (!(error instanceof JsonMappingException mapping)) {
-      return error.getOriginalMessage();
-    }
-    String path =
-        mapping.getPath().stream()
-            .map(
-                step ->
-                    step.getFieldName() == null
-                        ? "[" + step.getIndex() + "]"
-                        : "." + step.getFieldName())
-            .collect(joining())
-            .replaceFirst("^\\.", "");
-    if (error instanceof UnrecognizedPropertyException unknown) {
-      return "%s is not a setting. The settings there are: %s"
-          .formatted(
-              path, unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList());
-    }
-    return (path.isEmpty() ? "" : path + ": ") + error.getOriginalMessage();
   }
 
   private static Cluster resolve(Path file, Document document) {

@@ -90,7 +90,7 @@ class ClusterFileTest {
           """
           partitions: 2 | partitons: 2 | services[0].partitons is not a setting
           partitions: 2 | partitions: 0 | the partitions of orders must be from 1
-          partitions: 2 | partitions: two | services[0].partitions
+          partitions: 2 | partitions: two | services[0].partitions must be a whole number
           partitions: 2 | partitions: 2.5 | services[0].partitions
           partitions: 2 | placement: [[n1, n2, n9]] | n9, which is not a node
           partitions: 2 | placement: [[n1, n2, n2]] | 3 or 5 different nodes
@@ -104,7 +104,10 @@ class ClusterFileTest {
           port: 7100} | port: 7100}, {name: x, port: 7101} | n1 and x both have the port 7101
           port: 7100} | port: 7100}, {name: x, port: 8000, data: data/n1} | both have the data folder
           port: 7100 | port: 65533 | which does not exist
-          ', port: 7100' | '' | port
+          ', port: 7100' | '' | nodes[0].port is missing
+          '[{name: orders, partitions: 2}]' | orders | services must be a list
+          '{name: orders, partitions: 2}' | orders | services[0] must be settings
+          jars: [{path: lib/shop.jar, settings: {rate: 1.10, on: yes}}] | 'connectors: {m: {type: smpt}}' | connectors.m needs a type, one of
           name: shop | replicas: 3 | name
           name: shop | name: shop{}: [ | line 1
           """)
