@@ -150,7 +150,8 @@ final class Leader {
         }
         cluster.timeline().after(0, () -> onReply.accept(reply));
       }
-      case Output.Send send -> cluster.network().send(group.number(), send.group(), send.message());
+      case Output.Send send ->
+          cluster.network().sendFromMachine(group.number(), send.group(), send.message());
       case Output.Dispatch dispatch ->
           cluster.dispatch(
               group.number(),

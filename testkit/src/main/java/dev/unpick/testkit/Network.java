@@ -11,6 +11,12 @@ public final class Network {
     boolean covers(int from, int to);
   }
 
+  /** Sees each message that a machine sends. */
+  @FunctionalInterface
+  public interface Tap {
+    void sent(int from, int to, byte[] message);
+  }
+
   /** A stretch of the network that lets nothing through, until it is ended in one of two ways. */
   public final class Hold {
     private final Route route;
@@ -42,6 +48,8 @@ public final class Network {
   private final MemoryCluster cluster;
   private final List<Hold> holds = new ArrayList<>();
 
+  private Tap tap = (_, _, _) -> {};
+
   Network(MemoryCluster cluster) {
     this.cluster = cluster;
   }
@@ -53,7 +61,17 @@ public final class Network {
     return hold;
   }
 
-  void send(int from, int to, byte[] message) {
+  public void setTap(Tap next) {
+    tap = next;
+  }
+
+  void sendFromMachine(int from, int to, byte[] message) {
+    send(from, to, message);
+    tap.sent(from, to, message);
+  }
+
+  /** Sends a message as if a group had. */
+  public void send(int from, int to, byte[] message) {
     for (Hold hold : holds) {
       if (hold.route.covers(from, to)) {
         hold.held.add(() -> send(from, to, message));

@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.link.Envelope;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
@@ -16,6 +17,9 @@ interface Checker {
   record Exchange(int partition, Command command, long sentAt, Reply reply) {}
 
   default void answered(Exchange exchange) {}
+
+  /** A machine has sent a message, which may never arrive. */
+  default void sent(int from, int to, Envelope envelope) {}
 
   /** A batch has just been applied to a partition's store. */
   default void committed(int partition, Batch batch) {}

@@ -36,6 +36,7 @@ final class Faults {
     kinds.put(Feature.CLOCK_SKEW, this::skew);
     kinds.keySet().retainAll(features);
     menu.addAll(kinds.values());
+
     if (features.contains(Feature.CLOCK_SKEW)) {
       cluster.groups().forEach(this::skew);
     }
@@ -48,6 +49,10 @@ final class Faults {
 
   void stop() {
     stopped = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
   }
 
   int count() {

@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.link.Envelope;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.Catalog;
@@ -51,6 +52,7 @@ final class Simulation {
   private final Weather weather;
   private final FlakyReceivers receivers;
   private final Faults faults;
+  private final StrayHints strayHints;
   private final Rollout rollout;
   private final Repairs repairs;
   private final Replicas replicas;
@@ -69,6 +71,7 @@ final class Simulation {
     receivers =
         new FlakyReceivers(new Dice(seed, "world"), features, application, cluster.receivers());
     faults = new Faults(new Dice(seed, "faults"), features, cluster);
+    strayHints = new StrayHints(new Dice(seed, "hints"), cluster);
     rollout = new Rollout(new Dice(seed, "rollout"), application, cluster);
     repairs = new Repairs(cluster);
     replicas = new Replicas(application.catalog());
@@ -81,6 +84,7 @@ final class Simulation {
             new PublishedHistoryIsFinal(repairs),
             new RevokedAgentsAreBlocked(repairs),
             new LiveWritesContinue(repairs),
+            new CausesSortFirst(),
             replay,
             effects,
             new StatusesOnlyMoveForward(cluster, repairs),
@@ -92,6 +96,7 @@ final class Simulation {
     cluster.setConditions(weather);
     cluster.setReceiver(receivers);
     cluster.onCommit(this::committed);
+    cluster.network().setTap(this::sent);
   }
 
   static Set<Feature> featuresOf(long seed) {
@@ -107,6 +112,14 @@ final class Simulation {
         tiny ? dice.oneOf(1, 2, 8) : usual.cacheEntries(),
         dice.oneOf(1, 2, 8, usual.sliceSteps()),
         () -> handlerSteps++);
+  }
+
+  private void sent(int from, int to, byte[] message) {
+    Envelope envelope = Envelope.CODEC.decode(message);
+    checkers.forEach(checker -> checker.sent(from, to, envelope));
+    if (features.contains(Feature.STRAY_HINTS) && !faults.isStopped()) {
+      strayHints.imitate(from, to, envelope);
+    }
   }
 
   private void committed(int group, Batch batch) {
