@@ -1,6 +1,7 @@
 package dev.unpick.lab;
 
 import dev.unpick.lab.bench.BenchCommand;
+import dev.unpick.lab.faults.FaultsCommand;
 import dev.unpick.lab.postgres.PostgresCommand;
 import dev.unpick.lab.simulate.SimulateCommand;
 import picocli.CommandLine.Command;
@@ -9,5 +10,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "lab",
     description = "Benchmarks, fault runs and the simulator.",
-    subcommands = {BenchCommand.class, SimulateCommand.class, PostgresCommand.class})
+    subcommands = {
+      BenchCommand.class,
+      FaultsCommand.class,
+      SimulateCommand.class,
+      PostgresCommand.class
+    })
 public final class LabCommand {}

@@ -1,5 +1,6 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.core.outbox.Cause;
 import dev.unpick.examples.tidewell.Billing;
 import dev.unpick.examples.tidewell.Tidewell;
 import dev.unpick.lab.load.Acknowledgements;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Lets a cluster come to rest, stops it, and counts every way in which its result is wrong. */
 public final class Checker {
   /** The promises' own counts, which every run reports first. */
-  static final List<String> ERRORS =
+  public static final List<String> ERRORS =
       List.of(
           "wrong_cells",
           "changed_outside_closure",
@@ -58,11 +60,32 @@ public final class Checker {
   public void check(
       Acknowledgements acknowledgements, @Nullable PlantedFault fault, Figures figures)
       throws IOException {
+    var excuses = new Excuses();
+    Map<Cause, Long> decisions =
+        check(acknowledgements, fault, new OutsideAudit(), excuses, figures);
+    figures.error("needless_decisions", excuses.needless(decisions, bed.hasLostLeaders()));
+  }
+
+  /** For a run with many repairs, which judges the outside effects that await a person itself. */
+  public void checkAllButOutsideDecisions(
+      Acknowledgements acknowledgements, OutsideAudit outside, Figures figures) throws IOException {
+    var _ = check(acknowledgements, null, outside, new Excuses(), figures);
+  }
+
+  public List<RepairView> repairs() {
+    return repairs;
+  }
+
+  private Map<Cause, Long> check(
+      Acknowledgements acknowledgements,
+      @Nullable PlantedFault fault,
+      OutsideAudit outside,
+      Excuses excuses,
+      Figures figures)
+      throws IOException {
     try (var opened = new Stores(bed)) {
       List<Store> stores = fault == null ? opened.all() : fault.spoil(opened.all());
       terminal.progress("Replaying " + Words.count(opened.actionCount(), "action"));
-      var outside = new OutsideAudit();
-      var excuses = new Excuses();
       Report report =
           Oracle.of(bed.catalog(), stores, repairs).onEffect(outside.andThen(excuses)).check();
       terminal.progress("Checking acknowledgements, outside effects and the ledger");
@@ -72,8 +95,10 @@ public final class Checker {
       if (fault != null) {
         fault.spoilLog(received);
       }
-      report(outside.check(bed.catalog(), stores, repairs, received), excuses, figures);
+      OutsideAudit.Report effects = outside.check(bed.catalog(), stores, repairs, received);
+      report(effects, figures);
       figures.error("unreconciled_accounts", unreconciledAccounts(stores));
+      return effects.decisions();
     }
   }
 
@@ -94,14 +119,13 @@ public final class Checker {
         .put("acknowledged_writes", writes.acknowledged());
   }
 
-  private void report(OutsideAudit.Report report, Excuses excuses, Figures figures) {
+  private void report(OutsideAudit.Report report, Figures figures) {
     report.examples().forEach(terminal::warn);
     EffectCheck.Result receivers = report.receivers();
     figures
         .error("duplicate_effects", receivers.duplicates())
         .error("wrong_outside_effects", receivers.missing() + receivers.wrong() + report.pending())
         .error("unlisted_effects", report.unlisted())
-        .error("needless_decisions", excuses.needless(report.decisions(), bed.hasLostLeaders()))
         .put("outside_effects_received", receivers.received())
         .put("compensations_received", receivers.compensations());
   }

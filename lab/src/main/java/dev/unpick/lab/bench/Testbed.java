@@ -59,7 +59,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Testbed implements AutoCloseable {
   /** One parcel in ten has been collected, so that its booking can no longer be voided. */
-  static final Quirks QUIRKS = Quirks.NONE.refusingVoids(10);
+  public static final Quirks QUIRKS = Quirks.NONE.refusingVoids(10);
 
   private static final Duration TOKEN_LIFETIME = Duration.ofDays(1);
   private static final Duration OPERATOR_PATIENCE = Duration.ofHours(1);
@@ -313,7 +313,7 @@ Then replace the folders in %s with the hosts' own, and create the file %s\
     }
   }
 
-  private String operatorToken() {
+  public String operatorToken() {
     return minted.computeIfAbsent("night-operator", name -> mint(name, Role.OPERATOR));
   }
 

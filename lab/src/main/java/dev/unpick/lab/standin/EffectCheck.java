@@ -51,7 +51,7 @@ public final class EffectCheck {
   private final Set<String> excused;
   private final Map<String, Held> held = new HashMap<>();
   private final Set<String> keys = new HashSet<>();
-  private final Map<List<String>, String> lastCorrections = new HashMap<>();
+  private final Map<String, String> lastCorrections = new HashMap<>();
   private final List<String> examples = new ArrayList<>();
   private long compensations;
   private long duplicates;
@@ -139,7 +139,12 @@ public final class EffectCheck {
 
   /** A correction counts only if it says what the service would say about the right changes. */
   private void correct(EffectKind<?> kind, Received request) {
-    if (request.payload().equals(lastCorrections.put(request.amends(), request.payload()))) {
+    // By mail, not by list: a correction in between may have been merged with other mails.
+    boolean repeatsTheLast = true;
+    for (String key : request.amends()) {
+      repeatsTheLast &= request.payload().equals(lastCorrections.put(key, request.payload()));
+    }
+    if (repeatsTheLast) {
       duplicates += note("A correction was sent twice", request);
       return;
     }

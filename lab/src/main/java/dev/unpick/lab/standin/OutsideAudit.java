@@ -69,6 +69,11 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
     }
   }
 
+  /** Adds what stood after an earlier repair, for a run that could not be checked then. */
+  public void stoodEarlier(Map<EffectId, Run.Effect> effects) {
+    stages.add(effects);
+  }
+
   /** Notes that a person has settled an effect, so that its receiver may differ from history. */
   public void resolved(EffectId effect) {
     resolved.add(effect);

@@ -1,0 +1,71 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.client.Operator;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.model.api.RepairView;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** The repairs as the operator last saw them. One thread updates it, and any may read. */
+final class Board {
+  private static final int PAGE = 10;
+
+  private final Operator operator;
+  private final Logbook logbook;
+  private final NavigableMap<Long, RepairView> repairs = new ConcurrentSkipListMap<>();
+
+  Board(Operator operator, Logbook logbook) {
+    this.operator = operator;
+    this.logbook = logbook;
+  }
+
+  /** Reads back to the oldest repair that was open, or to the newest that was known. */
+  void refresh() {
+    long oldest =
+        open().stream()
+            .mapToLong(RepairView::id)
+            .min()
+            .orElse(repairs.isEmpty() ? 0 : repairs.lastKey());
+    List<RepairView> page = UnpickClient.await(operator.list(Long.MAX_VALUE, PAGE));
+    page.forEach(this::update);
+    while (!page.isEmpty() && page.getLast().id() > oldest) {
+      page = UnpickClient.await(operator.list(page.getLast().id(), PAGE));
+      page.forEach(this::update);
+    }
+  }
+
+  void update(RepairView repair) {
+    RepairView earlier = repairs.put(repair.id(), repair);
+    if (earlier == null || Stage.of(earlier) != Stage.of(repair)) {
+      logbook.note("Repair " + repair.id() + " is " + Stage.of(repair));
+    }
+    if (earlier != null && hasEnded(earlier) && earlier.state() != repair.state()) {
+      logbook.violation(
+          Violation.LOST_ORDERS,
+          "Repair %s was %s, and is %s".formatted(repair.id(), earlier.state(), repair.state()));
+    }
+  }
+
+  Optional<RepairView> find(long id) {
+    return Optional.ofNullable(repairs.get(id));
+  }
+
+  List<RepairView> open() {
+    return repairs.values().stream().filter(repair -> Stage.of(repair) != Stage.QUIET).toList();
+  }
+
+  Optional<RepairView> anyIn(Stage stage) {
+    return open().stream().filter(repair -> Stage.of(repair) == stage).findFirst();
+  }
+
+  /** Those whose listings can still change. */
+  List<Long> moving() {
+    return open().stream().filter(repair -> repair.order() > 0).map(RepairView::id).toList();
+  }
+
+  static boolean hasEnded(RepairView repair) {
+    return repair.state() == RepairView.State.DONE || repair.state() == RepairView.State.DISCARDED;
+  }
+}

@@ -1,0 +1,224 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.client.Operator;
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.lab.bench.Testbed;
+import dev.unpick.lab.load.Span;
+import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Paging;
+import dev.unpick.terminal.RepairText;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator who never lets the cluster rest. They revoke and reinstate the pricing agent, revoke
+ * handfuls of other agents, approve, limit and discard plans, and decide, with several repairs
+ * open.
+ */
+final class Commander {
+  private static final int MOST_UNFINISHED = 3;
+  private static final int AGENTS_AT_ONCE = 25;
+  private static final int MOST_DECISIONS_AT_ONCE = 200;
+  private static final Duration THINKING = Duration.ofMillis(700);
+
+  private final Operator operator;
+  private final Inspector inspector;
+  private final Board board;
+  private final Witness witness;
+  private final Logbook logbook;
+  private final RandomGenerator random;
+  private final String since;
+  private final Map<String, Long> acknowledged = new HashMap<>();
+  private final Map<Long, List<String>> blocking = new HashMap<>();
+  private long pricingRepair;
+  private boolean pricingIsRevoked;
+  private long nextOrderMicros;
+  private int orders;
+
+  Commander(
+      Testbed bed, Board board, Witness witness, Logbook logbook, long seed, long sinceMicros) {
+    this.operator = bed.operator();
+    this.inspector = bed.inspector();
+    this.board = board;
+    this.witness = witness;
+    this.logbook = logbook;
+    this.random = new SplittableRandom(seed);
+    this.since = Instant.EPOCH.plus(sinceMicros, ChronoUnit.MICROS).toString();
+  }
+
+  /** Looks at the repairs, and perhaps gives an order. */
+  void work(boolean mayReinstate) {
+    tolerating(
+        () -> {
+          board.refresh();
+          noteBlocks();
+          if (Span.nowMicros() >= nextOrderMicros) {
+            nextOrderMicros = Span.starting(Span.nowMicros(), THINKING).toMicros();
+            board.anyIn(Stage.PLANNED).ifPresent(this::review);
+            if (board.open().stream().filter(one -> !Board.hasEnded(one)).count()
+                < MOST_UNFINISHED) {
+              order(mayReinstate);
+            }
+          }
+        });
+  }
+
+  /** Starts nothing new and approves what waits. Returns whether every repair has settled. */
+  boolean windDown() {
+    return tolerating(
+            () -> {
+              board.refresh();
+              board.anyIn(Stage.PLANNED).ifPresent(plan -> apply(plan, null));
+            })
+        && board.open().isEmpty();
+  }
+
+  /** Each acknowledged order must be on the record of the repair that its answer named, alone. */
+  void audit(List<RepairView> repairs) {
+    var recorded = new HashMap<String, Set<Long>>();
+    for (RepairView repair : repairs) {
+      repair
+          .orders()
+          .forEach(
+              one -> recorded.computeIfAbsent(one.reason(), _ -> new TreeSet<>()).add(repair.id()));
+    }
+    acknowledged.forEach(
+        (reason, repair) -> {
+          if (!Set.of(repair).equals(recorded.get(reason))) {
+            logbook.violation(
+                Violation.LOST_ORDERS,
+                "%s went to repair %s, and is in %s"
+                    .formatted(reason, repair, recorded.get(reason)));
+          }
+        });
+  }
+
+  private void order(boolean mayReinstate) {
+    boolean pricingRests = board.find(pricingRepair).map(Board::hasEnded).orElse(true);
+    int dice = random.nextInt(10);
+    if (pricingRests && !pricingIsRevoked) {
+      var target = new Orders.Target(Firm.PRICING_AGENT, since, null);
+      pricingRepair = revoke("Revoke the pricing agent", List.of(target));
+      pricingIsRevoked = true;
+    } else if (pricingRests && mayReinstate && dice < 2) {
+      // If the answer is lost, a second revocation is right whether or not this was carried out.
+      pricingIsRevoked = false;
+      pricingRepair =
+          give(
+              "Reinstate the pricing agent",
+              reason -> operator.reinstate(Firm.PRICING_AGENT, reason, random.nextBoolean()));
+    } else if (dice < 5) {
+      List<String> agents =
+          Stream.generate(() -> Firm.agent(new SplittableRandom(random.nextLong())))
+              .limit(AGENTS_AT_ONCE)
+              .distinct()
+              .toList();
+      var targets = agents.stream().map(agent -> new Orders.Target(agent, since, null)).toList();
+      blocking.put(revoke("Revoke other agents", targets), agents);
+    } else if (dice < 8) {
+      decide(null);
+    }
+  }
+
+  private long revoke(String what, List<Orders.Target> targets) {
+    return give(
+        what, reason -> operator.revoke(new Orders.Revoke(targets, reason, random.nextBoolean())));
+  }
+
+  private void review(RepairView plan) {
+    int dice = random.nextInt(10);
+    if (plan.state() != RepairView.State.PLANNED || dice > 2) {
+      apply(plan, null);
+    } else if (dice == 0 && plan.id() != pricingRepair) {
+      give("Discard " + plan.id(), reason -> operator.discard(plan.id(), reason));
+    } else if (dice == 1) {
+      decide(plan.id());
+    } else {
+      apply(plan, RepairText.sum(plan, Tally::outsideCount));
+    }
+  }
+
+  private void apply(RepairView plan, @Nullable Long limit) {
+    give("Apply " + plan.id(), reason -> operator.apply(plan.id(), reason, limit));
+  }
+
+  /** Of the outside effects only the late ones are settled, since sending them excuses nothing. */
+  private void decide(@Nullable Long plan) {
+    List<DecisionGroup> groups =
+        inspector.decisionGroups(new DecisionFilter(plan, null, null)).stream()
+            .filter(group -> !group.outside() || group.cause().equals("late"))
+            .toList();
+    if (groups.isEmpty()) {
+      return;
+    }
+    DecisionGroup group = Loops.pick(groups, random);
+    Paging some = Paging.first(1 + random.nextInt(MOST_DECISIONS_AT_ONCE));
+    List<String> ids =
+        inspector.decisions(new DecisionFilter(plan, group.id(), null), some).items().stream()
+            .map(Decision::id)
+            .toList();
+    if (!ids.isEmpty()) {
+      String choice = group.outside() ? "send" : random.nextBoolean() ? "keep" : "undo";
+      String reason = announce(choice + " " + ids.size() + " of " + group.id());
+      Long repair = inspector.decide(DecisionOrder.of(choice, reason, ids).onPlan(plan)).repair();
+      if (repair != null) {
+        acknowledged.put(reason, repair);
+      }
+    }
+  }
+
+  private long give(String what, Function<String, CompletableFuture<RepairView>> order) {
+    String reason = announce(what);
+    RepairView repair = UnpickClient.await(order.apply(reason));
+    acknowledged.put(reason, repair.id());
+    board.update(repair);
+    return repair.id();
+  }
+
+  private String announce(String what) {
+    String reason = "Order " + ++orders + ": " + what;
+    logbook.note(reason);
+    return reason;
+  }
+
+  private void noteBlocks() {
+    for (long id : List.copyOf(blocking.keySet())) {
+      if (board.find(id).orElseThrow().blockedMicros() != 0) {
+        witness.noteBlocked(Objects.requireNonNull(blocking.remove(id)));
+      }
+    }
+  }
+
+  /** An order may find its group down, or be overtaken by another repair. */
+  private boolean tolerating(Runnable work) {
+    try {
+      work.run();
+      return true;
+    } catch (RefusedException refusal) {
+      logbook.note("The operator was refused: " + refusal.refusal());
+      return false;
+    }
+  }
+}

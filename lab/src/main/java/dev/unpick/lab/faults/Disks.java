@@ -1,0 +1,69 @@
+package dev.unpick.lab.faults;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+
+/** What can happen to the files of a node. */
+final class Disks {
+  private static final int MOST_SPOILED_BYTES = 64;
+
+  private Disks() {}
+
+  /** Loading links the replicas to the same files, so that damage to one would hit them all. */
+  static void unlink(Path data) throws IOException {
+    Path copy = copy(data);
+    restore(data, copy);
+  }
+
+  /** Copies a stopped node's folder beside itself. */
+  static Path copy(Path data) throws IOException {
+    Path copy = Files.createDirectories(data.resolveSibling(data.getFileName() + ".copy"));
+    PathUtils.copyDirectory(data, copy);
+    return copy;
+  }
+
+  static void restore(Path data, Path copy) throws IOException {
+    PathUtils.deleteDirectory(data);
+    Files.move(copy, data);
+  }
+
+  /** Inverts some bytes of one of a stopped replica's files, cuts it short, or deletes it. */
+  static String corrupt(Path replica, RandomGenerator random) throws IOException {
+    List<Path> files;
+    try (Stream<Path> all = Files.walk(replica)) {
+      files =
+          all.filter(Files::isRegularFile)
+              .filter(file -> file.toFile().length() > 0 && !file.toString().contains(".scratch"))
+              .sorted()
+              .toList();
+    }
+    Path victim = Loops.pick(files, random);
+    long offset = random.nextLong(Files.size(victim));
+    int dice = random.nextInt(6);
+    if (dice == 0) {
+      Files.delete(victim);
+      return "Deleted " + victim;
+    }
+    try (var file = new RandomAccessFile(victim.toFile(), "rw")) {
+      if (dice == 1) {
+        file.setLength(offset);
+        return "Cut " + victim + " at " + offset;
+      }
+      var bytes = new byte[1 + random.nextInt(MOST_SPOILED_BYTES)];
+      file.seek(offset);
+      int count = file.read(bytes);
+      for (int index = 0; index < count; index++) {
+        bytes[index] = (byte) ~bytes[index];
+      }
+      file.seek(offset);
+      file.write(bytes, 0, count);
+      return "Inverted " + count + " bytes of " + victim + " at " + offset;
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.unpick.lab.faults;
+
+import java.io.IOException;
+import java.util.Locale;
+
+/** The faults, and how often each is drawn. {@link Strike} carries them out. */
+enum Fault {
+  KILL(10, Reach.REPLICA, Strike::kill),
+  PAUSE(5, Reach.REPLICA, Strike::pause),
+  RESTART(3, Reach.REPLICA, Strike::restart),
+  REBOOT(2, Reach.REPLICA, Strike::reboot),
+  PARTITION(5, Reach.REPLICA, Strike::partition),
+  ONE_WAY_PARTITION(4, Reach.REPLICA, Strike::partitionOneWay),
+  BROKEN_LINK(2, Reach.REPLICA, Strike::breakOneLink),
+  WIPED_DISK(2, Reach.REPLICA, Strike::wipe),
+  OLD_DISK(3, Reach.MAJORITY, Strike::rollBack),
+  CORRUPT_FILE(3, Reach.REPLICA, Strike::corrupt),
+  FULL_DISK(3, Reach.REPLICA, Strike::fillDisk),
+  CLOCK_JUMP(2, Reach.REPLICA, Strike::jumpClock),
+  SERVICE_DOWN(2, Reach.MAJORITY, Strike::takeServiceDown),
+  REBOOT_ALL(1, Reach.MAJORITY, Strike::rebootAll),
+  DELAY_AND_LOSS(2, Reach.WEATHER, Strike::degradeLinks),
+  SLOW_DISK(2, Reach.WEATHER, Strike::slowDisk),
+  CLOCK_SKEW(1, Reach.WEATHER, Strike::skewClock);
+
+  /** What a fault takes away. */
+  enum Reach {
+    /** One replica of its groups, which must go on taking writes. */
+    REPLICA,
+    /** More than that, for a while. No more than one replica ever loses data. */
+    MAJORITY,
+    /** Only speed or the right time, so it can come on top of any other fault. */
+    WEATHER
+  }
+
+  /** Does the damage, waits, and ends what will not end by itself. */
+  @FunctionalInterface
+  interface Course {
+    void run(Strike strike) throws IOException;
+  }
+
+  final int weight;
+  final Reach reach;
+
+  @SuppressWarnings("ImmutableEnumChecker") // A reference to a method.
+  final Course course;
+
+  Fault(int weight, Reach reach, Course course) {
+    this.weight = weight;
+    this.reach = reach;
+    this.course = course;
+  }
+
+  boolean needsShim() {
+    return this == FULL_DISK || this == CLOCK_JUMP || this == SLOW_DISK || this == CLOCK_SKEW;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,66 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.lab.bench.Shape;
+import dev.unpick.lab.bench.SiteOptions;
+import dev.unpick.terminal.CommandFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What a fault run can be told. */
+final class FaultOptions {
+  private static final double MAX_MINUTES = 600;
+  private static final int MAX_RATE = 1_000_000;
+  private static final double MAX_SCALE = 100;
+
+  @Option(
+      names = "--minutes",
+      paramLabel = "N",
+      description = "For how long faults come. Default: ${DEFAULT-VALUE}.")
+  double minutes = 2;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
+  long seed = ThreadLocalRandom.current().nextLong(1L << 48);
+
+  @Option(
+      names = "--shape",
+      description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  Shape shape = Shape.COMPACT;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Live writes a second. Default: ${DEFAULT-VALUE}.")
+  int rate = 2000;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "The damage, as a share of the bad night's. Default: ${DEFAULT-VALUE}.")
+  double scale = 0.05;
+
+  @Option(
+      names = "--only",
+      paramLabel = "FAULT",
+      split = ",",
+      description = "Draw only from these: ${COMPLETION-CANDIDATES}.")
+  List<Fault> faults = List.of(Fault.values());
+
+  @Mixin SiteOptions site = new SiteOptions();
+
+  void validate() {
+    if (!(minutes > 0 && minutes <= MAX_MINUTES)) {
+      throw new CommandFailure("--minutes must be above 0 and at most " + MAX_MINUTES + ".");
+    } else if (rate < 1 || rate > MAX_RATE) {
+      throw new CommandFailure("--rate must be from 1 to " + MAX_RATE + ".");
+    } else if (!(scale > 0 && scale <= MAX_SCALE)) {
+      throw new CommandFailure("--scale must be above 0 and at most " + MAX_SCALE + ".");
+    }
+  }
+
+  Duration length() {
+    return Duration.ofMillis(Math.round(minutes * 60_000));
+  }
+}

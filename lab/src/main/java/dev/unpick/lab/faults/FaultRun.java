@@ -1,0 +1,271 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.lab.bench.Checker;
+import dev.unpick.lab.bench.Figures;
+import dev.unpick.lab.bench.NightWorkload;
+import dev.unpick.lab.bench.RepairClock;
+import dev.unpick.lab.bench.Stores;
+import dev.unpick.lab.bench.Testbed;
+import dev.unpick.lab.load.Acknowledgements;
+import dev.unpick.lab.load.ClientGateway;
+import dev.unpick.lab.load.Latencies;
+import dev.unpick.lab.load.LoadGenerator;
+import dev.unpick.lab.load.Schedule;
+import dev.unpick.lab.load.Span;
+import dev.unpick.lab.standin.OutsideAudit;
+import dev.unpick.lab.tidewell.Everyday;
+import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.local.StartCache;
+import dev.unpick.terminal.RepairText;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run on a loaded testbed: traffic, repairs and faults together, then calm, then the checks.
+ */
+final class FaultRun implements AutoCloseable {
+  private static final Duration LEAD_IN = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration SETTLING_PATIENCE = Duration.ofMinutes(5);
+
+  /** For calls between services to run out, and for followers to apply them. */
+  private static final Duration CALM = Duration.ofSeconds(5);
+
+  /** The pricing agent is not reinstated after this share of the run, so most end revoked. */
+  private static final double REINSTATING_SHARE = 0.75;
+
+  private static final int WRITES_PER_THREAD = 15_000;
+
+  private final FaultOptions options;
+  private final Testbed bed;
+  private final NightWorkload workload;
+  private final Terminal terminal;
+  private final Figures figures = new Figures();
+  private final Logbook logbook;
+  private final NodeApi api;
+  private final Health health;
+  private final @Nullable Machines machines;
+  private final Acknowledgements acknowledgements = new Acknowledgements("live");
+  private final Loops striking = new Loops();
+  private final Loops ordering = new Loops();
+  private final Loops watching = new Loops();
+
+  FaultRun(FaultOptions options, Testbed bed, NightWorkload workload, Terminal terminal)
+      throws IOException, InterruptedException {
+    this.options = options;
+    this.bed = bed;
+    this.workload = workload;
+    this.terminal = terminal;
+    logbook =
+        new Logbook(Files.newBufferedWriter(bed.folder().resolve("logbook.txt")), terminal::warn);
+    api = new NodeApi(bed.cluster());
+    health = new Health(api, bed.operatorToken(), logbook);
+    machines = options.site.isElsewhere() ? null : new Machines(bed, logbook);
+    Checker.ERRORS.forEach(name -> figures.error(name, 0));
+  }
+
+  Figures run() throws IOException {
+    startNodes();
+    try (ClientGateway gateway = bed.gateway(threads())) {
+      var witness = new Witness(gateway, logbook);
+      if (storm(witness)) {
+        figures.put("longest_refusal_ms", gateway.longestRefusalMillis());
+        checkStores(witness);
+      } else {
+        terminal.warn("The cluster never came to rest, so its stores were not checked.");
+      }
+    }
+    logbook.report(figures);
+    return figures;
+  }
+
+  @Override
+  public void close() throws IOException {
+    List.of(striking, ordering, watching).forEach(Loops::abandon);
+    try (logbook;
+        api;
+        machines) {
+      logbook.note("The run is over");
+    }
+  }
+
+  private void startNodes() throws IOException {
+    if (machines == null) {
+      bed.start(terminal);
+    } else {
+      if (!machines.hasShim()) {
+        terminal.warn("Clock faults, slow disks and full disks need Linux and cc: none will run.");
+      }
+      StartCache.prepare(terminal::progress);
+      for (NodeSpec node : bed.cluster().nodes()) {
+        Disks.unlink(node.data());
+        machines.start(node);
+      }
+      bed.nodes().awaitReady(terminal::progress);
+      watching.start(Duration.ofSeconds(1), machines::supervise);
+    }
+    health.awaitWhole(bed.cluster().groups());
+  }
+
+  /** Returns whether the cluster came to rest afterwards. */
+  private boolean storm(Witness witness) {
+    var random = new SplittableRandom(options.seed);
+    var board = new Board(bed.operator(), logbook);
+    var commander =
+        new Commander(bed, board, witness, logbook, random.nextLong(), workload.sinceMicros());
+    var listings = new Listings(bed.inspector(), bed.catalog(), logbook, random.split());
+    var probes = new Probes(bed, api, health, logbook);
+    probes.start(watching, machines != null);
+    LoadGenerator load = startLoad(witness);
+    try {
+      Loops.sleep(LEAD_IN);
+      Span span = Span.starting(Span.nowMicros(), options.length());
+      long lastReinstatement = span.fromMicros() + (long) (span.micros() * REINSTATING_SHARE);
+      ordering.start(POLL, () -> commander.work(Span.nowMicros() < lastReinstatement));
+      watching.start(POLL.multipliedBy(2), () -> listings.poll(board.moving()));
+      strike(board, span, random.split());
+      ordering.stop();
+      // Repairs must end under traffic, and again once that has stopped.
+      if (logbook.count(Violation.HANGS) > 0 || !settle(commander, board)) {
+        return false;
+      }
+      load.close();
+      reportLoad(load, span);
+    } finally {
+      load.abandon();
+    }
+    watching.stop();
+    Loops.sleep(CALM);
+    if (!settle(commander, board)) {
+      return false;
+    }
+    terminal.progress("Reading the listings");
+    probes.report(figures);
+    listings.finish(figures);
+    List<RepairView> repairs = bed.repairs();
+    commander.audit(repairs);
+    reportRepairs(repairs);
+    OutsideHistory.judgeDecisions(bed.inspector(), logbook);
+    return true;
+  }
+
+  private LoadGenerator startLoad(Witness witness) {
+    Firm.principals().parallelStream().forEach(bed::token);
+    long now = Span.nowMicros();
+    Schedule schedule =
+        Schedule.all(
+            new Everyday(workload.firm(), "live").live(options.rate, now),
+            workload.onDamage(options.rate, now).onDamage());
+    return new LoadGenerator(witness, acknowledgements).start(schedule, now, threads());
+  }
+
+  /** Lets the span pass, with faults unless they come from outside, and waits for the recovery. */
+  private void strike(Board board, Span span, SplittableRandom random) {
+    Nemesis nemesis =
+        machines == null
+            ? null
+            : new Nemesis(bed.cluster(), machines, health, board, logbook, span);
+    if (nemesis == null) {
+      terminal.say("Cause faults now, for " + options.minutes + " minutes. Then end them all.");
+    } else {
+      nemesis.start(striking, options.faults, random);
+    }
+    while (Span.nowMicros() < span.toMicros()
+        && logbook.count(Violation.HANGS) == 0
+        && Stream.of(striking, ordering, watching).noneMatch(Loops::hasFailed)) {
+      terminal.progress(
+          "%s s of faults, %s acknowledged"
+              .formatted(
+                  Math.round(Span.since(span.fromMicros()).seconds()),
+                  Words.count(acknowledgements.count(), "write")));
+      Loops.sleep(Duration.ofSeconds(1));
+    }
+    striking.stop();
+    if (nemesis != null) {
+      nemesis.report(figures);
+    }
+    if (logbook.count(Violation.HANGS) == 0) {
+      health.awaitWhole(bed.cluster().groups());
+    }
+  }
+
+  private boolean settle(Commander commander, Board board) {
+    terminal.progress("Waiting for the last repairs");
+    boolean settled = Loops.await(commander::windDown, SETTLING_PATIENCE);
+    if (!settled) {
+      logbook.violation(
+          Violation.HANGS,
+          "Not settled: "
+              + board.open().stream()
+                  .map(repair -> repair.id() + " " + RepairText.progress(repair))
+                  .toList());
+    }
+    return settled;
+  }
+
+  private void checkStores(Witness witness) throws IOException {
+    var checker = new Checker(bed, terminal);
+    var outside = new OutsideAudit();
+    try (var stores = new Stores(bed)) {
+      witness.audit(stores.all());
+      OutsideHistory.stages(stores.all(), checker.repairs()).forEach(outside::stoodEarlier);
+    }
+    checker.checkAllButOutsideDecisions(acknowledgements, outside, figures);
+    terminal.progress("Comparing the replicas");
+    Replicas.compare(bed, logbook);
+  }
+
+  private void reportLoad(LoadGenerator load, Span span) {
+    Latencies latencies = load.latencies();
+    figures
+        .put("live_rate", latencies.writesPerSecond(span))
+        .put(
+            "live_p99_ms_before",
+            latencies.percentileMillis(Span.ending(span.fromMicros(), LEAD_IN), 99))
+        .put("live_p99_ms_during", latencies.percentileMillis(span, 99))
+        .put("live_refusals", load.refusals());
+  }
+
+  /** The times are the longest of any repair, by the coordinator's clock. */
+  private void reportRepairs(List<RepairView> all) {
+    List<RepairView> done = all.stream().filter(RepairClock::isDone).toList();
+    figures
+        .put("repairs", done.size())
+        .put("repair_s", longest(done, RepairView::doneMicros))
+        .put("blocked_s", longest(done, RepairView::blockedMicros))
+        .put("actions_repaired", sum(done, Tally::actionCount))
+        .put("executions", sum(done, Tally::executions))
+        .put(
+            "decisions",
+            bed.inspector().decisionGroups(DecisionFilter.OPEN).stream()
+                .mapToLong(DecisionGroup::count)
+                .sum());
+  }
+
+  private static double longest(List<RepairView> repairs, ToLongFunction<RepairView> end) {
+    return repairs.stream()
+        .mapToDouble(repair -> new Span(repair.createdMicros(), end.applyAsLong(repair)).seconds())
+        .reduce(0, Math::max);
+  }
+
+  private static long sum(List<RepairView> repairs, ToLongFunction<Tally> count) {
+    return repairs.stream().mapToLong(repair -> RepairText.sum(repair, count)).sum();
+  }
+
+  private int threads() {
+    return Math.ceilDiv(options.rate, WRITES_PER_THREAD);
+  }
+}

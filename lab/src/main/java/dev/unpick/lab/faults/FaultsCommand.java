@@ -1,0 +1,65 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.lab.bench.Figures;
+import dev.unpick.lab.bench.Layout;
+import dev.unpick.lab.bench.NightWorkload;
+import dev.unpick.lab.bench.Stores;
+import dev.unpick.lab.bench.Testbed;
+import dev.unpick.lab.load.Span;
+import dev.unpick.lab.tidewell.BadNight;
+import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.store.Store;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TerminalCommand;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code unpick lab faults}. */
+@Command(
+    name = "faults",
+    description = "Breaks a cluster under load while it repairs, and checks every promise.")
+public final class FaultsCommand extends TerminalCommand {
+  @Mixin private FaultOptions options = new FaultOptions();
+
+  @Override
+  protected Object run(Terminal terminal) throws IOException, InterruptedException {
+    options.validate();
+    terminal.say("Shape " + options.shape + ", seed " + options.seed);
+    Firm.Size size = options.scale < 0.5 ? Firm.Size.SMALL : Firm.Size.FULL;
+    var firm = new Firm(options.shape.regions(), size, options.seed);
+    var workload =
+        new NightWorkload(firm, BadNight.scaled(firm, options.scale), 0, Span.nowMicros());
+    try (var bed = new Testbed(Layout.tidewell(options.shape, null), options.site)) {
+      boolean right = false;
+      try {
+        Figures figures = run(bed, workload, terminal);
+        right = figures.exitCode() == 0;
+        terminal.say(figures.lines());
+        terminal.say(right ? "The run is right." : "The run is WRONG.");
+        return figures;
+      } finally {
+        if (!right) {
+          bed.keepForInspection();
+          terminal.warn("The logbook, the logs and the stores are in " + bed.folder());
+        }
+      }
+    }
+  }
+
+  private Figures run(Testbed bed, NightWorkload workload, Terminal terminal)
+      throws IOException, InterruptedException {
+    bed.load(workload.history(), false, terminal::progress);
+    long history;
+    try (var stores = new Stores(bed)) {
+      history = stores.all().stream().mapToLong(Store::recordCount).sum();
+    }
+    try (var run = new FaultRun(options, bed, workload, terminal)) {
+      return run.run()
+          .put("history_actions", history)
+          .put("processes", bed.cluster().nodes().size())
+          .put("shape", options.shape.toString())
+          .put("seed", options.seed);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.lab.load.Span;
+import dev.unpick.model.Json;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.replica.ReplicaStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/** What the replicas say of themselves, and which groups a fault has left without a majority. */
+final class Health {
+  private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(3);
+
+  private final NodeApi api;
+  private final String token;
+  private final Logbook logbook;
+  private final Map<Integer, Long> outageEndMicros = new ConcurrentHashMap<>();
+
+  Health(NodeApi api, String token, Logbook logbook) {
+    this.api = api;
+    this.token = token;
+    this.logbook = logbook;
+  }
+
+  /** The replica that claims to lead, or else the first. */
+  NodeSpec leaderOf(GroupSpec group) {
+    return group.replicas().stream()
+        .filter(node -> status(node, group).map(Health::leads).orElse(false))
+        .findFirst()
+        .orElse(group.replicas().getFirst());
+  }
+
+  boolean answers(NodeSpec node) {
+    return api.get(node, "/v1/node", token).isOk();
+  }
+
+  /** Waits until each group has a leader and only healthy replicas. If not, that is a hang. */
+  boolean awaitWhole(List<GroupSpec> groups) {
+    var waiting = new ArrayList<>(groups);
+    BooleanSupplier allWhole =
+        () -> {
+          waiting.removeIf(this::isWhole);
+          return waiting.isEmpty();
+        };
+    if (!Loops.await(allWhole, RECOVERY_PATIENCE)) {
+      waiting.forEach(
+          group ->
+              logbook.violation(
+                  Violation.HANGS, group.name() + " has not recovered: " + statuses(group)));
+    }
+    return waiting.isEmpty();
+  }
+
+  void beginOutage(List<GroupSpec> groups) {
+    groups.forEach(group -> outageEndMicros.put(group.number(), Long.MAX_VALUE));
+  }
+
+  void endOutage(List<GroupSpec> groups) {
+    groups.forEach(
+        group -> outageEndMicros.replace(group.number(), Long.MAX_VALUE, Span.nowMicros()));
+  }
+
+  /** Since when a group has owed its clients an answer. In an outage, that is in the future. */
+  long availableSinceMicros(GroupSpec group) {
+    return outageEndMicros.getOrDefault(group.number(), 0L);
+  }
+
+  private boolean isWhole(GroupSpec group) {
+    List<ReplicaStatus> replicas = statuses(group);
+    return replicas.size() == group.replicas().size()
+        && replicas.stream().allMatch(replica -> replica.healthy() && replica.leader() != null)
+        && replicas.stream().anyMatch(Health::leads);
+  }
+
+  private List<ReplicaStatus> statuses(GroupSpec group) {
+    return group.replicas().stream().flatMap(node -> status(node, group).stream()).toList();
+  }
+
+  private Optional<ReplicaStatus> status(NodeSpec node, GroupSpec group) {
+    return api.get(node, "/v1/node", token)
+        .body()
+        .path("replicas")
+        .valueStream()
+        .map(replica -> Json.MAPPER.convertValue(replica, ReplicaStatus.class))
+        .filter(replica -> replica.group() == group.number())
+        .findFirst();
+  }
+
+  private static boolean leads(ReplicaStatus replica) {
+    return replica.state() == ReplicaStatus.State.LEADER;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.lab.bench.Testbed;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.local.LocalCluster;
+import dev.unpick.node.local.LocalNode;
+import dev.unpick.node.replica.GroupsConfig;
+import dev.unpick.replication.disk.Mark;
+import dev.unpick.replication.jraft.JraftReplication;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes' processes on this machine, started behind the proxies and with the shim. */
+final class Machines implements AutoCloseable {
+  private final LocalCluster nodes;
+  private final Logbook logbook;
+  private final Network network;
+  private final @Nullable Shim shim;
+  private final Set<NodeSpec> running = ConcurrentHashMap.newKeySet();
+
+  Machines(Testbed bed, Logbook logbook) throws IOException, InterruptedException {
+    this.nodes = bed.nodes();
+    this.logbook = logbook;
+    this.network = new Network(bed.cluster());
+    this.shim = Shim.compile(bed.folder().resolve("shim")).orElse(null);
+  }
+
+  Network network() {
+    return network;
+  }
+
+  boolean hasShim() {
+    return shim != null;
+  }
+
+  void set(NodeSpec node, Shim.Setting setting, long value) throws IOException {
+    Objects.requireNonNull(shim).set(node, setting, value);
+  }
+
+  void start(NodeSpec node) {
+    process(node)
+        .start(
+            builder -> {
+              String file = nodes.cluster().file().toString();
+              List<String> command = builder.command();
+              command.set(command.lastIndexOf(file), network.clusterFileOf(node).toString());
+              if (shim != null) {
+                shim.preload(node, builder);
+              }
+            });
+    running.add(node);
+  }
+
+  void kill(NodeSpec node) {
+    release(node).kill();
+  }
+
+  void stop(NodeSpec node) {
+    release(node).stop();
+  }
+
+  /** Kills a node and forgets its memory-backed files, as the loss of its machine would. */
+  void powerOff(NodeSpec node) throws IOException {
+    kill(node);
+    for (GroupSpec group : nodes.cluster().groupsOn(node)) {
+      Path raft = GroupsConfig.replicaFolder(node.data(), group.number()).resolve("raft");
+      new Mark(JraftReplication.defaultMarks(), raft).erase();
+    }
+  }
+
+  LocalNode process(NodeSpec node) {
+    return nodes.node(node.name());
+  }
+
+  /** Reports each node that has ended by itself, and starts it as a supervisor would. */
+  synchronized void supervise() {
+    for (NodeSpec node : running) {
+      if (!process(node).isRunning()) {
+        logbook.violation(Violation.UNEXPECTED_EXITS, "See " + process(node).log());
+        start(node);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (NodeSpec node : nodes.cluster().nodes()) {
+      powerOff(node);
+    }
+    network.close();
+  }
+
+  private synchronized LocalNode release(NodeSpec node) {
+    running.remove(node);
+    return process(node);
+  }
+}

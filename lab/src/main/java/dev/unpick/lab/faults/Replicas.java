@@ -1,0 +1,63 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.lab.bench.Testbed;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.storage.DiskStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.CRC32C;
+
+/** Compares the stores of a cluster that was stopped at rest. */
+final class Replicas {
+  private static final int PAGE = 4096;
+
+  /** Leaves out the clock and the links, which move even at rest. */
+  private record Digest(long actions, long history, long rows, long revisions, long repairs) {}
+
+  private Replicas() {}
+
+  static void compare(Testbed bed, Logbook logbook) {
+    bed.cluster().groups().parallelStream()
+        .forEach(
+            group -> {
+              List<Digest> digests =
+                  bed.storeFolders(group).stream().map(Replicas::digest).toList();
+              if (Set.copyOf(digests).size() > 1) {
+                logbook.violation(
+                    Violation.DIVERGED_REPLICAS,
+                    group.name() + " on " + group.nodeNames() + ": " + digests);
+              }
+            });
+  }
+
+  private static Digest digest(Path folder) {
+    try (DiskStore store = DiskStore.openReadOnly(folder)) {
+      var history = new CRC32C();
+      List<byte[]> page = store.records(0, PAGE);
+      while (!page.isEmpty()) {
+        page.forEach(history::update);
+        page = store.records(HistoryCodec.ACTION.decode(page.getLast()).position().clock(), PAGE);
+      }
+      return new Digest(
+          store.recordCount(),
+          history.getValue(),
+          digest(store, Spaces.ROWS),
+          digest(store, Spaces.REVISED),
+          digest(store, Spaces.REPAIRS));
+    }
+  }
+
+  private static long digest(Store store, int space) {
+    var sum = new CRC32C();
+    store.forEach(
+        space,
+        entry -> {
+          sum.update(entry.key());
+          sum.update(entry.value());
+        });
+    return sum.getValue();
+  }
+}

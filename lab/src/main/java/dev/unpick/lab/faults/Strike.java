@@ -1,0 +1,195 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.replica.GroupsConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+
+/**
+ * One fault at one replica.
+ *
+ * @param length for how long the fault lasts
+ */
+record Strike(
+    Machines machines,
+    Health health,
+    Logbook logbook,
+    RandomGenerator random,
+    GroupSpec group,
+    NodeSpec victim,
+    Duration length) {
+  /** Long enough for an election, and for writes to be acknowledged after it. */
+  private static final Duration ELECTION = Duration.ofSeconds(3);
+
+  private static final List<Duration> JUMPS =
+      List.of(Duration.ofMinutes(2), Duration.ofHours(2), Duration.ofDays(40));
+  private static final int MOST_SKEW_SECONDS = 20;
+
+  void kill() {
+    machines.kill(victim);
+    Loops.sleep(random.nextBoolean() ? Duration.ZERO : length);
+    machines.start(victim);
+  }
+
+  void pause() {
+    machines.process(victim).pause();
+    Loops.sleep(length);
+    machines.process(victim).resume();
+  }
+
+  void restart() {
+    machines.stop(victim);
+    machines.start(victim);
+  }
+
+  void reboot() throws IOException {
+    machines.powerOff(victim);
+    Loops.sleep(length);
+    machines.start(victim);
+  }
+
+  void partition() {
+    cut(wiresBetween(victim, others()));
+  }
+
+  void partitionOneWay() {
+    boolean deaf = random.nextBoolean();
+    logbook.note(victim.name() + (deaf ? " hears nobody" : " is heard by nobody"));
+    Network network = machines.network();
+    cut(
+        others().stream()
+            .map(other -> deaf ? network.wire(other, victim) : network.wire(victim, other))
+            .toList());
+  }
+
+  /** Both ends still reach the third replica. */
+  void breakOneLink() {
+    cut(wiresBetween(victim, List.of(Loops.pick(others(), random))));
+  }
+
+  void wipe() throws IOException {
+    machines.kill(victim);
+    PathUtils.deleteDirectory(victim.data());
+    machines.start(victim);
+  }
+
+  /**
+   * The worst moment for an old disk. Writes reach only the victim and one other replica. The
+   * victim then forgets them, and wakes to find only the replica that never had them. If those two
+   * elect a leader, the writes are lost.
+   */
+  void rollBack() throws IOException {
+    NodeSpec behind = others().getFirst();
+    NodeSpec keeper = others().getLast();
+    machines.kill(victim);
+    Path old = Disks.copy(victim.data());
+    machines.start(victim);
+    health.awaitWhole(List.of(group));
+    List<Wire> toBehind = wiresBetween(behind, List.of(victim, keeper));
+    toBehind.forEach(wire -> wire.setCut(true));
+    Loops.sleep(ELECTION);
+    machines.kill(keeper);
+    machines.kill(behind);
+    if (random.nextBoolean()) {
+      machines.kill(victim);
+    } else {
+      machines.powerOff(victim);
+    }
+    Disks.restore(victim.data(), old);
+    toBehind.forEach(wire -> wire.setCut(false));
+    machines.start(behind);
+    machines.start(victim);
+    Loops.await(() -> health.answers(victim) && health.answers(behind), Duration.ofMinutes(1));
+    Loops.sleep(ELECTION);
+    machines.start(keeper);
+  }
+
+  /**
+   * Damage that nothing reads stays unnoticed, and a later fault at another replica would then go
+   * beyond the promises. So after serving for a while, the replica is wiped.
+   */
+  void corrupt() throws IOException {
+    Path replica = GroupsConfig.replicaFolder(victim.data(), group.number());
+    machines.kill(victim);
+    logbook.note(Disks.corrupt(replica, random));
+    machines.start(victim);
+    if (health.awaitWhole(List.of(group))) {
+      Loops.sleep(length);
+      machines.kill(victim);
+      PathUtils.deleteDirectory(replica);
+      machines.start(victim);
+    }
+  }
+
+  /** Half the time the node gets no warning from the figure for free space. */
+  void fillDisk() throws IOException {
+    machines.set(victim, Shim.Setting.REPORTS_NO_SPACE, random.nextInt(2));
+    hold(Shim.Setting.REFUSES_WRITES, 1);
+    machines.set(victim, Shim.Setting.REPORTS_NO_SPACE, 0);
+  }
+
+  void jumpClock() throws IOException {
+    long seconds = Loops.pick(JUMPS, random).toSeconds();
+    hold(Shim.Setting.CLOCK_OFFSET_SECONDS, random.nextBoolean() ? seconds : -seconds);
+  }
+
+  /** Small, since a node may start meanwhile, and the runbook asks for a set clock then. */
+  void skewClock() throws IOException {
+    hold(Shim.Setting.CLOCK_OFFSET_SECONDS, random.nextInt(-MOST_SKEW_SECONDS, MOST_SKEW_SECONDS));
+  }
+
+  void slowDisk() throws IOException {
+    hold(Shim.Setting.SYNC_DELAY_MICROS, random.nextInt(10_000, 300_000));
+  }
+
+  void takeServiceDown() {
+    group.replicas().forEach(machines::kill);
+    Loops.sleep(length);
+    group.replicas().forEach(machines::start);
+  }
+
+  void rebootAll() throws IOException {
+    for (NodeSpec node : group.replicas()) {
+      machines.powerOff(node);
+    }
+    group.replicas().forEach(machines::start);
+  }
+
+  void degradeLinks() {
+    var quality = new Wire.Quality(Duration.ofMillis(random.nextInt(80)), random.nextInt(10));
+    List<Wire> wires = wiresBetween(victim, others());
+    wires.forEach(wire -> wire.setQuality(quality));
+    Loops.sleep(length);
+    wires.forEach(wire -> wire.setQuality(Wire.Quality.GOOD));
+  }
+
+  private void hold(Shim.Setting setting, long value) throws IOException {
+    logbook.note(victim.name() + " has " + setting + " " + value);
+    machines.set(victim, setting, value);
+    Loops.sleep(length);
+    machines.set(victim, setting, 0);
+  }
+
+  private void cut(List<Wire> wires) {
+    wires.forEach(wire -> wire.setCut(true));
+    Loops.sleep(length);
+    wires.forEach(wire -> wire.setCut(false));
+  }
+
+  private List<NodeSpec> others() {
+    return group.replicas().stream().filter(node -> !node.equals(victim)).toList();
+  }
+
+  private List<Wire> wiresBetween(NodeSpec node, List<NodeSpec> others) {
+    Network network = machines.network();
+    return others.stream()
+        .flatMap(other -> Stream.of(network.wire(node, other), network.wire(other, node)))
+        .toList();
+  }
+}

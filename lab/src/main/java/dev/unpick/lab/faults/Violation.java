@@ -1,0 +1,28 @@
+package dev.unpick.lab.faults;
+
+import java.util.Locale;
+
+/** The ways of breaking a promise that show while the cluster runs, or between its replicas. */
+enum Violation {
+  /** A read that no single order of its register's reads and writes explains. */
+  NONLINEARIZABLE_READS,
+  /** An operator's order that was acknowledged and is gone, or a finished repair that reopened. */
+  LOST_ORDERS,
+  /** A write that was refused for good and is stored, or refused for a reason that cannot hold. */
+  WRONG_REFUSALS,
+  /** A write that was acknowledged although every partition had confirmed its author's block. */
+  WRITES_WHILE_BLOCKED,
+  STATUS_REGRESSIONS,
+  NEEDLESS_DECISIONS,
+  /** A write that was kept waiting although its partition had a working majority. */
+  STALLED_WRITES,
+  /** A group or a repair that did not recover once its faults were over. */
+  HANGS,
+  /** A node's process that ended by itself. */
+  UNEXPECTED_EXITS,
+  DIVERGED_REPLICAS;
+
+  String field() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
