@@ -54,6 +54,7 @@ final class Shim {
   }
 
   /** Takes effect at once, and lasts across the node's restarts. */
+  @SuppressWarnings("EnumOrdinal") // The order is the layout.
   void set(NodeSpec node, Setting setting, long value) throws IOException {
     try (FileChannel file = FileChannel.open(settings(node), StandardOpenOption.WRITE)) {
       ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.nativeOrder());
