@@ -16,7 +16,7 @@ plan's newest drafts, and a status could seem to fall between two replicas.
 Most listings go partition by partition, since merging by position makes every partition read ahead for every page. Only
 a principal's requests are merged, because picking the first wrong one needs time order.
 
-Examples and handler filters were first written as scans, which would miss a rare handler behind 90,000 edits. Each
+A bounded scan for examples would miss a rare handler behind 90,000 edits. Each
 listing entry already had a mask that its B+ tree can skip by, so the handler's hash took one of 48 spare bits. Two
 handlers can share a bit. Filters check the record, so only an example can be lost that way.
 

@@ -39,7 +39,7 @@ public enum DecisionCause {
       new Option(
           "replace",
           "It runs again at its own time with the input that you give, and what depends on it is"
-              + " repaired.");
+              + " repaired. This cannot be taken back.");
   private static final Option HAPPENED =
       new Option(
           "happened",
