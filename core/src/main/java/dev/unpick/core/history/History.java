@@ -1,5 +1,6 @@
 package dev.unpick.core.history;
 
+import dev.unpick.core.state.Presence;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
@@ -24,7 +25,14 @@ import org.jspecify.annotations.Nullable;
  * runs touched and what replays came to touch, and may also return positions that do not match.
  */
 public final class History {
+  /** A page of revisions covers about four seconds, and there are 4,096 pages of terms. */
+  private static final int CLOCK_PAGE_SHIFT = 22;
+
+  private static final int TERM_PAGE_SHIFT = 52;
+
   private final int partition;
+  private final Presence revisedPositions;
+  private final Presence replayTerms;
   private final Staging staging;
   private final RecordLog log;
   private final Shelf<Position, Revised> revised;
@@ -35,6 +43,8 @@ public final class History {
     this.partition = partition;
     this.staging = staging;
     log = new RecordLog(staging);
+    revisedPositions = new Presence(staging, Spaces.POSTINGS, 'a');
+    replayTerms = new Presence(staging, Spaces.POSTINGS, 't');
     revised = staging.shelf(Spaces.REVISED, Keys::of, HistoryCodec.REVISED);
     replayPostings =
         new Timelines<>(staging, Spaces.POSTINGS, 'p', Encoder::fixed, Timelines.NO_VALUE);
@@ -49,7 +59,9 @@ public final class History {
   }
 
   public void revise(Revised action) {
-    revised.put(action.action().position(), action);
+    Position position = action.action().position();
+    revised.put(position, action);
+    revisedPositions.add(position.clock() >> CLOCK_PAGE_SHIFT, position.hash());
   }
 
   /** Indexes what a replay of an action touches and its first run did not. */
@@ -59,7 +71,8 @@ public final class History {
     for (int i = 0; i < pairs.length; i += 2) {
       long missing = pairs[i + 1] & ~recorded.maskOf(pairs[i]);
       if (missing != 0) {
-        var known = replayPostings.get(pairs[i], action.position());
+        var known = isReplayed(pairs[i]) ? replayPostings.get(pairs[i], action.position()) : null;
+        replayTerms.add(pairs[i] >>> TERM_PAGE_SHIFT, pairs[i]);
         replayPostings.put(
             pairs[i], action.position(), missing | (known == null ? 0 : known.mask()), true);
       }
@@ -67,7 +80,10 @@ public final class History {
   }
 
   public @Nullable Revised get(Position position) {
-    Revised known = revised.get(position);
+    Revised known =
+        revisedPositions.mayHold(position.clock() >> CLOCK_PAGE_SHIFT, position.hash())
+            ? revised.get(position)
+            : null;
     if (known != null || !position.isLive() || position.partition() != partition) {
       return known;
     }
@@ -95,14 +111,14 @@ public final class History {
   /** The first position after another that is posted under a term with any bit of a mask. */
   public @Nullable Position next(long term, long mask, Position after) {
     long clock = log.next(term, mask, after.clock() - (partition > after.partition() ? 1 : 0));
-    return earlier(clock, replayPostings.next(term, after, mask));
+    return earlier(clock, isReplayed(term) ? replayPostings.next(term, after, mask) : null);
   }
 
   /** Like {@link #next}, but including the position itself. */
   public @Nullable Position ceiling(long term, long mask, Position from) {
     boolean included = !Position.live(from.clock(), partition).isBefore(from);
     long clock = log.next(term, mask, from.clock() - (included ? 1 : 0));
-    return earlier(clock, replayPostings.ceiling(term, from, mask));
+    return earlier(clock, isReplayed(term) ? replayPostings.ceiling(term, from, mask) : null);
   }
 
   public @Nullable Position previous(long term, long mask, Position before) {
@@ -110,12 +126,16 @@ public final class History {
         before.clock() < Long.MAX_VALUE
             && Position.live(before.clock(), partition).isBefore(before);
     long clock = log.previous(term, mask, before.clock() + (included ? 1 : 0));
-    var replayed = replayPostings.previous(term, before, mask);
+    var replayed = isReplayed(term) ? replayPostings.previous(term, before, mask) : null;
     if (clock == Store.NONE) {
       return replayed == null ? null : replayed.position();
     }
     Position live = Position.live(clock, partition);
     return replayed == null ? live : Position.max(live, replayed.position());
+  }
+
+  private boolean isReplayed(long term) {
+    return replayTerms.mayHold(term >>> TERM_PAGE_SHIFT, term);
   }
 
   private @Nullable Position earlier(long clock, Timelines.@Nullable Item<Boolean> replayed) {

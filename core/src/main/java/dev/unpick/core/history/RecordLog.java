@@ -13,15 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The store's append-only records and their index, with the leader's uncommitted ones on top. */
 final class RecordLog {
-  private static final int CACHE_SLOTS = 4096;
+  private static final int CACHE_SLOTS = 16_384;
 
   /** Larger records are not cached, which bounds the cache in bytes too. */
-  private static final int CACHED_BYTES = 4096;
+  private static final int CACHED_BYTES = 1024;
 
   private final Staging staging;
   private final Store store;
   private final ArrayDeque<Staged> staged = new ArrayDeque<>();
   private final @Nullable Action[] cache = new Action[CACHE_SLOTS];
+  private final long[] cachedClocks = new long[CACHE_SLOTS];
 
   private record Posting(long clock, long mask, @Nullable Posting earlier) {}
 
@@ -56,10 +57,12 @@ final class RecordLog {
 
   @Nullable Action get(long clock) {
     int slot = (int) Hashes.of(0, clock) & (CACHE_SLOTS - 1);
-    Action action = cache[slot];
-    if (action != null && action.position().clock() == clock) {
+    Action action = cachedClocks[slot] == clock ? cache[slot] : null;
+    if (action != null) {
       return action;
     }
+    cachedClocks[slot] = clock;
+    cache[slot] = null;
     byte[] bytes = store.record(clock);
     if (bytes != null) {
       action = HistoryCodec.ACTION.decode(bytes);
