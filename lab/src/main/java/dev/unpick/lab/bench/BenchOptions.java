@@ -47,6 +47,13 @@ final class BenchOptions {
       description = "Fail if the repair has not settled by then. Default: ${DEFAULT-VALUE}.")
   int giveUpSeconds = 3600;
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "S",
+      description =
+          "The longest to wait at the full rate for latency to settle. Default: ${DEFAULT-VALUE}.")
+  int warmUpSeconds = 90;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
   long seed = ThreadLocalRandom.current().nextLong(1L << 48);
 

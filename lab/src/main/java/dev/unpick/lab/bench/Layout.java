@@ -11,12 +11,11 @@ import java.net.ServerSocket;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +75,8 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
       throw new CommandFailure("--hosts needs --own-host, so that the nodes can send their mail.");
     }
     int groups = 1 + partitions.values().stream().mapToInt(Integer::intValue).sum();
-    int processes = REPLICAS * (shape.processPerReplica() ? groups : 1);
-    int port = freeRun(site.port, STAND_IN_PORTS + PORTS_PER_PROCESS * processes);
+    int portsPerNode = PORTS_PER_PROCESS * (shape.processPerReplica() ? groups : 1);
+    int port = freeRun(site.port, STAND_IN_PORTS + REPLICAS * portsPerNode);
     var text = new StringBuilder("name: tidewell\n" + (site.tls ? "tls: true\n" : "") + "jars:\n");
     for (Jar jar : jars) {
       text.append(
@@ -87,7 +86,7 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     text.append("services:\n");
     partitions.forEach(
         (name, count) -> text.append("  - {name: " + name + ", partitions: " + count + "}\n"));
-    text.append("nodes:\n").append(nodes(site, port + STAND_IN_PORTS));
+    text.append("nodes:\n").append(nodes(site, port + STAND_IN_PORTS, portsPerNode));
     text.append(
         """
         connectors:
@@ -98,21 +97,24 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     return Files.writeString(folder.resolve("cluster.yaml"), text);
   }
 
-  private String nodes(SiteOptions site, int port) {
+  private String nodes(SiteOptions site, int port, int portsPerNode) {
     String rest =
-        "port: %s, memory: %s, processPerReplica: %s}\n"
+        "memory: %s, processPerReplica: %s}\n"
             .formatted(
-                port,
                 Objects.requireNonNullElse(site.memory, shape.heapMegabytes() + "m"),
                 shape.processPerReplica());
     if (!site.isElsewhere()) {
-      return "  - {name: n, count: " + REPLICAS + ", " + rest;
+      return "  - {name: n, count: %s, port: %s, %s".formatted(REPLICAS, port, rest);
     }
-    return IntStream.range(0, site.hosts.size())
-        .mapToObj(
-            index ->
-                "  - {name: n%s, host: %s, %s".formatted(index + 1, site.hosts.get(index), rest))
-        .collect(Collectors.joining());
+    var text = new StringBuilder();
+    for (int index = 0; index < site.hosts.size(); index++) {
+      String host = site.hosts.get(index);
+      int earlier = Collections.frequency(site.hosts.subList(0, index), host);
+      text.append(
+          "  - {name: n%s, host: %s, port: %s, %s"
+              .formatted(index + 1, host, port + earlier * portsPerNode, rest));
+    }
+    return text.toString();
   }
 
   private static int freeRun(int lowest, int count) {

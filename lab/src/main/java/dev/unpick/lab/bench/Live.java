@@ -67,7 +67,7 @@ final class Live extends Scenario {
     try (var trial = new Trial(options.layout(), options.site, workload, terminal)) {
       trial.loadHistory(false);
       Traffic traffic = trial.startCluster(References.BURST_RATE);
-      traffic.warmUp(options.rate, terminal::progress);
+      traffic.warmUp(options.rate, Duration.ofSeconds(options.warmUpSeconds), terminal::progress);
       List<Step> steps = search(traffic, terminal);
       Step peak =
           steps.stream()

@@ -1,8 +1,12 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.node.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -10,25 +14,31 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Samples how much memory this process and the ones that it started hold. Linux only. */
+/** Samples how much memory the nodes hold, and all processes of a run together. Linux only. */
 final class Memory implements AutoCloseable {
   private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s+(\\d+) kB");
 
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
-  private final LongAccumulator largestChild = new LongAccumulator(Math::max, 0);
-  private final LongAccumulator largestTotal = new LongAccumulator(Math::max, 0);
+  private final Testbed bed;
+  private final Map<String, Long> peakKilobytes = new ConcurrentHashMap<>();
+  private final LongAccumulator peakTotal = new LongAccumulator(Math::max, 0);
 
-  Memory() {
+  Memory(Testbed bed) {
+    this.bed = bed;
     var _ = timer.scheduleWithFixedDelay(this::sample, 1, 1, TimeUnit.SECONDS);
   }
 
   /** The peaks so far. The total counts shared libraries once for each process. */
   void report(Figures figures) {
-    if (largestTotal.get() > 0) {
+    List<Map.Entry<String, Long>> nodes =
+        peakKilobytes.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList();
+    if (!nodes.isEmpty() && peakTotal.get() > 0) {
       figures
-          .put("node_memory_mb", largestChild.get() >> 10)
-          .put("total_memory_mb", largestTotal.get() >> 10);
+          .put("node_memory_mb", nodes.getLast().getValue() >> 10)
+          .put("largest_node", nodes.getLast().getKey())
+          .put("median_node_memory_mb", nodes.get(nodes.size() / 2).getValue() >> 10)
+          .put("total_memory_mb", peakTotal.get() >> 10);
     }
   }
 
@@ -38,10 +48,14 @@ final class Memory implements AutoCloseable {
   }
 
   private void sample() {
-    var children =
-        ProcessHandle.current().descendants().mapToLong(Memory::kilobytes).summaryStatistics();
-    largestChild.accumulate(children.getMax());
-    largestTotal.accumulate(children.getSum() + kilobytes(ProcessHandle.current()));
+    long total = kilobytes(ProcessHandle.current());
+    total += bed.standIns().stream().mapToLong(Memory::kilobytes).sum();
+    for (LocalNode node : bed.nodes().nodes()) {
+      long resident = node.process().map(Memory::kilobytes).orElse(0L);
+      peakKilobytes.merge(node.name(), resident, Math::max);
+      total += resident;
+    }
+    peakTotal.accumulate(total);
   }
 
   private static long kilobytes(ProcessHandle process) {

@@ -58,7 +58,7 @@ final class OperatorWaits extends Scenario {
       trial.loadHistory(false);
       trial.startCluster(options.rate);
       editAfterReading(trial.bed(), night.exampleLine().orElseThrow());
-      trial.startTraffic(options.rate);
+      trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
       RepairClock clock = trial.revoke(false);
       long repair = clock.await(view -> view.state() == RepairView.State.PLANNED).id();
       read(trial, "plan_", repair, repair);

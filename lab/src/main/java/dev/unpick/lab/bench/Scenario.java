@@ -40,7 +40,7 @@ abstract class Scenario extends TerminalCommand {
       afterLoading(trial.bed());
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
-      trial.startTraffic(options.rate);
+      trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
       RepairClock clock =
           trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
       awaitDone(clock, trial, terminal);

@@ -75,7 +75,7 @@ public final class Testbed implements AutoCloseable {
   private final Tokens tokens;
   private final Map<String, String> minted = new ConcurrentHashMap<>();
   private final Thread onExit = new Thread(this::tearDown);
-  private @Nullable StandIns standIns;
+  private volatile @Nullable StandIns standIns;
   private @Nullable UnpickClient operator;
   private volatile boolean lostLeaders;
   private volatile boolean keepLogs;

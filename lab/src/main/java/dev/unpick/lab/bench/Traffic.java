@@ -16,6 +16,11 @@ public final class Traffic implements AutoCloseable {
   private static final int WRITES_PER_THREAD = 30_000;
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(3);
 
+  /** The warm-up ends after this many steps whose p99 is not below this share of the best. */
+  private static final int FLAT_STEPS = 3;
+
+  private static final double IMPROVEMENT = 0.9;
+
   private final ClientGateway gateway;
   private final Firm firm;
   private final Acknowledgements acknowledgements =
@@ -28,13 +33,30 @@ public final class Traffic implements AutoCloseable {
     this.firm = firm;
   }
 
-  /** Brings a cluster that has just started up to a rate, so that no backlog is left over. */
-  void warmUp(int rate, Consumer<String> progress) {
-    for (int divisor : new int[] {16, 8, 4, 2, 1}) {
-      progress.accept("Warming up at " + Words.number(rate / divisor) + " writes a second");
-      Span span = Span.starting(Span.nowMicros(), WARM_UP_STEP);
-      generator().play(everyday().live(rate / (double) divisor, span.fromMicros()), span, 1);
+  /**
+   * Brings a cluster that has just started up to a rate, in steps that each leave no backlog. It
+   * then holds that rate for as long as latency keeps falling, up to a limit.
+   */
+  void warmUp(int rate, Duration limit, Consumer<String> progress) {
+    for (int divisor = 8; divisor > 1; divisor /= 2) {
+      warmUpStep(Math.ceilDiv(rate, divisor), progress);
     }
+    long deadline = Span.starting(Span.nowMicros(), limit).toMicros();
+    double best = Double.POSITIVE_INFINITY;
+    for (int flat = 0; flat < FLAT_STEPS && Span.nowMicros() < deadline; ) {
+      double p99 = warmUpStep(rate, progress);
+      flat = p99 < IMPROVEMENT * best ? 0 : flat + 1;
+      best = Math.min(best, p99);
+    }
+  }
+
+  private double warmUpStep(int rate, Consumer<String> progress) {
+    Span span = Span.starting(Span.nowMicros(), WARM_UP_STEP);
+    Schedule schedule = everyday().live(rate, span.fromMicros());
+    double p99 =
+        generator().play(schedule, span, threads(rate)).latencies().percentileMillis(span, 99);
+    progress.accept("Warming up: %s writes a second, p99 %s ms".formatted(Words.number(rate), p99));
+    return p99;
   }
 
   /** Starts ordinary traffic, and what the workload aims at its damage. */

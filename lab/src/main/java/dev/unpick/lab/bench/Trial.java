@@ -29,7 +29,7 @@ public final class Trial implements AutoCloseable {
   private final boolean measuresMemory;
   private final Terminal terminal;
   private final Figures figures = new Figures();
-  private final Memory memory = new Memory();
+  private final Memory memory;
   private @Nullable Traffic traffic;
   private @Nullable LoadGenerator live;
   private @Nullable StatusWatch statuses;
@@ -39,6 +39,7 @@ public final class Trial implements AutoCloseable {
   public Trial(Layout layout, SiteOptions site, Workload workload, Terminal terminal)
       throws IOException {
     this.bed = new Testbed(layout, site);
+    this.memory = new Memory(bed);
     this.workload = workload;
     this.measuresMemory = !site.isElsewhere();
     this.terminal = terminal;
@@ -75,8 +76,10 @@ public final class Trial implements AutoCloseable {
   }
 
   /** Returns once traffic has run for long enough to know its latency before the repair. */
-  public void startTraffic(int rate) {
-    traffic().warmUp(rate, terminal::progress);
+  public void startTraffic(int rate, Duration warmUp) {
+    long start = Span.nowMicros();
+    traffic().warmUp(rate, warmUp, terminal::progress);
+    figures.put("warm_up_s", Span.since(start).seconds());
     liveSinceMicros = Span.nowMicros();
     live = traffic().start(workload, rate);
     LoadGenerator.parkUntil(Span.starting(liveSinceMicros, LEAD_IN.plus(BEFORE)).toMicros());

@@ -19,6 +19,7 @@ import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +108,7 @@ final class Story {
         6,000 staff send %s writes a second, from now until the repair is over.\
         """,
         bed.cluster().nodes().size(), Words.number(rate));
-    trial.startTraffic(rate);
+    trial.startTraffic(rate, Duration.ZERO);
   }
 
   private RepairClock plan() {
