@@ -1,0 +1,86 @@
+# The simulator, and what it found
+
+The engine was written in one go and had never run. The simulator and the oracle were written beside it from the rules,
+and then read against it for the corners that the rules left open.
+
+## Bugs in the engine
+
+Seeds are those of the simulator as it then was. Adding a feature reshuffles them.
+
+| Seed | What was seen | Cause | Fix |
+|---|---|---|---|
+| all | The coordinator threw on every report with a draft | A derived `isIdle()` went into the JSON, and the strict reader refused it | Left out |
+| 631, 1631, 1633 | "Queued below the frontier" | A replaced leader, still running, obeyed a frontier that rested on its successor's reports | A directive names the term that it answers, and older leaders ignore it |
+| 1879 | Index -1 in the coordinator | A replaced coordinator took a report that answered its successor | It skips reports that start past what it has taken |
+| 64 | A decision came back after "keep" | A fact's replaced input was rejected. Keeping that doubt replayed it, and raised a different doubt | A keep whose reads still hold keeps the doubt that it answered |
+| 4466 | A needless decision | A doubt kept the citations of its last real run, although a replacement had dropped them | It takes the citations now in force |
+| 1310 | Engine and oracle disagreed on an old keep | The hash of what a decider saw left out the results. A keep could have kept other writes than were shown | Both now require the same results. This changed the rule |
+| 2569, 3958 | **A wrong cell:** a voided booking's tracking number stayed | Retention moved past a result whose follow-up verdict had not been taken yet, and the verdict was dropped | The horizon waits for follow-ups |
+| 75 of 3,000 | `why` ended in "expired" | A doubt raised again blamed a citation that an earlier repair had changed | The trigger is this repair's first difference |
+| 184, 2303, 2807 | `why` ended in "expired" | A person's verdict on an effect's result was explained as a compensation | It ends at the ruling |
+
+Not fixed: a run that is refused does not record the serial numbers that it took, so a handler that rejects because
+of a number's value may replay differently. The generated handlers avoid that.
+
+## Bugs in the checks
+
+- The oracle knew nothing of retention, and reinstated actions that had expired (20 of the first 2,000 seeds). Rulings
+  now stop at the horizon that their repair reports.
+- An unknown outcome goes to a person only after ten look-ups and an hour. The simulator gave up sooner, and called the effect lost.
+- Links reordered messages for ever. A receiver drops a packet that is out of turn and the resend takes 150 ms, so a
+  chain over three hot rows ran at about 70 hops a second and never caught up. The first guess was the engine's pacing,
+  and counting showed that nearly every hop had its hint. Links now keep their order once healed, as a connection does.
+  The engine is safe under reordering, but it needs ordered links to be quick.
+
+## Hot rows
+
+Two seeds in a hundred have rows whose taint never dies out. Before the engine had hints and pacing, a run of 2,000 seeds
+with three times as many of those got through 356 in eight minutes. They are still the slowest. A fence only makes
+retrying clients arrive in bursts, so such a repair ends when it outruns the traffic, or when one lease covers the tail.
+Seed 1233 spent seconds at 200 executions a second, waiting for the coordinator before each call that had no hint.
+Counting a real amendment as a hint, tried on the 120 such seeds below 6,000, halved the actions that ran before all
+repairs ended (139,699 to 74,777; the worst seed, 28,806 to 9,026).
+
+## Planted faults
+
+`lab/planted-faults/run`, from seed 1, with the first seed that failed. The unpatched engine passed seeds 1 to 3,000.
+
+| Fault | Seed | Caught by |
+|---|---|---|
+| `clock-restarts` | 1 | `NoSavedWriteIsLost` |
+| `counter-overwritten` | 9 | `StateEqualsSerialReplay` |
+| `delegate-not-blocked` | 2 | `StateEqualsSerialReplay` |
+| `early-receipt-trusted` | 8 | `StateEqualsSerialReplay` |
+| `fresh-notice-is-idle` | 3 | `LiveWritesContinue` |
+| `frontier-ignores-messages` | 2 | `IllegalStateException` |
+| `guess-holds-nothing` | 39 | `IllegalStateException` |
+| `idle-accepts-taint` | 195 | `StateEqualsSerialReplay` |
+| `keep-holds-for-ever` | 49 | `StateEqualsSerialReplay` |
+| `live-scan-unchecked` | 12 | `StateEqualsSerialReplay` |
+| `lost-guess-stands` | 101 | `StateEqualsSerialReplay` |
+| `message-leaves-clock` | 24 | `CausesSortFirst` |
+| `new-call-ignores-packets` | 141 | `StateEqualsSerialReplay` |
+| `new-call-jumps-queue` | 65 | `StateEqualsSerialReplay` |
+| `old-look-up-trusted` | 546 | `StateEqualsSerialReplay` |
+| `old-receipt-trusted` | 7 | `StateEqualsSerialReplay` |
+| `packet-taken-twice` | 1 | `StateEqualsSerialReplay` |
+| `read-without-quorum` | 16 | `NoSavedWriteIsLost` |
+| `resend-on-a-guess` | 6 | `EffectsHappenOnce` |
+| `retry-runs-again` | 1 | `NoSavedWriteIsLost` |
+| `suspect-receipt-trusted` | 6 | `StateEqualsSerialReplay` |
+| `unpublished-draft-is-idle` | 2 | `StateEqualsSerialReplay` |
+| `waiting-amendment-is-idle` | 10 | `StateEqualsSerialReplay` |
+
+The first attempt missed four of these in 2,500 seeds:
+
+- `message-leaves-clock` gives a wrong value only if a write lands in a window of milliseconds on a slow clock. Wider
+  skew did not produce it. One hot seed failed, but by chance. `CausesSortFirst` checks the rule itself, and a directed test does too.
+- `fresh-notice-is-idle` gave no wrong value in any seed, because an idle partition refuses what a notice has overtaken.
+  It refuses receipts for good over a draft that may yet be withdrawn, and that is what `LiveWritesContinue` now sees.
+- `lost-guess-stands` and `guess-holds-nothing` need a hint that no amendment follows. After a crash the next leader
+  comes to the same amendment, so the simulator now makes up hints.
+
+Two more were planted and are not in the folder, because the simulator does not catch them reliably. Never fencing fails
+two directed tests, but the generated traffic is slow enough for repairs to end anyway. Running a waiting call in its
+amended form before the amendment is final gave no wrong value, since a later amendment corrects it again. It broke
+`why` in one seed of the first 942, and no test aims at it.
