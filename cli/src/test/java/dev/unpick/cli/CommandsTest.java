@@ -93,10 +93,22 @@ class CommandsTest {
     assertThat(ok("history", "cafe.menu", "tea").out()).contains("by bot", "undone");
 
     JsonNode group = ok("decision", "list", "--principal=waiter", "--json").json().at("/groups/0");
-    ok("decision", "undo", "--group=" + group.get("id").asText(), "--reason=No longer true");
+    String undoing =
+        ok(
+                "decision",
+                "undo",
+                "--group=" + group.get("id").asText(),
+                "--reason=No longer true",
+                "--json")
+            .json()
+            .get("repair")
+            .asText();
     assertThat(ok("get", "cafe.tab", "a").out())
         .contains("owed: 200")
         .doesNotContain("big spender");
+    ok("decision", "reopen", undoing, "--reason=Too hasty");
+    assertThat(ok("decision", "list", "--principal=waiter").out())
+        .contains("1 decision in 1 group");
 
     Path audit = folder.resolve("audit.csv");
     ok("export", "audit", id, audit.toString());

@@ -33,7 +33,8 @@ import picocli.CommandLine.Parameters;
       DecisionCommand.Keep.class,
       DecisionCommand.Undo.class,
       DecisionCommand.Replace.class,
-      DecisionCommand.Resolve.class
+      DecisionCommand.Resolve.class,
+      DecisionCommand.Reopen.class
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
 public final class DecisionCommand {
@@ -124,10 +125,7 @@ public final class DecisionCommand {
       Decided decided = connection.inspector().decide(order);
       terminal.say(
           "Saved \"" + choice + "\" for " + Words.count(decided.count(), "decision") + ".");
-      if (decided.repair() != null) {
-        terminal.say("");
-        new Following(terminal, connection, decided.repair()).finish();
-      }
+      follow(terminal, connection, decided);
       if (decided.remaining() > 0) {
         terminal.say(
             Words.number(decided.remaining())
@@ -174,7 +172,9 @@ public final class DecisionCommand {
         names = "--outcome",
         required = true,
         paramLabel = "CHOICE",
-        description = "happened, send or leave, as `decision list` explains for each group.")
+        description =
+            "happened, send or leave, as `decision list` explains; or failed, for a compensation"
+                + " that was confirmed and has since failed.")
     private String choice;
 
     @Option(
@@ -186,6 +186,34 @@ public final class DecisionCommand {
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
       return decide(terminal, connection, choice, answer);
+    }
+  }
+
+  @Command(
+      name = "reopen",
+      description =
+          "Take back a repair's decisions to keep and undo, so that they are asked again.")
+  static final class Reopen extends RepairCommand.OneRepair {
+    @Mixin private ReasonOption reason = new ReasonOption();
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+      Decided reopened = connection.inspector().reopen(id, reason.text());
+      terminal.say("Took back " + Words.count(reopened.count(), "decision") + ".");
+      follow(terminal, connection, reopened);
+      if (reopened.remaining() > 0) {
+        terminal.say(
+            "It leaves " + Words.count(reopened.remaining(), "replacement") + " standing.");
+      }
+      return reopened;
+    }
+  }
+
+  private static void follow(Terminal terminal, Connection connection, Decided decided)
+      throws InterruptedException {
+    if (decided.repair() != null) {
+      terminal.say("");
+      new Following(terminal, connection, decided.repair()).finish();
     }
   }
 }

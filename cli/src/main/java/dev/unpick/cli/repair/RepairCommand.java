@@ -106,11 +106,16 @@ public final class RepairCommand {
         description = "One of: ${COMPLETION-CANDIDATES}.")
     private @Nullable Status status;
 
+    @Option(
+        names = "--would-succeed",
+        description = "Only requests that stay refused, but would have succeeded.")
+    private boolean wouldSucceed;
+
     @Mixin private PageOptions page = new PageOptions();
 
     @Override
     protected Object run(Terminal terminal, Connection connection) {
-      var filter = new EffectFilter(service, handler, status, null, true);
+      var filter = new EffectFilter(service, handler, status, null, true, wouldSucceed);
       Inspector inspector = connection.inspector();
       return outside
           ? page.show(
