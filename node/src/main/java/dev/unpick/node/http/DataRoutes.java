@@ -149,7 +149,7 @@ public final class DataRoutes {
             credentials.receipts(),
             metrics);
     String sharedToken = Routes.token(context.request());
-    Instant now = Instant.now();
+    Instant now = groups.clock().instant();
     Map<Integer, Share> shares = new TreeMap<>();
     for (int index = 0; index < lines.size(); index++) {
       try {

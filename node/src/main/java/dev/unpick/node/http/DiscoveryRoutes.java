@@ -14,7 +14,6 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.replica.Groups;
 import java.net.URI;
-import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -86,7 +85,7 @@ final class DiscoveryRoutes {
             request.scope() == null ? parent.scope() : Scope.parse(request.scope()),
             seconds == null
                 ? parent.expires()
-                : Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS));
+                : groups.clock().instant().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS));
     return new Grants.Grant(grant, credentials.tokens().mint(child), holder(child));
   }
 

@@ -48,7 +48,7 @@ public final class HttpApi implements AutoCloseable {
     options = serverOptions(layout, self);
     var rates = new Rates(layout.requestsPerSecond());
     var metrics = new Metrics();
-    routes = new Routes(vertx, credentials, rates);
+    routes = new Routes(vertx, credentials, rates, groups.clock());
     data =
         new DataRoutes(
             self.name(), groups, credentials, new Admission(catalog, credentials, rates), metrics);

@@ -16,7 +16,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.CharBuffer;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -39,6 +39,7 @@ public final class Routes {
   private final Router router;
   private final Credentials credentials;
   private final Rates rates;
+  private final InstantSource clock;
   private final Bodies bodies = new Bodies();
   private final Semaphore running = new Semaphore(MAX_RUNNING);
   private final List<Mounted> mounted = new ArrayList<>();
@@ -52,7 +53,8 @@ public final class Routes {
 
   public record Mounted(HttpMethod method, String path, Permission permission) {}
 
-  Routes(Vertx vertx, Credentials credentials, Rates rates) {
+  Routes(Vertx vertx, Credentials credentials, Rates rates, InstantSource clock) {
+    this.clock = clock;
     this.credentials = credentials;
     this.rates = rates;
     router = Router.router(vertx);
@@ -117,7 +119,7 @@ public final class Routes {
             context -> {
               try {
                 Identity identity =
-                    credentials.authenticate(tokenOrThrow(context.request()), Instant.now());
+                    credentials.authenticate(tokenOrThrow(context.request()), clock.instant());
                 identity.require(permission);
                 withBody(
                     context, (_, body) -> handler.accept(context, new Received(identity, body)));
