@@ -2,8 +2,13 @@ package dev.unpick.lab.faults;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -12,6 +17,8 @@ import org.apache.commons.io.file.PathUtils;
 /** What can happen to the files of a node. */
 final class Disks {
   private static final int MOST_SPOILED_BYTES = 64;
+  private static final int TORN_BYTES = 4096;
+  private static final String UNSYNCED = "unsynced";
 
   private Disks() {}
 
@@ -33,16 +40,30 @@ final class Disks {
     Files.move(copy, data);
   }
 
+  /**
+   * Loses all or the end of what a stopped node wrote to each file since its last sync, as the shim
+   * has noted. That is what a power cut does to files that are only appended to.
+   */
+  static void dropUnsynced(Path data, RandomGenerator random) throws IOException {
+    for (Path path : files(data)) {
+      var notes = Files.getFileAttributeView(path, UserDefinedFileAttributeView.class);
+      if (notes != null && notes.list().contains(UNSYNCED)) {
+        ByteBuffer from = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.nativeOrder());
+        notes.read(UNSYNCED, from);
+        notes.delete(UNSYNCED);
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+          file.truncate(from.getLong(0) + (random.nextBoolean() ? 0 : random.nextInt(TORN_BYTES)));
+        }
+      }
+    }
+  }
+
   /** Inverts some bytes of one of a stopped replica's files, cuts it short, or deletes it. */
   static String corrupt(Path replica, RandomGenerator random) throws IOException {
-    List<Path> files;
-    try (Stream<Path> all = Files.walk(replica)) {
-      files =
-          all.filter(Files::isRegularFile)
-              .filter(file -> file.toFile().length() > 0 && !file.toString().contains(".scratch"))
-              .sorted()
-              .toList();
-    }
+    List<Path> files =
+        files(replica).stream()
+            .filter(file -> file.toFile().length() > 0 && !file.toString().contains(".scratch"))
+            .toList();
     Path victim = Loops.pick(files, random);
     long offset = random.nextLong(Files.size(victim));
     int dice = random.nextInt(6);
@@ -64,6 +85,12 @@ final class Disks {
       file.seek(offset);
       file.write(bytes, 0, count);
       return "Inverted " + count + " bytes of " + victim + " at " + offset;
+    }
+  }
+
+  private static List<Path> files(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile).sorted().toList();
     }
   }
 }

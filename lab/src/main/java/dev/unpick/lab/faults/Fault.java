@@ -8,7 +8,7 @@ enum Fault {
   KILL(10, Reach.REPLICA, Strike::kill),
   PAUSE(5, Reach.REPLICA, Strike::pause),
   RESTART(3, Reach.REPLICA, Strike::restart),
-  REBOOT(2, Reach.REPLICA, Strike::reboot),
+  POWER_CUT(3, Reach.REPLICA, Strike::cutPower),
   PARTITION(5, Reach.REPLICA, Strike::partition),
   ONE_WAY_PARTITION(4, Reach.REPLICA, Strike::partitionOneWay),
   BROKEN_LINK(2, Reach.REPLICA, Strike::breakOneLink),
@@ -18,7 +18,7 @@ enum Fault {
   FULL_DISK(3, Reach.REPLICA, Strike::fillDisk),
   CLOCK_JUMP(2, Reach.REPLICA, Strike::jumpClock),
   SERVICE_DOWN(2, Reach.MAJORITY, Strike::takeServiceDown),
-  REBOOT_ALL(1, Reach.MAJORITY, Strike::rebootAll),
+  BLACKOUT(2, Reach.MAJORITY, Strike::cutAllPower),
   DELAY_AND_LOSS(2, Reach.WEATHER, Strike::degradeLinks),
   SLOW_DISK(2, Reach.WEATHER, Strike::slowDisk),
   CLOCK_SKEW(1, Reach.WEATHER, Strike::skewClock);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes' processes on this machine, started behind the proxies and with the shim. */
@@ -65,8 +66,20 @@ final class Machines implements AutoCloseable {
     release(node).stop();
   }
 
-  /** Kills a node and forgets its memory-backed files, as the loss of its machine would. */
-  void powerOff(NodeSpec node) throws IOException {
+  /** Kills nodes at one instant, and loses what they had in memory or had not synced. */
+  void cutPower(List<NodeSpec> victims, RandomGenerator random) throws IOException {
+    victims.stream()
+        .flatMap(node -> release(node).process().stream())
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
+    for (NodeSpec node : victims) {
+      forget(node);
+      Disks.dropUnsynced(node.data(), random);
+    }
+  }
+
+  /** Kills a node, and deletes its memory-backed files. */
+  void forget(NodeSpec node) throws IOException {
     kill(node);
     for (GroupSpec group : nodes.cluster().groupsOn(node)) {
       Path raft = GroupsConfig.replicaFolder(node.data(), group.number()).resolve("raft");
@@ -91,7 +104,7 @@ final class Machines implements AutoCloseable {
   @Override
   public void close() throws IOException {
     for (NodeSpec node : nodes.cluster().nodes()) {
-      powerOff(node);
+      forget(node);
     }
     network.close();
   }

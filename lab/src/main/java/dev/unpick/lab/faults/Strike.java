@@ -27,6 +27,8 @@ record Strike(
   /** Long enough for an election, and for writes to be acknowledged after it. */
   private static final Duration ELECTION = Duration.ofSeconds(3);
 
+  private static final Duration START_PATIENCE = Duration.ofMinutes(1);
+  private static final int REFILL_MILLIS = 1500;
   private static final List<Duration> JUMPS =
       List.of(Duration.ofMinutes(2), Duration.ofHours(2), Duration.ofDays(40));
   private static final int MOST_SKEW_SECONDS = 20;
@@ -48,8 +50,8 @@ record Strike(
     machines.start(victim);
   }
 
-  void reboot() throws IOException {
-    machines.powerOff(victim);
+  void cutPower() throws IOException {
+    machines.cutPower(List.of(victim), random);
     Loops.sleep(length);
     machines.start(victim);
   }
@@ -73,10 +75,17 @@ record Strike(
     cut(wiresBetween(victim, List.of(Loops.pick(others(), random))));
   }
 
+  /** Half the time it loses power while it is being refilled. */
   void wipe() throws IOException {
     machines.kill(victim);
     PathUtils.deleteDirectory(victim.data());
     machines.start(victim);
+    if (random.nextBoolean()) {
+      Loops.await(() -> health.answers(victim), START_PATIENCE);
+      Loops.sleep(Duration.ofMillis(random.nextInt(REFILL_MILLIS)));
+      machines.cutPower(List.of(victim), random);
+      machines.start(victim);
+    }
   }
 
   /**
@@ -99,13 +108,13 @@ record Strike(
     if (random.nextBoolean()) {
       machines.kill(victim);
     } else {
-      machines.powerOff(victim);
+      machines.forget(victim);
     }
     Disks.restore(victim.data(), old);
     toBehind.forEach(wire -> wire.setCut(false));
     machines.start(behind);
     machines.start(victim);
-    Loops.await(() -> health.answers(victim) && health.answers(behind), Duration.ofMinutes(1));
+    Loops.await(() -> health.answers(victim) && health.answers(behind), START_PATIENCE);
     Loops.sleep(ELECTION);
     machines.start(keeper);
   }
@@ -154,10 +163,8 @@ record Strike(
     group.replicas().forEach(machines::start);
   }
 
-  void rebootAll() throws IOException {
-    for (NodeSpec node : group.replicas()) {
-      machines.powerOff(node);
-    }
+  void cutAllPower() throws IOException {
+    machines.cutPower(group.replicas(), random);
     group.replicas().forEach(machines::start);
   }
 

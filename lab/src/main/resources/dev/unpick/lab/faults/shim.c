@@ -9,14 +9,19 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/time.h>
+#include <sys/xattr.h>
 #include <time.h>
 #include <unistd.h>
 
 struct settings {
   int64_t clock_offset_seconds, sync_delay_micros, refuses_writes, reports_no_space;
 };
+
+/* On a file with writes that are not synced: where they begin. See Disks.dropUnsynced. */
+static const char UNSYNCED[] = "user.unsynced";
 
 static struct settings none;
 static volatile struct settings *settings = &none;
@@ -44,8 +49,19 @@ static int is_refused(int file) {
   return 1;
 }
 
-static void delay_sync(void) {
+/* An offset of -1 stands for the file's position. */
+static void note_write(int file, off_t offset) {
+  struct stat about;
+  if (file <= STDERR_FILENO || fstat(file, &about) || !S_ISREG(about.st_mode)) return;
+  int flags = fcntl(file, F_GETFL);
+  if (flags & O_DSYNC) return;
+  int64_t from = flags & O_APPEND ? about.st_size : offset < 0 ? lseek(file, 0, SEEK_CUR) : offset;
+  fsetxattr(file, UNSYNCED, &from, sizeof from, XATTR_CREATE);
+}
+
+static void before_sync(int file) {
   if (settings->sync_delay_micros) usleep(settings->sync_delay_micros);
+  fremovexattr(file, UNSYNCED);
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
@@ -64,12 +80,16 @@ int gettimeofday(struct timeval *time, void *zone) {
 
 ssize_t write(int file, const void *bytes, size_t count) {
   REAL(write);
-  return is_refused(file) ? -1 : real(file, bytes, count);
+  if (is_refused(file)) return -1;
+  note_write(file, -1);
+  return real(file, bytes, count);
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
   REAL(pwrite64);
-  return is_refused(file) ? -1 : real(file, bytes, count, offset);
+  if (is_refused(file)) return -1;
+  note_write(file, offset);
+  return real(file, bytes, count, offset);
 }
 
 ssize_t pwrite(int file, const void *bytes, size_t count, off_t offset) {
@@ -78,13 +98,13 @@ ssize_t pwrite(int file, const void *bytes, size_t count, off_t offset) {
 
 int fsync(int file) {
   REAL(fsync);
-  delay_sync();
+  before_sync(file);
   return real(file);
 }
 
 int fdatasync(int file) {
   REAL(fdatasync);
-  delay_sync();
+  before_sync(file);
   return real(file);
 }
 
