@@ -187,6 +187,23 @@ class ReplicatedLogTest {
     }
   }
 
+  @Test
+  void aLeaderThatIsLeavingDoesNotCountItselfTowardsAMajority() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("1");
+      TestNode leaving = group.leader();
+      long term = leaving.leadingTerm;
+      List<String> rest = group.followers();
+      group.kill(rest.getLast());
+
+      var change = leaving.log.changeMembers(rest);
+      Await.until(
+          "it has begun", () -> change.isDone() || leaving.log.status().members().equals(rest));
+
+      assertThat(leaving.log.confirmLeadership(term).join()).isFalse();
+    }
+  }
+
   private static Path find(Path folder, String name) throws IOException {
     try (Stream<Path> files =
         Files.find(folder, 3, (Path path, BasicFileAttributes _) -> path.endsWith(name))) {

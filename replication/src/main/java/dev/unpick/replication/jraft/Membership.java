@@ -25,6 +25,10 @@ final class Membership {
     return Peers.names(node.getCurrentConf());
   }
 
+  boolean includesSelf() {
+    return node.getCurrentConf().contains(node.getServerId());
+  }
+
   /**
    * Changes one member at a time, because JRaft confirms reads with only one side of a joint
    * configuration. A leader that is leaving goes last.

@@ -256,7 +256,9 @@ final class RaftGroup implements ReplicatedLog {
             confirmed.complete(status.isOk() && getResponse().getSuccess() && disk.term() == term);
           }
         });
-    return confirmed;
+    // JRaft counts the leader towards the majority even while it is removing itself. Asking after
+    // the request covers a removal that began in between.
+    return membership.includesSelf() ? confirmed : CompletableFuture.completedFuture(false);
   }
 
   @Override
