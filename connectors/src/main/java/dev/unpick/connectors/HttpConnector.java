@@ -13,6 +13,7 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -21,6 +22,7 @@ import java.time.format.DateTimeParseException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** Speaks the HTTP contract of docs/outside-effects.md. The JDK's client never repeats a POST. */
@@ -75,12 +77,22 @@ final class HttpConnector implements Connector {
       return Outcome.unknown("No answer came within " + timeout.toSeconds() + " s");
     } catch (ExecutionException e) {
       Throwable cause = e.getCause();
+      // A request leaves only once the receiver's certificate has been accepted.
+      if (cause instanceof SSLHandshakeException && isAboutACertificate(cause)) {
+        return Outcome.notSent(
+            Connector.reason("Cannot trust " + base + ": " + cause.getMessage()), 0);
+      }
       return cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException
           ? Outcome.notSent("Cannot connect to " + base, 0)
           : Outcome.unknown(Connector.reason("The exchange broke off: " + cause));
     } finally {
       exchange.cancel(true);
     }
+  }
+
+  private static boolean isAboutACertificate(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof CertificateException || isAboutACertificate(failure.getCause()));
   }
 
   /** Only a kind's name and keys of Unpick's own making go into the address. */
