@@ -26,5 +26,8 @@ What the first design missed:
 - **Steps do not bound memory.** Two million turns of `list.add(new byte[100_000])` fill any heap. Every 64 steps the
   thread's allocation counter is read, and 128 MB stops the handler. That limit is not exactly repeatable, since the JIT
   removes some allocations. Near it, a replay may throw where the first run did not, which goes to a person.
+- **A trusted handler can hang on a user's text.** `\s+$` is quadratic on a run of blanks, and an input may have 256,000.
+  Heartbeats go on meanwhile, so no other replica takes over. Calls to the regular expression methods now go to
+  stand-ins whose text charges a step for 16 reads, and sleeping throws.
 
-Time inside one JDK method is not metered.
+Other time inside one JDK method is not metered.

@@ -19,6 +19,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -26,11 +27,14 @@ import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Rewrites a class so that every way of running for ever spends {@link Fuel}. */
 final class Metering {
@@ -42,6 +46,23 @@ final class Metering {
           Opcode.Kind.MONITOR,
           Opcode.Kind.LOAD,
           Opcode.Kind.THROW_EXCEPTION);
+
+  private static final ClassDesc METERED_JDK = ClassDesc.of(MeteredJdk.class.getName());
+  private static final Set<String> REPLACED_IN =
+      Set.of(
+          "java/lang/String",
+          "java/lang/Thread",
+          "java/util/concurrent/TimeUnit",
+          "java/util/regex/Matcher",
+          "java/util/regex/Pattern");
+  private static final Set<String> REPLACEMENTS =
+      Arrays.stream(MeteredJdk.class.getDeclaredMethods())
+          .map(
+              method ->
+                  method.getName()
+                      + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                          .descriptorString())
+          .collect(Collectors.toUnmodifiableSet());
 
   private final ClassFile classFile;
 
@@ -95,6 +116,11 @@ final class Metering {
         code.exceptionCatch(block.tryStart(), block.tryEnd(), gate, block.catchType());
         return;
       }
+      if (element instanceof InvokeInstruction call
+          && REPLACED_IN.contains(call.owner().asInternalName())) {
+        invokeMetered(code, call);
+        return;
+      }
       if (element instanceof LabelTarget target) {
         passed.add(target.label());
       } else if (jumpsBack(element)) {
@@ -133,6 +159,19 @@ final class Metering {
         }
       }
       return blocks;
+    }
+
+    private static void invokeMetered(CodeBuilder code, InvokeInstruction call) {
+      String name = call.name().stringValue();
+      MethodTypeDesc type =
+          call.opcode() == Opcode.INVOKESTATIC
+              ? call.typeSymbol()
+              : call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol());
+      if (REPLACEMENTS.contains(name + type.descriptorString())) {
+        code.invokestatic(METERED_JDK, name, type);
+      } else {
+        code.with(call);
+      }
     }
 
     private boolean jumpsBack(CodeElement element) {

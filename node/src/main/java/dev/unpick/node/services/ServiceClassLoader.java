@@ -23,7 +23,8 @@ final class ServiceClassLoader extends URLClassLoader {
           "dev.unpick.sdk.",
           "org.jspecify.annotations.",
           "com.fasterxml.jackson.annotation.",
-          Fuel.class.getName());
+          Fuel.class.getName(),
+          MeteredJdk.class.getName());
 
   private static final ClassLoader NODE = ServiceClassLoader.class.getClassLoader();
 

@@ -50,7 +50,7 @@ class ServiceJarTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"loop", "swallow", "locked", "stream", "branch"})
+  @ValueSource(strings = {"loop", "swallow", "locked", "stream", "branch", "trim", "find"})
   void endlessCodeIsStoppedAndTheNextHandlerRuns(String handler) {
     assertThatThrownBy(() -> run(handler))
         .isInstanceOf(Fuel.Exhausted.class)
@@ -64,6 +64,16 @@ class ServiceJarTest {
       assertThatThrownBy(() -> run("loop")).isInstanceOf(Fuel.Exhausted.class);
       assertThat(run("turns")).isEqualTo((int) Fuel.STEPS - 1);
     }
+  }
+
+  @Test
+  void meteredPatternsAnswerAsTheJdksDo() {
+    assertThat(run("patterns")).isEqualTo(Unruly.patterns());
+  }
+
+  @Test
+  void aHandlerMayNotSleep() {
+    assertThatThrownBy(() -> run("sleep")).hasMessageContaining("may not sleep");
   }
 
   @Test

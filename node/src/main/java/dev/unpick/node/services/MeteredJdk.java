@@ -1,0 +1,115 @@
+package dev.unpick.node.services;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What a service's code calls in place of the JDK methods that could hold its partition without
+ * spending {@link Fuel}. Each has the name of the method that it replaces, and takes that method's
+ * receiver, if it has one, first.
+ */
+public final class MeteredJdk {
+  /**
+   * A few passes over the longest input fit into a handler's budget, and a quadratic match does
+   * not.
+   */
+  private static final int READS_PER_STEP = 16;
+
+  private MeteredJdk() {}
+
+  public static Matcher matcher(Pattern pattern, CharSequence text) {
+    return pattern.matcher(new MeteredText(text));
+  }
+
+  public static Matcher reset(Matcher matcher, CharSequence text) {
+    return matcher.reset(new MeteredText(text));
+  }
+
+  public static boolean matches(String regex, CharSequence text) {
+    return matcher(Pattern.compile(regex), text).matches();
+  }
+
+  public static boolean matches(String text, String regex) {
+    return matcher(Pattern.compile(regex), text).matches();
+  }
+
+  public static String replaceAll(String text, String regex, String replacement) {
+    return matcher(Pattern.compile(regex), text).replaceAll(replacement);
+  }
+
+  public static String replaceFirst(String text, String regex, String replacement) {
+    return matcher(Pattern.compile(regex), text).replaceFirst(replacement);
+  }
+
+  public static String[] split(Pattern pattern, CharSequence text) {
+    return split(pattern, text, 0);
+  }
+
+  public static String[] split(Pattern pattern, CharSequence text, int limit) {
+    return pattern.split(new MeteredText(text), limit);
+  }
+
+  public static String[] split(String text, String regex) {
+    return split(text, regex, 0);
+  }
+
+  public static String[] split(String text, String regex, int limit) {
+    // One character cannot backtrack, and the JDK splits on it without compiling a pattern.
+    return regex.length() == 1
+        ? text.split(regex, limit)
+        : split(Pattern.compile(regex), text, limit);
+  }
+
+  @SuppressWarnings("DoNotCallSuggester") // Rewritten code does call it.
+  public static void sleep(long millis) {
+    throw new UnsupportedOperationException(
+        "A service's code may not sleep, since its whole partition would wait");
+  }
+
+  public static void sleep(long millis, int nanos) {
+    sleep(millis);
+  }
+
+  public static void sleep(Duration duration) {
+    sleep(0);
+  }
+
+  public static void sleep(TimeUnit unit, long count) {
+    sleep(0);
+  }
+
+  /** Charges for being read, which a pattern that backtracks does without end. */
+  private static final class MeteredText implements CharSequence {
+    private final CharSequence text;
+    private int reads;
+
+    MeteredText(CharSequence text) {
+      this.text = text;
+    }
+
+    @Override
+    public char charAt(int index) {
+      if (++reads % READS_PER_STEP == 0) {
+        Fuel.spend();
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text.toString();
+    }
+  }
+}
