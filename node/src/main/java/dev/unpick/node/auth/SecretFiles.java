@@ -2,6 +2,7 @@ package dev.unpick.node.auth;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.unpick.replication.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ final class SecretFiles {
 
   static void replace(Path file, String text) throws IOException {
     Files.move(draft(file, text), file, StandardCopyOption.ATOMIC_MOVE);
+    syncName(file);
   }
 
   /** Fails if the file exists, also when another process has only just made it. */
@@ -24,6 +26,12 @@ final class SecretFiles {
     } finally {
       Files.delete(draft);
     }
+    syncName(file);
+  }
+
+  /** Or a power cut could bring a retired key back. */
+  private static void syncName(Path file) throws IOException {
+    Durable.sync(requireNonNull(file.getParent()));
   }
 
   private static Path draft(Path file, String text) throws IOException {
