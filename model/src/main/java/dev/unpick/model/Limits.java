@@ -12,6 +12,16 @@ public final class Limits {
   public static final int OUTPUT_CHARS = 4 * 1024 * 1024;
 
   public static final int DECIMAL_DIGITS = 100;
+
+  /** How far from zero a counter may be set, or be moved by a large add. */
+  public static final long COUNTER = 1_000_000_000_000_000_000L;
+
+  /**
+   * Adds up to this size depend on nothing. It would take 80 billion of them to carry a counter
+   * from {@link #COUNTER} to where 64 bits wrap.
+   */
+  public static final long UNCHECKED_ADD = 100_000_000;
+
   public static final int JSON_DEPTH = 32;
   public static final int RECEIPTS = 256;
   public static final int CONTEXT_OPERATIONS = 100_000;

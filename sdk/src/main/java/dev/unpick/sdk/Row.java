@@ -16,7 +16,10 @@ public interface Row extends RowView {
   /** Makes a field absent. Rejects the action if the row is missing. */
   Row clear(Field<?> field);
 
-  /** Adds to a counter without depending on its value. Rejects the action if the row is missing. */
+  /**
+   * Adds to a counter without depending on its value. Rejects the action if the row is missing, or
+   * if a large add would take the counter beyond 10^18 either way.
+   */
   Row add(Field<Long> counter, long delta);
 
   /**

@@ -9,6 +9,7 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Table;
 import java.math.BigDecimal;
@@ -77,6 +78,7 @@ final class OwnRow extends ReadRow implements Row {
               || Math.abs((long) number.scale()) > Limits.DECIMAL_DIGITS ->
           throw new IllegalArgumentException(
               "A decimal has at most " + Limits.DECIMAL_DIGITS + " digits");
+      case Value.Count(long count) when isBeyond(count, Limits.COUNTER) -> throw outOfRange();
       default -> {}
     }
     written[cell] = value;
@@ -95,8 +97,30 @@ final class OwnRow extends ReadRow implements Row {
   @Override
   public Row add(Field<Long> counter, long delta) {
     int cell = counterOf(counter);
-    written[cell] = Value.ofCount(Math.addExact(written[cell].count(), delta));
+    long own = Math.addExact(written[cell].count(), delta);
+    if (isBeyond(own, Limits.UNCHECKED_ADD) && !fits(cell, own)) {
+      throw outOfRange();
+    }
+    written[cell] = Value.ofCount(own);
     return this;
+  }
+
+  /** It asks through a guard, so that a repair that changes the answer runs the action again. */
+  private boolean fits(int cell, long own) {
+    if (Cells.has(setMask, cell)) {
+      return !isBeyond(own, Limits.COUNTER);
+    }
+    return own > 0
+        ? !execution.guard(row, cell, Limits.COUNTER - own + 1)
+        : execution.guard(row, cell, -Limits.COUNTER - own);
+  }
+
+  private static boolean isBeyond(long count, long limit) {
+    return count > limit || count < -limit;
+  }
+
+  private static Rejection outOfRange() {
+    return new Rejection("A counter must stay between -10^18 and 10^18");
   }
 
   @Override
