@@ -60,6 +60,11 @@ public final class Json {
     }
   }
 
+  /** The same text for all that differ only in spacing, escapes and the order of members. */
+  public static String canonical(String json) {
+    return write(read(json, Object.class));
+  }
+
   /** Decodes, or throws an {@link IllegalArgumentException} that names the member at fault. */
   public static <T> T read(String json, Class<T> type) {
     try {

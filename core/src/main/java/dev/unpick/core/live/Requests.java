@@ -96,7 +96,9 @@ public final class Requests {
     }
     if (task == null) {
       // What was once accepted keeps its answer, even if a deployment has since changed the rules.
-      parts.post().respond(ticket, Objects.requireNonNullElse(firstAnswer(origin, now), refusal));
+      parts
+          .post()
+          .respond(ticket, Objects.requireNonNullElse(firstAnswer(origin, null, now), refusal));
       return;
     }
     write.receipts().forEach(receipt -> parts.clock().advance(receipt.clock()));
@@ -196,7 +198,7 @@ public final class Requests {
    * Everything is checked again after each wait, when a twin may have run or a revocation arrived.
    */
   private void attempt(Pending request, long now) {
-    Reply reply = firstAnswer(request.origin, now);
+    Reply reply = firstAnswer(request.origin, request.task, now);
     if (reply == null
         && (isBlocked.test(request.origin.principal())
             || request.origin.via().stream().anyMatch(isBlocked))) {
@@ -219,7 +221,8 @@ public final class Requests {
     }
   }
 
-  private @Nullable Reply firstAnswer(Origin.Request request, long now) {
+  private @Nullable Reply firstAnswer(
+      Origin.Request request, Runner.@Nullable Task task, long now) {
     String key = request.idempotencyKey();
     Action first =
         key.isEmpty()
@@ -237,8 +240,19 @@ public final class Requests {
       return null;
     }
     return ((Origin.Request) first.origin()).fingerprint() == request.fingerprint()
+            || (task != null && isRetyped(first, task))
         ? answer(first, true)
         : Reply.refuse(Problem.KEY_REUSED, "This idempotency key was used for a different request");
+  }
+
+  /**
+   * A model that retries writes its input afresh. If that were refused, it would take a new key.
+   */
+  private static boolean isRetyped(Action first, Runner.Task task) {
+    String recorded = first.run().input();
+    return first.handler().equals(task.handler())
+        && !recorded.isEmpty()
+        && Json.canonical(recorded).equals(Json.canonical(task.input()));
   }
 
   /** A repeated answer may have been overtaken by a repair, so its receipt is always checked. */
