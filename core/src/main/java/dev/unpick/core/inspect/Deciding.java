@@ -62,11 +62,13 @@ final class Deciding {
     List<String> ids = order.ids();
     if (outside && ids != null && order.seen() == null) {
       // The outbox checks these itself, and also takes word about effects that are not parked.
-      return resolve(ids);
+      return resolve(ids, Map.of());
     }
     List<Query.Open> chosen = ids == null ? ofGroup(selection) : named(selection, ids);
     return outside
-        ? resolve(chosen.stream().map(Query.Open::id).toList())
+        ? resolve(
+            chosen.stream().map(Query.Open::id).toList(),
+            chosen.stream().collect(Collectors.toMap(Query.Open::id, Query.Open::seen)))
         : rule(selection, chosen);
   }
 
@@ -208,7 +210,8 @@ final class Deciding {
     };
   }
 
-  private Decided resolve(List<String> ids) {
+  /** A question can change after it was read here, so its outbox is told which one was seen. */
+  private Decided resolve(List<String> ids, Map<String, Long> seen) {
     if (ids.isEmpty()) {
       throw notOpen();
     }
@@ -222,9 +225,15 @@ final class Deciding {
               .limit(OutboxCommand.Resolve.MAX_EFFECTS)
               .map(EffectId::parse)
               .toList();
+      Map<String, Long> ownSeen =
+          effects.stream()
+              .map(EffectId::toString)
+              .filter(seen::containsKey)
+              .collect(Collectors.toMap(id -> id, seen::get));
       asks.add(
           new Leaders.Ask(
-              own.getKey(), new OutboxCommand.Resolve(author, effects, resolution, answer)));
+              own.getKey(),
+              new OutboxCommand.Resolve(author, effects, resolution, answer, ownSeen)));
       count += effects.size();
     }
     partitions.askAll(asks, Reply.Accepted.class);

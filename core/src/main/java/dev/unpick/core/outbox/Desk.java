@@ -134,6 +134,12 @@ final class Desk {
           String detail = allowed.isEmpty() ? "does not await a decision" : "takes only " + allowed;
           return Reply.refuse(Problem.CONFLICT, "The effect " + id + " " + detail);
         }
+        Long seen = command.seen().get(id.toString());
+        if (seen != null && seen != view(entry).seen()) {
+          return Reply.refuse(
+              Problem.CONFLICT,
+              "The effect " + id + " has changed since it was shown. List the decisions again");
+        }
         Entry carrier = command.resolution() == FAILED ? entry : reconciler.carrierOf(entry);
         carriers.put(carrier.id, carrier);
       }

@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.model.Hashes;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.history.Status;
@@ -30,6 +31,11 @@ public record EffectView(
     List<Resolution> resolutions,
     List<Decision> decisions,
     @Nullable EffectId linkedTo) {
+  /** A hash of what a person is asked. It differs for each new question about the same effect. */
+  public long seen() {
+    return Hashes.of(decisions.size(), cause + " " + sent + " " + right);
+  }
+
   /** What a person said about an effect. */
   public record Decision(
       Resolution resolution,

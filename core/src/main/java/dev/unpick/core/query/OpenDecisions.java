@@ -3,7 +3,6 @@ package dev.unpick.core.query;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
@@ -175,9 +174,8 @@ final class OpenDecisions {
   }
 
   private static Query.Open brief(EffectView view) {
-    long seen =
-        Hashes.of(view.decisions().size(), view.cause() + " " + view.sent() + " " + view.right());
-    return new Query.Open(view.id().toString(), view.id().action().position().clock(), seen, "");
+    return new Query.Open(
+        view.id().toString(), view.id().action().position().clock(), view.seen(), "");
   }
 
   private Decision describe(Touch touch) {

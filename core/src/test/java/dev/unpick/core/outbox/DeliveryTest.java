@@ -88,6 +88,21 @@ class DeliveryTest {
   }
 
   @Test
+  void anAnswerToAnOldQuestionDoesNotSendAMailAgain() {
+    rig.request(effect(MAIL, "ann", "hello"));
+    rig.answer(rig.next(), LOST);
+    EffectView shownToBoth = rig.parked().getFirst();
+    assertThat(rig.resolve(Resolution.SEND, shownToBoth)).isInstanceOf(Reply.Accepted.class);
+    rig.answer(rig.next(), LOST);
+
+    assertThat(rig.resolve(Resolution.SEND, shownToBoth))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class,
+            refused -> assertThat(refused.problem()).isEqualTo(Problem.CONFLICT));
+    assertThat(rig.after(Duration.ofMinutes(1))).isEmpty();
+  }
+
+  @Test
   void aKeyIsRepeatedWithinItsLifetimeAndNeverAfter() {
     rig.request(effect(CHARGE, "ann", "10"));
     Attempt first = rig.next();

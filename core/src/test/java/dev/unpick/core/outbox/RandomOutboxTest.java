@@ -21,6 +21,7 @@ import dev.unpick.sdk.EffectKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -193,12 +194,15 @@ class RandomOutboxTest {
     /** A person waits until nothing is on its way, and then asks the receiver. */
     private void decide() {
       arrive();
-      // One word settles a whole merged correction, so the list is read again each time.
-      for (int n = 0; n < 99 && !rig.parked().isEmpty(); n++) {
-        EffectView view = rig.parked().getFirst();
-        boolean happened =
-            view.cause() == Cause.OUTCOME_UNKNOWN && actedAt.containsKey(keyInDoubt(view.id()));
-        rig.resolve(happened ? Resolution.HAPPENED : Resolution.SEND, "", view.id());
+      // One word settles a whole merged correction, so the rest of the list may be stale by then.
+      for (int round = 0; round < 99 && !rig.parked().isEmpty(); round++) {
+        var words = new LinkedHashMap<EffectView, Resolution>();
+        for (EffectView view : rig.parked()) {
+          boolean happened =
+              view.cause() == Cause.OUTCOME_UNKNOWN && actedAt.containsKey(keyInDoubt(view.id()));
+          words.put(view, happened ? Resolution.HAPPENED : Resolution.SEND);
+        }
+        words.forEach((shown, word) -> rig.resolve(word, shown));
       }
     }
 

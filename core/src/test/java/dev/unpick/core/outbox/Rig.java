@@ -208,9 +208,19 @@ final class Rig implements Outbox.Host {
   }
 
   Reply resolve(OutboxCommand.Resolution resolution, String key, EffectId... ids) {
+    return resolve(resolution, key, List.of(ids), Map.of());
+  }
+
+  /** Answers a question as it was shown. */
+  Reply resolve(OutboxCommand.Resolution resolution, EffectView shown) {
+    return resolve(
+        resolution, "", List.of(shown.id()), Map.of(shown.id().toString(), shown.seen()));
+  }
+
+  private Reply resolve(
+      OutboxCommand.Resolution resolution, String key, List<EffectId> ids, Map<String, Long> seen) {
     var author = new Control.Author("olga", "I rang them", key);
-    Reply reply =
-        outbox.submit(new OutboxCommand.Resolve(author, List.of(ids), resolution, ""), now);
+    Reply reply = outbox.submit(new OutboxCommand.Resolve(author, ids, resolution, "", seen), now);
     commit();
     return reply;
   }

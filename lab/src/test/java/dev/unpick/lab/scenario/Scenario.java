@@ -91,7 +91,8 @@ abstract class Scenario {
   }
 
   final void resolve(EffectView effect, OutboxCommand.Resolution resolution) {
-    var command = new OutboxCommand.Resolve(unpick.author(), List.of(effect.id()), resolution, "");
+    var command =
+        new OutboxCommand.Resolve(unpick.author(), List.of(effect.id()), resolution, "", Map.of());
     assertThat(cluster.call(cluster.group(effect.id().action().partition()), command))
         .isEqualTo(new Reply.Accepted());
     if (resolution != OutboxCommand.Resolution.SEND) {

@@ -1,6 +1,7 @@
 package dev.unpick.model.api;
 
 import java.util.List;
+import java.util.Map;
 
 /** A command to a partition's outbox. Answered with {@link Reply.Accepted}, or refused. */
 public sealed interface OutboxCommand extends Command {
@@ -12,9 +13,15 @@ public sealed interface OutboxCommand extends Command {
    * Repeating it under the same idempotency key changes nothing.
    *
    * @param answer for {@link Resolution#HAPPENED}, the receiver's JSON answer; otherwise empty
+   * @param seen by effect id, the {@link Query.Open#seen} of the question that is being answered.
+   *     An effect without one takes the word whatever it now asks.
    */
   record Resolve(
-      Control.Author author, List<EffectId> effects, Resolution resolution, String answer)
+      Control.Author author,
+      List<EffectId> effects,
+      Resolution resolution,
+      String answer,
+      Map<String, Long> seen)
       implements OutboxCommand {
     public static final int MAX_EFFECTS = 10_000;
   }
