@@ -27,6 +27,10 @@ of a number's value may replay differently. The generated handlers avoid that.
 - The oracle knew nothing of retention, and reinstated actions that had expired (20 of the first 2,000 seeds). Rulings
   now stop at the horizon that their repair reports.
 - An unknown outcome goes to a person only after ten look-ups and an hour. The simulator gave up sooner, and called the effect lost.
+- Seed 982937130213 reported a call that never ran. A cut had outlived the quiet second, so the stores were checked while
+  the call was still held. The simulator now waits until every fault is mended.
+- Undo and then keep on one plan, over an earlier replacement, kept the replacement in the engine and dropped it in the
+  oracle. That was found by reading, and no seed had reached it. The undo never took effect, so the oracle now agrees, and a directed test holds both to it.
 - Links reordered messages for ever. A receiver drops a packet that is out of turn and the resend takes 150 ms, so a
   chain over three hot rows ran at about 70 hops a second and never caught up. The first guess was the engine's pacing,
   and counting showed that nearly every hop had its hint. Links now keep their order once healed, as a connection does.

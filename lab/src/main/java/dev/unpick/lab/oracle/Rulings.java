@@ -33,28 +33,31 @@ final class Rulings {
         .forEach(
             repair -> {
               orders.put(repair.id(), repair.order());
-              repair.rulings().forEach(ruling -> add(repair, ruling));
+              add(repair);
             });
   }
 
-  private void add(RepairView repair, Ruling ruling) {
-    switch (ruling) {
-      case Ruling.Revoke revoke ->
-          revocations.add(new Revocation(revoke, repair.expiredBeforeMicros(), Long.MAX_VALUE));
-      case Ruling.Reinstate(String principal) ->
-          revocations.replaceAll(
-              old ->
-                  old.untilClock == Long.MAX_VALUE && old.revoke.principal().equals(principal)
-                      ? new Revocation(old.revoke, old.fromClock, repair.expiredBeforeMicros())
-                      : old);
-      case Ruling.Verdict verdict -> {
-        verdicts.merge(verdict.action(), verdict, Rulings::supersede);
-        var replacement = new Replacement(repair.id(), verdict.action());
-        if (verdict.choice() == Ruling.Choice.REPLACE) {
-          replacements.add(replacement);
-        } else if (verdict.choice() == Ruling.Choice.UNDO) {
-          replacements.remove(replacement);
-        }
+  /** A verdict that another overrules within one plan never took effect, so it leaves no trace. */
+  private void add(RepairView repair) {
+    var given = new HashMap<ActionId, Ruling.Verdict>();
+    long horizon = repair.expiredBeforeMicros();
+    for (Ruling ruling : repair.rulings()) {
+      switch (ruling) {
+        case Ruling.Revoke revoke ->
+            revocations.add(new Revocation(revoke, horizon, Long.MAX_VALUE));
+        case Ruling.Reinstate(String principal) ->
+            revocations.replaceAll(
+                old ->
+                    old.untilClock == Long.MAX_VALUE && old.revoke.principal().equals(principal)
+                        ? new Revocation(old.revoke, old.fromClock, horizon)
+                        : old);
+        case Ruling.Verdict verdict -> given.merge(verdict.action(), verdict, Rulings::supersede);
+      }
+    }
+    for (Ruling.Verdict verdict : given.values()) {
+      verdicts.merge(verdict.action(), verdict, Rulings::supersede);
+      if (!verdict.input().isEmpty()) {
+        replacements.add(new Replacement(repair.id(), verdict.action()));
       }
     }
   }

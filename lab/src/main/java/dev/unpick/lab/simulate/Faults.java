@@ -21,6 +21,7 @@ final class Faults {
   private final int maxSkewMillis;
   private boolean stopped;
   private int count;
+  private int unmended;
 
   Faults(Dice dice, Set<Feature> features, MemoryCluster cluster) {
     this.dice = dice;
@@ -55,6 +56,11 @@ final class Faults {
     return stopped;
   }
 
+  /** Whether every outage, cut and stall has ended. */
+  boolean areMended() {
+    return unmended == 0;
+  }
+
   int count() {
     return count;
   }
@@ -84,7 +90,15 @@ final class Faults {
   }
 
   private void mendLater(Runnable mend) {
-    cluster.timeline().after(dice.around(dice.percent(20) ? 300_000 : 50_000), mend);
+    unmended++;
+    cluster
+        .timeline()
+        .after(
+            dice.around(dice.percent(20) ? 300_000 : 50_000),
+            () -> {
+              unmended--;
+              mend.run();
+            });
   }
 
   private void crash(Group group) {

@@ -7,7 +7,6 @@ import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.store.Batch;
-import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -204,7 +203,7 @@ final class Simulation {
     BooleanSupplier nothingOpen =
         () ->
             clients.waiting() + operator.waiting() == 0
-                && cluster.groups().stream().allMatch(Group::isUp)
+                && faults.areMended()
                 && repairs.all().stream().noneMatch(Repairs.Life::isOpen);
     long deadline = cluster.timeline().now() + TimeUnit.MICROSECONDS.convert(PATIENCE);
     long known;

@@ -2,6 +2,8 @@ package dev.unpick.lab.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
@@ -79,6 +81,21 @@ final class BlockAndDraftTest extends ThreeDepots {
     assertThat(executions(plan)).as("applying has nothing left to run").isEqualTo(drafted);
     assertThat(unpick.status(live.action())).contains(Status.RE_EXECUTED);
     assertThat(unpick.get(south.value, "a")).isEqualTo(2);
+  }
+
+  @Test
+  void anUndoThatIsOverruledOnItsPlanDoesNotDropAnEarlierReplacement() {
+    ActionId put = ann.call(north.put, amount(5)).action();
+    unpick.decide(new Ruling.Verdict(put, Ruling.Choice.REPLACE, Json.write(amount(6)), 0));
+    RepairView plan = unpick.plan("bot");
+    for (Ruling.Choice choice : List.of(Ruling.Choice.UNDO, Ruling.Choice.KEEP)) {
+      var verdict = new Ruling.Verdict(put, choice, "", 0);
+      unpick.order(new Control.Decide(unpick.author(), plan.id(), List.of(verdict)));
+    }
+
+    unpick.apply(plan);
+
+    assertThat(unpick.get(north.value, "a")).isEqualTo(6);
   }
 
   @Test
