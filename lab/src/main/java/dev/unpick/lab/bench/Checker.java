@@ -141,13 +141,17 @@ public final class Checker {
       terminal.progress("Waiting for the last mails and bookings");
       List<RepairView> repairs = bed.repairs();
       long now = PathUtils.sizeOfDirectory(bed.receivers());
-      if (now == logged && repairs.stream().allMatch(RepairView::settled)) {
+      if (now == logged && repairs.stream().allMatch(Checker::isOver)) {
         return repairs;
       }
       logged = now;
       LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), QUIET).toMicros());
     }
     throw new CommandFailure("The cluster is still busy, long after its traffic ended.");
+  }
+
+  private static boolean isOver(RepairView repair) {
+    return repair.settled() || repair.state() == RepairView.State.DISCARDED;
   }
 
   /** A repair corrects balances and reverses postings. The two must end up the same. */
