@@ -33,7 +33,7 @@ public sealed interface Frame {
   record Suspicion(long epoch, long wrong, long awaited) {}
 
   /** An early copy of an amendment that will come in a packet, if its sender survives. */
-  record Hint(long epoch, long packet, byte[] amendment) implements Frame {}
+  record Hint(long epoch, long wave, long packet, byte[] amendment) implements Frame {}
 
   /** A report to the coordinator, or its directive. */
   record Control(byte[] bytes) implements Frame {}

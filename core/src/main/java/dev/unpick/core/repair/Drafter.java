@@ -66,7 +66,11 @@ final class Drafter {
             .post()
             .hint(
                 sent.target,
-                new Frame.Hint(desk.epoch(), sent.packet, Message.CODEC.encode(sent.amendment)));
+                new Frame.Hint(
+                    desk.epoch(),
+                    desk.pace().wave(),
+                    sent.packet,
+                    Message.CODEC.encode(sent.amendment)));
       }
     }
     amended.clear();
@@ -101,7 +105,7 @@ final class Drafter {
       desk.values().allow(Integer.MAX_VALUE);
       if (!Objects.equals(judged, old)) {
         replace(stored, old, judged);
-        desk.pace().drafted(old != null && old.revision() != null);
+        desk.pace().drafted(position, old != null && old.revision() != null);
       }
     }
     desk.queue().remove(position);

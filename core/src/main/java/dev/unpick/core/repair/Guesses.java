@@ -87,6 +87,9 @@ final class Guesses {
     Guess guess = open.get(position);
     if (guess == null) {
       offer(position, input);
+      if (position.equals(desk.queue().firstPosition())) {
+        desk.pace().hinted(position);
+      }
     } else if (desk.messenger().links().receivedFrom(source) + 1 < guess.packet) {
       set(position, new Guess(guess.input, input, guess.packet, guess.deadline));
     } else {

@@ -25,6 +25,8 @@ final class Pace {
   private final int window;
   private Position safe = Position.START;
   private @Nullable Position waitingAt;
+  private Position lastDrafted = Position.START;
+  private long wave;
   private boolean careful;
   private int drafted;
   private int repeated;
@@ -62,7 +64,22 @@ final class Pace {
     }
   }
 
-  void drafted(boolean again) {
+  /**
+   * Each redraft of an action starts a wave of hints that chases the one before it down the chain.
+   * Only the last can be right, so it gets a higher number, and hints of lower ones are ignored.
+   */
+  long wave() {
+    return wave;
+  }
+
+  boolean joins(long hintedWave) {
+    wave = Math.max(wave, hintedWave);
+    return wave == hintedWave;
+  }
+
+  void drafted(Position position, boolean again) {
+    wave += lastDrafted.isBefore(position) ? 0 : 1;
+    lastDrafted = position;
     repeated += again ? 1 : 0;
     if (++drafted == window) {
       if (2 * repeated > drafted) {

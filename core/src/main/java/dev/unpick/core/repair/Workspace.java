@@ -138,7 +138,8 @@ public final class Workspace {
   }
 
   void receive(int from, Frame.Hint hint, long now) {
-    if (Message.CODEC.decode(hint.amendment()) instanceof Message.Amendment amendment) {
+    if (desk.pace().joins(hint.wave())
+        && Message.CODEC.decode(hint.amendment()) instanceof Message.Amendment amendment) {
       amendments.hint(from, amendment, hint.packet(), now);
     }
   }

@@ -40,6 +40,9 @@ final class StrayHints {
         new String(hint.amendment(), ISO_8859_1)
             .replaceFirst("\"value\":\\d", "\"value\":" + dice.between(1, Blueprint.VALUES - 1));
     return new Frame.Hint(
-        hint.epoch(), hint.packet() + dice.between(1, 20), amendment.getBytes(ISO_8859_1));
+        hint.epoch(),
+        hint.wave(),
+        hint.packet() + dice.between(1, 20),
+        amendment.getBytes(ISO_8859_1));
   }
 }
