@@ -116,8 +116,9 @@ final class Judge {
     Run last = stored.lastExecuted();
     List<Reads.Remote> citations = citations();
     boolean knownChanged = trigger instanceof Trigger.Read && stored.revisions().isEmpty();
+    // A request that only stayed refused has the reads under which it would succeed.
     if (!knownChanged
-        && !last.isCancelled()
+        && (replaced ? last.isDone() : !last.isCancelled())
         && last.input().equals(input)
         && last.reads().citations().equals(citations)
         && source.firstChange(last.reads()) == null) {

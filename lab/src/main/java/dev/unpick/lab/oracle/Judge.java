@@ -57,7 +57,8 @@ final class Judge {
           keep(subject, last, input), previous.doubt().cause(), true, false, false);
     }
     boolean citationsHold = replaced || world.stillShows(first.reads().citations());
-    if (citationsHold && stands(subject, last, input)) {
+    // A refusal may have been upheld only because the input had not been replaced.
+    if (citationsHold && (last.isDone() || !replaced) && stands(subject, last, input)) {
       boolean again = thorough && presence(subject) == Presence.LOADED;
       return Judgement.of(again ? execute(subject, input) : last);
     }
@@ -160,6 +161,8 @@ final class Judge {
         && doubt != null
         && doubt.seen() == verdict.seen()
         && shown.run().input().equals(input)
+        && shown.run().reads().citations().size()
+            == (verdict.input().isEmpty() ? subject.action().run().reads().citations().size() : 0)
         && world.stillShows(subject.partition(), shown.run().reads())
         && world.stillShows(shown.run().reads().citations());
   }

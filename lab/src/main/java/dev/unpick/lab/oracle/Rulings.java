@@ -64,7 +64,7 @@ final class Rulings {
 
   /** To keep an action whose input was replaced is to keep it with that input. */
   private static Ruling.Verdict supersede(Ruling.Verdict old, Ruling.Verdict next) {
-    return next.choice() == Ruling.Choice.KEEP
+    return next.choice() == Ruling.Choice.KEEP && next.input().isEmpty()
         ? new Ruling.Verdict(next.action(), next.choice(), old.input(), next.seen())
         : next;
   }

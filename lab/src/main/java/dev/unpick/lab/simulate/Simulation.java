@@ -23,8 +23,8 @@ final class Simulation {
 
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** An outbox waits minutes before it trusts a receiver's search, or tries again. */
-  private static final Duration RETRY_PAUSE = Duration.ofMinutes(20);
+  /** Longer than an outbox ever waits before it tries again. */
+  private static final Duration RETRY_PAUSE = Duration.ofMinutes(61);
 
   private static final int RETRY_ROUNDS = 50;
 

@@ -99,6 +99,20 @@ final class BlockAndDraftTest extends ThreeDepots {
   }
 
   @Test
+  void aRefusedRequestThatWouldNowSucceedRunsIfItIsGivenItsOwnInputAgain() {
+    ann.call(north.restock, amount(5));
+    bot.call(north.take, amount(5));
+    assertRefused(Problem.REJECTED, () -> ann.call(north.take, amount(2)));
+    unpick.revoke("bot");
+    assertThat(unpick.get(north.stock, "a")).isEqualTo(5);
+    ActionId refused = List.copyOf(unpick.revised().keySet()).getLast();
+
+    unpick.decide(new Ruling.Verdict(refused, Ruling.Choice.REPLACE, Json.write(amount(2)), 0));
+
+    assertThat(unpick.get(north.stock, "a")).isEqualTo(3);
+  }
+
+  @Test
   void aDiscardedPlanLeavesNoTrace_butItsAgentStaysBlocked() {
     bot.set(north.value, "a", 9L);
 
