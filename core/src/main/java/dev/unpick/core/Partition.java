@@ -15,6 +15,7 @@ import dev.unpick.core.query.Queries;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.OutboxCommand;
@@ -57,7 +58,7 @@ final class Partition implements Machine, Outbox.Host {
   public void submit(long ticket, Command command, long now) {
     switch (command) {
       case Command.Write write -> requests.submit(ticket, write, now);
-      case Command.Get get -> respond(ticket, () -> reading.get(get, now));
+      case Command.Get get -> respond(ticket, () -> read(get, now));
       case Query query -> respond(ticket, () -> queries.answer(query, now));
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
       case Control _ ->
@@ -67,6 +68,13 @@ final class Partition implements Machine, Outbox.Host {
                   ticket,
                   Reply.refuse(Problem.BAD_REQUEST, "That is a command for the coordinator"));
     }
+  }
+
+  private Reply read(Command.Get get, long now) {
+    Caller reader = get.reader();
+    return reader != null && reader.isAmong(liaison::isBlocked)
+        ? Reply.refuse(Problem.REVOKED, reader.principal() + " is revoked")
+        : reading.get(get, now);
   }
 
   private void respond(long ticket, Supplier<Reply> read) {

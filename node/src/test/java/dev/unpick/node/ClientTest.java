@@ -125,6 +125,9 @@ class ClientTest {
     assertThatThrownBy(() -> await(client.write(rogue, Request.delete("shop", "items", "tea"))))
         .isInstanceOfSatisfying(
             RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.REVOKED));
+    assertThatThrownBy(() -> await(client.get(rogue, Request.get("shop", "items", "tea"))))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.REVOKED));
   }
 
   @Test

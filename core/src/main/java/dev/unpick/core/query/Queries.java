@@ -55,8 +55,7 @@ public final class Queries {
   private Reply decisions(
       Evidence evidence, Query.Selection selection, Function<OpenDecisions, Reply> question) {
     Caller asker = selection.asker();
-    return asker != null
-            && (blocked.test(asker.principal()) || asker.via().stream().anyMatch(blocked))
+    return asker != null && asker.isAmong(blocked)
         ? Reply.refuse(Problem.REVOKED, asker.principal() + " is revoked")
         : question.apply(new OpenDecisions(evidence, selection));
   }

@@ -1,6 +1,7 @@
 package dev.unpick.model.api;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Who a verified token says is asking.
@@ -13,5 +14,10 @@ public record Caller(String principal, List<String> via) {
 
   public static Caller of(String principal) {
     return new Caller(principal, List.of());
+  }
+
+  /** Whether this principal, or one that it has its authority from, is among some. */
+  public boolean isAmong(Predicate<String> principals) {
+    return principals.test(principal) || via.stream().anyMatch(principals);
   }
 }

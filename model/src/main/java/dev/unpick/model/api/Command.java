@@ -3,6 +3,7 @@ package dev.unpick.model.api;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.history.EditInput;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to one group. The node has checked the caller's rights and the receipts' signatures.
@@ -31,6 +32,12 @@ public sealed interface Command permits Command.Write, Command.Get, Control, Que
    * A linearizable read. Answered with {@link Reply.Read}.
    *
    * @param fields empty for all
+   * @param reader refused if it is revoked; null for a read that no token stands behind
    */
-  record Get(String table, String key, List<String> fields) implements Command {}
+  record Get(String table, String key, List<String> fields, @Nullable Caller reader)
+      implements Command {
+    public Get(String table, String key, List<String> fields) {
+      this(table, key, fields, null);
+    }
+  }
 }

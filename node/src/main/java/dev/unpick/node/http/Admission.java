@@ -48,7 +48,7 @@ final class Admission {
                 () -> new RefusedException(Problem.NOT_FOUND, "There is no service " + name));
     return switch (op) {
       case INVOKE -> invoke(identity, service, request);
-      case GET -> get(service, request);
+      case GET -> get(identity, service, request);
       case SET -> edit(identity, service, request, EditInput.Kind.SET);
       case INSERT -> edit(identity, service, request, EditInput.Kind.INSERT);
       case DELETE -> edit(identity, service, request, EditInput.Kind.DELETE);
@@ -93,12 +93,15 @@ final class Admission {
             receipts(request.receipts)));
   }
 
-  private static Routed get(Deployment service, Envelope request) {
+  private static Routed get(Identity identity, Deployment service, Envelope request) {
     String key = required("key", request.key);
     return new Routed(
         partition(service, key),
         new Command.Get(
-            table(service, request), key, requireNonNullElse(request.select, List.of())));
+            table(service, request),
+            key,
+            requireNonNullElse(request.select, List.of()),
+            identity.caller()));
   }
 
   private Routed edit(
