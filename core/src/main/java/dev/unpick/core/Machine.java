@@ -56,9 +56,7 @@ public interface Machine {
     return List.of();
   }
 
-  /**
-   * Whether repair is following a chain, so that each message should be passed on as it arrives.
-   */
+  /** Whether an arrival may well cause a hint or a look-up, and so should be passed in at once. */
   default boolean awaitsHint() {
     return false;
   }

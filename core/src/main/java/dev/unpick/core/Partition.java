@@ -119,6 +119,7 @@ final class Partition implements Machine, Outbox.Host {
   @Override
   public boolean work(long now) {
     boolean calls = inbox.work(now);
+    lookups.flush(now);
     return repairs.work(now) || calls;
   }
 
@@ -129,7 +130,7 @@ final class Partition implements Machine, Outbox.Host {
 
   @Override
   public boolean awaitsHint() {
-    return repairs.awaitsHint();
+    return repairs.awaitsHint() || lookups.isInUse();
   }
 
   @Override

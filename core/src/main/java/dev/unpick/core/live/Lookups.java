@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lookups {
   private static final long RESEND_MICROS = 150_000;
+  private static final long IN_USE_MICROS = 200_000;
   private static final int RESENDS_PER_FLUSH = 1000;
   private static final int ID_BITS = 40;
 
@@ -37,6 +38,8 @@ public final class Lookups {
   private final Map<Address, Pending> unsent = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Pending> sent = new LinkedHashMap<>();
   private long lastId;
+  private long inUseUntil;
+  private boolean inUse;
 
   /** A row as it is now if the read clock is 0, and otherwise as a receipt read it. */
   record Address(int partition, RowRef row, long mask, long readClock) {
@@ -122,7 +125,7 @@ public final class Lookups {
     return ((long) partition << Integer.SIZE) | row.table();
   }
 
-  /** Sends what is new, and again what is overdue. Call it before each seal. */
+  /** Sends what is new, and again what is overdue. Call it before hints or a batch are taken. */
   public void flush(long now) {
     for (int resent = 0; resent < RESENDS_PER_FLUSH && !sent.isEmpty(); resent++) {
       var oldest = sent.firstEntry();
@@ -139,7 +142,16 @@ public final class Lookups {
       pending.lastDone = repairs.standing().lastDone();
       send(++lastId, pending, now);
     }
+    if (!unsent.isEmpty()) {
+      inUseUntil = now + IN_USE_MICROS;
+    }
+    inUse = now < inUseUntil;
     unsent.clear();
+  }
+
+  /** Whether a row was asked for lately, so that the next request may well need one too. */
+  public boolean isInUse() {
+    return inUse;
   }
 
   private void send(long id, Pending pending, long now) {
@@ -148,7 +160,7 @@ public final class Lookups {
     sent.put(id, pending);
     parts
         .post()
-        .send(
+        .ask(
             address.partition,
             new Frame.Fetch(
                 id, address.row, address.mask, address.readClock, parts.clock().read()));

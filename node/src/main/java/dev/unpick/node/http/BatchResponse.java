@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -17,7 +18,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * slow, those that are ready go ahead.
  */
 final class BatchResponse {
-  private static final long STRAGGLER_MILLIS = 20;
   private static final int CHUNK_BYTES = 256 * 1024;
 
   private record Result(int index, Reply reply) {}
@@ -29,8 +29,8 @@ final class BatchResponse {
   private final long receivedAt;
   private final Queue<Result> ready = new ConcurrentLinkedQueue<>();
   private final AtomicInteger awaited;
+  private final AtomicBoolean writeIsDue = new AtomicBoolean();
   private int unwritten;
-  private final long timer;
 
   /** Make it on the request's thread. */
   BatchResponse(
@@ -42,14 +42,24 @@ final class BatchResponse {
     receivedAt = System.nanoTime();
     awaited = new AtomicInteger(size);
     unwritten = size;
-    timer = context.owner().setPeriodic(STRAGGLER_MILLIS, _ -> write());
   }
 
   /** Any thread may call it, once for each request. */
   void accept(int index, Reply reply) {
     ready.add(new Result(index, reply));
     if (awaited.decrementAndGet() == 0) {
-      context.runOnContext(_ -> write());
+      flush();
+    }
+  }
+
+  /** Sends the results that are ready. Any thread may call it. */
+  void flush() {
+    if (!ready.isEmpty() && writeIsDue.compareAndSet(false, true)) {
+      context.runOnContext(
+          _ -> {
+            writeIsDue.set(false);
+            write();
+          });
     }
   }
 
@@ -71,9 +81,6 @@ final class BatchResponse {
       Responses.refuse(
           response,
           Responses.explain(new IllegalStateException("A result could not be written", e)));
-    }
-    if (response.closed() || response.ended()) {
-      context.owner().cancelTimer(timer);
     }
   }
 

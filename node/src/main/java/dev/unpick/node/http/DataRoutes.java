@@ -11,6 +11,7 @@ import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
+import dev.unpick.node.transport.ReplySink;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -39,7 +40,18 @@ public final class DataRoutes {
   private record Line(int from, int to) {}
 
   /** A batch's commands for one group, and where each stood in the batch. */
-  private record Share(List<Command> commands, List<Integer> indexes) {}
+  private record Share(List<Command> commands, List<Integer> indexes, BatchResponse results)
+      implements ReplySink {
+    @Override
+    public void accept(int index, Reply reply) {
+      results.accept(indexes.get(index), reply);
+    }
+
+    @Override
+    public void flush() {
+      results.flush();
+    }
+  }
 
   DataRoutes(
       String self, Groups groups, Credentials credentials, Admission admission, Metrics metrics) {
@@ -164,7 +176,7 @@ public final class DataRoutes {
         Admission.Routed routed = admission.admit(credentials.authenticate(token, now), request);
         Share share =
             shares.computeIfAbsent(
-                routed.group(), _ -> new Share(new ArrayList<>(), new ArrayList<>()));
+                routed.group(), _ -> new Share(new ArrayList<>(), new ArrayList<>(), results));
         share.commands().add(routed.command());
         share.indexes().add(index);
       } catch (IOException | RuntimeException e) {
@@ -174,12 +186,9 @@ public final class DataRoutes {
     shares.forEach(
         (group, share) -> {
           noteForwarding(group, response);
-          var _ =
-              groups.execute(
-                  group,
-                  share.commands(),
-                  (index, reply) -> results.accept(share.indexes().get(index), reply));
+          var _ = groups.execute(group, share.commands(), share).thenRun(results::flush);
         });
+    results.flush();
   }
 
   /** The lines that are not blank. */

@@ -155,6 +155,7 @@ final class MachineDriver {
         machine.submit(ticket++, command, now);
       }
     }
+    tickets.flush();
   }
 
   private void count(int newInputs, long bytes) {
@@ -217,6 +218,7 @@ final class MachineDriver {
         case Output.Dispatch(Attempt attempt) -> attempts.add(attempt);
       }
     }
+    tickets.flush();
     if (!attempts.isEmpty()) {
       host.dispatch(attempts);
     }

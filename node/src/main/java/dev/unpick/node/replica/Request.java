@@ -51,6 +51,10 @@ final class Request {
     return unanswered == 0;
   }
 
+  void flush() {
+    each.flush();
+  }
+
   void refuseRest(Problem problem, String detail) {
     Reply refusal = Reply.refuse(problem, detail);
     for (int slot = 0; slot < replies.length; slot++) {

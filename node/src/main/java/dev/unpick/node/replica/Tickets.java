@@ -3,6 +3,8 @@ package dev.unpick.node.replica;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -11,6 +13,7 @@ final class Tickets {
   private static final long LIFETIME_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final TreeMap<Long, Request> byFirstTicket = new TreeMap<>();
+  private final Deque<Request> unflushed = new ArrayDeque<>();
   private long next = 1;
 
   /** Returns the ticket of the request's first command. */
@@ -23,11 +26,22 @@ final class Tickets {
 
   void answer(long ticket, Reply reply) {
     Map.Entry<Long, Request> run = byFirstTicket.floorEntry(ticket);
-    if (run != null
-        && ticket - run.getKey() < run.getValue().size()
-        && run.getValue().answer((int) (ticket - run.getKey()), reply)) {
+    if (run == null || ticket - run.getKey() >= run.getValue().size()) {
+      return;
+    }
+    Request request = run.getValue();
+    if (request.answer((int) (ticket - run.getKey()), reply)) {
       byFirstTicket.remove(run.getKey());
     }
+    if (!request.equals(unflushed.peekLast())) {
+      unflushed.add(request);
+    }
+  }
+
+  /** Sends on the replies so far, so that none waits for a slower command of its request. */
+  void flush() {
+    unflushed.forEach(Request::flush);
+    unflushed.clear();
   }
 
   boolean isEmpty() {

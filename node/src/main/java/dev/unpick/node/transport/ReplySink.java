@@ -7,4 +7,7 @@ public interface ReplySink {
   ReplySink NONE = (_, _) -> {};
 
   void accept(int index, Reply reply);
+
+  /** The replies that are still missing will not follow at once. */
+  default void flush() {}
 }

@@ -55,6 +55,7 @@ final class RaftGroup implements ReplicatedLog {
   private final Host host;
   private final LogListener listener;
   private final DiskGate gate = new DiskGate();
+  private final CommitNews news = new CommitNews();
   private final ProposalWindow window = new ProposalWindow();
   private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -82,6 +83,7 @@ final class RaftGroup implements ReplicatedLog {
   void start(List<String> firstMembers) throws IOException {
     var options = new LinkRpcFactory.Options(this);
     Tuning.apply(options);
+    ClosurePool.serve(name);
     disk.configure(options);
     options.setFsm(applier);
     options.setInitialConf(Peers.of(firstMembers));
@@ -207,7 +209,7 @@ final class RaftGroup implements ReplicatedLog {
       followed = peer;
       pace.reassure();
     }
-    return node.handleAppendEntriesRequest(request, done);
+    return node.handleAppendEntriesRequest(news.ration(request), done);
   }
 
   Message vote(RequestVoteRequest request) {
