@@ -27,6 +27,11 @@ final class Lane {
   private static final int BATCH_BYTES = Batches.MAX_BYTES / 8;
   private static final long GAP_PER_FLIGHT = TimeUnit.MICROSECONDS.toNanos(1500);
   private static final long LONGEST_GAP = TimeUnit.MILLISECONDS.toNanos(8);
+
+  /** A batch smaller than this costs its node more than its requests do, so it waits longer. */
+  private static final int SMALL_BATCH = 16;
+
+  private static final int SMALL_BATCH_PATIENCE = 3;
   private static final long WATCH_MILLIS = 10;
 
   /** After this long without an answer, the replicas are asked whether the leader has changed. */
@@ -46,6 +51,7 @@ final class Lane {
   private final Queue<Pending<?>> again = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>();
   private long lastSent;
+  private int lastSize;
   private boolean pacing;
   private boolean watching;
 
@@ -79,10 +85,7 @@ final class Lane {
         break;
       }
       long now = System.nanoTime();
-      long wait =
-          flights.isEmpty()
-              ? 0
-              : lastSent + Math.min(LONGEST_GAP, flights.size() * GAP_PER_FLIGHT) - now;
+      long wait = flights.isEmpty() ? 0 : lastSent + gap() - now;
       if (wait > 0) {
         pace(wait);
         break;
@@ -91,6 +94,11 @@ final class Lane {
       lastSent = full ? now - LONGEST_GAP : now;
     }
     watchSoon();
+  }
+
+  private long gap() {
+    long gap = Math.min(LONGEST_GAP, flights.size() * GAP_PER_FLIGHT);
+    return lastSize < SMALL_BATCH ? SMALL_BATCH_PATIENCE * gap : gap;
   }
 
   /** If nothing waits, the next request to be added will call for a flush. */
@@ -128,6 +136,7 @@ final class Lane {
     }
     Buffer body = Buffer.buffer(bytes);
     batch.forEach(pending -> body.appendBytes(pending.line));
+    lastSize = batch.size();
     var flight = new Flight(this, target, batch, now);
     flights.add(flight);
     flight.send(link, body);

@@ -68,6 +68,7 @@ final class MachineDriver {
   private boolean undrained = true;
   private boolean mayHaveWork = true;
   private boolean workedSinceDrain;
+  private boolean repairing;
   private boolean retiring;
   private long nextTickNanos = System.nanoTime();
   private long lastOutputNanos = System.nanoTime();
@@ -100,11 +101,12 @@ final class MachineDriver {
     if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
       mayHaveWork = machine.work(now);
       arrivals += mayHaveWork ? 1 : 0;
+      repairing |= mayHaveWork;
       machine.hints().forEach(host::send);
       workedSinceDrain = true;
       undrained = true;
     }
-    if (undrained && (isFull() || pacer.nanosUntilDue(System.nanoTime()) <= 0)) {
+    if (undrained && (isFull() || nanosUntilDrain(System.nanoTime()) <= 0)) {
       drain();
     }
     return sleepNanos();
@@ -121,6 +123,10 @@ final class MachineDriver {
 
   void abandon(String reason) {
     tickets.giveUpAll(reason);
+  }
+
+  private long nanosUntilDrain(long nowNanos) {
+    return pacer.nanosUntilDue(nowNanos, repairing ? Pacer.WORTHWHILE_INPUTS : inputs);
   }
 
   private boolean isFull() {
@@ -159,7 +165,7 @@ final class MachineDriver {
   }
 
   private void count(int newInputs, long bytes) {
-    arrivals++;
+    arrivals += newInputs;
     inputs += newInputs;
     inputBytes += bytes;
     undrained = true;
@@ -171,6 +177,7 @@ final class MachineDriver {
     undrained = false;
     workedSinceDrain = false;
     int company = arrivals + (unsettled.isEmpty() ? 0 : 1);
+    repairing = false;
     arrivals = 0;
     inputs = 0;
     inputBytes = 0;
@@ -184,7 +191,7 @@ final class MachineDriver {
     unsettled.add(drain);
     if (batch != null) {
       pacer.sent(startNanos, company);
-      drain.bytes = host.propose(batch, () -> applied(drain, batch.id()));
+      drain.bytes = host.propose(batch, () -> applied(drain, batch.id(), startNanos));
       unsettledBytes += drain.bytes;
     } else if (ready.needsBarrier()) {
       pacer.sent(startNanos, company);
@@ -194,7 +201,8 @@ final class MachineDriver {
     }
   }
 
-  private void applied(Drain drain, long batch) {
+  private void applied(Drain drain, long batch, long proposedNanos) {
+    pacer.committed(System.nanoTime() - proposedNanos);
     release(drain);
     machine.committed(batch);
     mayHaveWork = true;
@@ -233,7 +241,7 @@ final class MachineDriver {
       // Arrivals do not wake the thread now: they could not leave before the next drain anyway.
       // A hint is the exception, since what it causes leaves at once.
       boolean idle = machine.awaitsHint() ? inbox.wakeOnArrival() : inbox.isEmpty();
-      return idle ? pacer.nanosUntilDue(nowNanos) : 0;
+      return idle ? nanosUntilDrain(nowNanos) : 0;
     }
     return inbox.wakeOnArrival() ? nextTickNanos - nowNanos : 0;
   }
