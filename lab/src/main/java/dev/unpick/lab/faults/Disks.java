@@ -17,7 +17,6 @@ import org.apache.commons.io.file.PathUtils;
 /** What can happen to the files of a node. */
 final class Disks {
   private static final int MOST_SPOILED_BYTES = 64;
-  private static final int TORN_BYTES = 4096;
   private static final String UNSYNCED = "unsynced";
 
   private Disks() {}
@@ -41,10 +40,10 @@ final class Disks {
   }
 
   /**
-   * Loses all or the end of what a stopped node wrote to each file since its last sync, as the shim
-   * has noted. That is what a power cut does to files that are only appended to.
+   * Loses all but the first bytes of what a stopped node wrote to each file since its last sync, as
+   * the shim has noted. That is what a power cut does to files that are only appended to.
    */
-  static void dropUnsynced(Path data, RandomGenerator random) throws IOException {
+  static void dropUnsynced(Path data, int keptBytes) throws IOException {
     for (Path path : files(data)) {
       var notes = Files.getFileAttributeView(path, UserDefinedFileAttributeView.class);
       if (notes != null && notes.list().contains(UNSYNCED)) {
@@ -52,7 +51,7 @@ final class Disks {
         notes.read(UNSYNCED, from);
         notes.delete(UNSYNCED);
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
-          file.truncate(from.getLong(0) + (random.nextBoolean() ? 0 : random.nextInt(TORN_BYTES)));
+          file.truncate(from.getLong(0) + keptBytes);
         }
       }
     }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes' processes on this machine, started behind the proxies and with the shim. */
 final class Machines implements AutoCloseable {
+  private static final int MOST_TORN_BYTES = 512;
+
   private final LocalCluster nodes;
   private final Logbook logbook;
   private final Network network;
@@ -72,9 +74,11 @@ final class Machines implements AutoCloseable {
         .flatMap(node -> release(node).process().stream())
         .toList()
         .forEach(ProcessHandle::destroyForcibly);
+    // The same for all, since an entry that outlives the cut on any one of them is not lost.
+    int keptBytes = random.nextBoolean() ? 0 : random.nextInt(MOST_TORN_BYTES);
     for (NodeSpec node : victims) {
       forget(node);
-      Disks.dropUnsynced(node.data(), random);
+      Disks.dropUnsynced(node.data(), keptBytes);
     }
   }
 
