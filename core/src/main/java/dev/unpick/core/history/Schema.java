@@ -92,6 +92,15 @@ public final class Schema {
     return cell > 0 && tables.get(table).fields.get(cell - 1).type == Field.Type.COUNTER;
   }
 
+  /** The mask of a table's counters. */
+  public long counters(int table) {
+    long mask = 0;
+    for (int cell = tables.get(table).fields.size(); cell > 0; cell--) {
+      mask |= isCounter(table, cell) ? Cells.bit(cell) : 0;
+    }
+    return mask;
+  }
+
   public boolean has(int table) {
     return table < tables.size();
   }

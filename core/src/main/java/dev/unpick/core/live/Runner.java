@@ -119,9 +119,7 @@ public final class Runner {
     var writes = new ArrayList<Write>(run.writes().size());
     for (Write write : run.writes()) {
       writes.add(
-          write.setMask() == 0
-              ? write
-              : write.withBefore(parts.rows().get(write.row()).only(write.setMask())));
+          write.withBefore(parts.rows().get(write.row()).only(write.setMask() | write.addMask())));
       parts.rows().apply(write);
     }
     run.serials().forEach(serial -> parts.serials().issue(serial.sequence()));

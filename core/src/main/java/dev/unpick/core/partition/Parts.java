@@ -2,6 +2,7 @@ package dev.unpick.core.partition;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.exec.Executor;
+import dev.unpick.core.history.CounterImages;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.PastValues;
@@ -32,6 +33,7 @@ public record Parts(
     History history,
     Rows rows,
     PastValues past,
+    CounterImages counters,
     Serials serials,
     Listings listings,
     Executor executor,
@@ -47,6 +49,7 @@ public record Parts(
     var history = new History(id, staging);
     var rows = new Rows(staging, schema);
     var post = new Post(id);
+    var clock = new Clock(staging);
     return new Parts(
         id,
         term,
@@ -54,11 +57,12 @@ public record Parts(
         service,
         settings,
         staging,
-        new Clock(staging),
+        clock,
         schema,
         history,
         rows,
         new PastValues(history, rows),
+        new CounterImages(staging, history, rows, clock),
         new Serials(staging, service, id),
         new Listings(staging),
         new Executor(catalog, service, settings),

@@ -30,7 +30,7 @@ record Desk(
         new Rulings(parts.staging(), space),
         new WorkQueue(parts, space),
         drafts,
-        new DraftValues(parts, drafts),
+        new DraftValues(epoch, parts, drafts),
         new RemoteValues(parts.staging(), space),
         new Messenger(parts, space, epoch),
         new Tallies(parts.staging(), space),

@@ -3,6 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.PastValues;
+import dev.unpick.core.history.Schema;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.Cells;
@@ -29,6 +30,8 @@ final class DraftValues {
   private final History history;
   private final PastValues past;
   private final Drafts drafts;
+  private final Schema schema;
+  private final CounterShifts shifts;
   private final Map<Cell, Trail> trails = new LinkedHashMap<>(16, 0.75f, true);
   private int stepsLeft = Integer.MAX_VALUE;
 
@@ -56,7 +59,9 @@ final class DraftValues {
     PastValues.@Nullable Anchor published;
   }
 
-  DraftValues(Parts parts, Drafts drafts) {
+  DraftValues(long epoch, Parts parts, Drafts drafts) {
+    schema = parts.schema();
+    shifts = new CounterShifts(epoch, parts, drafts);
     history = parts.history();
     past = parts.past();
     this.drafts = drafts;
@@ -75,6 +80,21 @@ final class DraftValues {
     var cell = new Cell(row, number);
     Trail trail = trails.isEmpty() ? null : trails.get(cell);
     var checkpoint = trail == null ? null : trail.checkpoints.floorEntry(position);
+    if (schema.isCounter(row.table(), number)) {
+      Value shifted =
+          shifts.before(
+              row,
+              number,
+              position,
+              checkpoint == null ? Position.START : checkpoint.getKey(),
+              this::step);
+      if (shifted != null) {
+        if (shifts.isRecent(row, position)) {
+          remember(trail(cell), null, position, shifted, 0);
+        }
+        return shifted;
+      }
+    }
     Position stop =
         checkpoint != null
             ? checkpoint.getKey()
@@ -92,6 +112,12 @@ final class DraftValues {
       remember(trail(cell), checkpoint, position, value, walk.steps);
     }
     return value;
+  }
+
+  private void step() {
+    if (--stepsLeft <= 0) {
+      throw new Suspended();
+    }
   }
 
   /** The value of the first set that the walk meets, or null if it reaches the stop. */
@@ -167,6 +193,7 @@ final class DraftValues {
 
   /** The draft at a position now writes some cells differently. */
   void redrafted(RowRef row, long cells, Position position) {
+    shifts.redrafted(row, cells, position);
     forEachTrail(
         row,
         cells,

@@ -93,7 +93,12 @@ public final class Drafts {
   }
 
   Position firstUnpublishedChange(RowRef row, long cells) {
-    var item = changes.ceiling(row, unpublishedFrom.get(), cells);
+    return nextChange(row, cells, unpublishedFrom.get());
+  }
+
+  /** The first change to any of some cells at or after a position, or the end. */
+  Position nextChange(RowRef row, long cells, Position from) {
+    var item = changes.ceiling(row, from, cells);
     return item == null ? Position.END : item.position();
   }
 

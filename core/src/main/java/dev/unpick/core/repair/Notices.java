@@ -127,10 +127,7 @@ final class Notices {
     if (row.table() == RowRef.ANSWERS) {
       values = desk.draftedRun(Position.parse(row.key())).answerCells();
     } else {
-      for (long rest = parts.schema().cells(row.table()); rest != 0; rest &= rest - 1) {
-        cells |=
-            parts.schema().isCounter(row.table(), Cells.first(rest)) ? 0 : Long.lowestOneBit(rest);
-      }
+      cells |= parts.schema().cells(row.table()) & ~parts.schema().counters(row.table());
       values = Cells.gather(cells, cell -> desk.values().before(row, cell, ask.point()));
     }
     desk.messenger()

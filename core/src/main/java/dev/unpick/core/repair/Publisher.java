@@ -79,6 +79,9 @@ final class Publisher {
   private void carry(RowRef row, @Nullable Write old, @Nullable Write write, Position position) {
     long cells = Write.differences(old, write) & parts.schema().cells(row.table());
     desk.values().republished(row, cells);
+    if ((cells & parts.schema().counters(row.table())) != 0) {
+      parts.counters().mark(row, desk.epoch());
+    }
     Position at = position;
     while (cells != 0 && (at = parts.history().nextSet(row, cells, at)) != null) {
       Revised later = Objects.requireNonNull(parts.history().get(at));

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What a run did to one row. An insert or a delete sets {@link Cells#ALL}.
  *
  * @param values the new values of the set cells, and the deltas of the added ones
- * @param before the values that the set cells had, since their own writes may have expired
+ * @param before the values that the set cells had, since their own writes may have expired. A first
+ *     run also notes what the added cells had, which no repair corrects
  * @param dormant kept for a decision, but without effect because its row does not exist
  */
 public record Write(
