@@ -119,10 +119,11 @@ final class Judge {
     // A request that only stayed refused has the reads under which it would succeed.
     if (!knownChanged
         && (replaced ? last.isDone() : !last.isCancelled())
-        && last.input().equals(input)
-        && last.reads().citations().equals(citations)
-        && source.firstChange(last.reads()) == null) {
-      return revision(last, null, false);
+        && last.input().equals(input)) {
+      Reads reads = withCitations(last.reads(), citations);
+      if (source.firstChange(reads) == null) {
+        return revision(last.withReads(input, reads), null, false);
+      }
     }
     if (!replaced
         && action.origin() instanceof Origin.Called call
@@ -240,15 +241,44 @@ final class Judge {
             .refresh(withCitations(last.reads(), citations()))
             .plus(attempted)
             .plus(new Reads(existence, List.of(), List.of(), List.of()));
-    // The results count too: a keep must not cover others than those that the decider saw.
     Run results = last.withWrites(writes).withReads(input, reads);
-    var bytes = new Encoder();
-    RunCodec.write(bytes, results);
-    long seen = Hashes.of(0, new String(bytes.toBytes(), StandardCharsets.ISO_8859_1));
-    boolean kept =
-        verdict != null && verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == seen;
+    long seen = seen(results);
+    boolean kept = keeps(seen);
+    Reads answered = kept ? null : answeredEarlier(cause, results);
+    if (answered != null) {
+      kept = true;
+      reads = reads.plus(answered);
+      results = results.withReads(input, reads);
+    }
     Run run = last.isCancelled() ? Run.refused(Run.Status.FAILED, input, detail, reads) : results;
     return revision(run, new Doubt(cause, subject(), detail, seen, kept), false);
+  }
+
+  /** The results count too: a keep must not cover others than those that the decider saw. */
+  private static long seen(Run results) {
+    var bytes = new Encoder();
+    RunCodec.write(bytes, results);
+    return Hashes.of(0, new String(bytes.toBytes(), StandardCharsets.ISO_8859_1));
+  }
+
+  private boolean keeps(long seen) {
+    return verdict != null && verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == seen;
+  }
+
+  /** The reads of a doubt that was kept and has come back, after a run that read other cells. */
+  private @Nullable Reads answeredEarlier(Doubt.Cause cause, Run results) {
+    for (Revision shown : stored.revisions()) {
+      Reads reads = shown.run().reads();
+      if (shown.doubt() != null
+          && shown.doubt().cause() == cause
+          && keeps(shown.doubt().seen())
+          && keeps(seen(results.withReads(results.input(), reads)))
+          && reads.citations().size() == citations().size()
+          && source.firstChange(reads) == null) {
+        return reads;
+      }
+    }
+    return null;
   }
 
   /** Whoever replaces an input vouches for it, so nothing is cited any more. */
