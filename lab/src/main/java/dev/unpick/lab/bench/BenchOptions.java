@@ -2,6 +2,8 @@ package dev.unpick.lab.bench;
 
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.terminal.CommandFailure;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -63,6 +65,13 @@ final class BenchOptions {
       description = "For each service. Default: what suits the shape and this machine.")
   @Nullable Integer partitions;
 
+  @Option(
+      names = "--split",
+      paramLabel = "SERVICE=N",
+      split = ",",
+      description = "Another number of partitions for one service.")
+  Map<String, Integer> splits = new LinkedHashMap<>();
+
   @Option(names = "--no-references", description = "Skip the runs that a scenario is compared to.")
   boolean noReferences;
 
@@ -92,7 +101,15 @@ final class BenchOptions {
   }
 
   Layout layout() {
-    return Layout.tidewell(shape, partitions);
+    Layout layout = Layout.tidewell(shape, partitions);
+    var counts = new LinkedHashMap<>(layout.partitions());
+    splits.forEach(
+        (service, count) -> {
+          require(counts.containsKey(service), "--split: there is no service " + service);
+          require(count >= 1 && count <= MAX_PARTITIONS, "--split takes 1 to " + MAX_PARTITIONS);
+          counts.put(service, count);
+        });
+    return new Layout(shape, layout.jars(), counts);
   }
 
   long scaled(long count) {

@@ -77,8 +77,10 @@ public final class Traffic implements AutoCloseable {
   }
 
   void reportRefusals(Figures figures) {
+
     figures
         .put("longest_refusal_ms", gateway.longestRefusalMillis())
+        .put("longest_refusals_ms", gateway.longestRefusalsMillis())
         .put("refused_away_from_damage", gateway.refusedAwayFromDamage());
   }
 

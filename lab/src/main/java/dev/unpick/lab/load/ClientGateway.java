@@ -12,12 +12,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Performs tasks on a running cluster, each under its own principal's token. */
 public final class ClientGateway implements Gateway, AutoCloseable {
@@ -29,7 +30,7 @@ public final class ClientGateway implements Gateway, AutoCloseable {
   private final UnpickClient client;
   private final Function<String, String> tokens;
   private final Map<String, Long> refusedSinceNanos = new ConcurrentHashMap<>();
-  private final LongAccumulator longestRefusalNanos = new LongAccumulator(Math::max, 0);
+  private final Map<String, Long> longestRefusalNanos = new ConcurrentHashMap<>();
   private final LongAdder refusedAwayFromDamage = new LongAdder();
 
   /** Connects. The function gives a principal's token. */
@@ -53,21 +54,29 @@ public final class ClientGateway implements Gateway, AutoCloseable {
     Request.Write write = request(task.write()).keyed(idempotencyKey);
     return attempt(task, write, 0)
         .whenComplete(
-            (_, _) -> {
+            (result, _) -> {
               Long since = refusedSinceNanos.remove(idempotencyKey);
               if (since != null) {
-                longestRefusalNanos.accumulate(System.nanoTime() - since);
+                longestRefusalNanos.merge(kind(task, result), System.nanoTime() - since, Math::max);
                 refusedAwayFromDamage.add(task.nearDamage() ? 0 : 1);
               }
             });
   }
 
   /**
-   * The longest that a repair kept any one write out, from its first refusal to its answer. No row
-   * can have been refused for longer, since each refused write is retried until it gets through.
+   * The longest that a repair kept any one write out, from its first refusal to its answer, by its
+   * handler and by how it ended. No row can have been refused for longer, since each refused write
+   * is retried until it gets through.
    */
+  public Map<String, Long> longestRefusalsMillis() {
+    var millis = new TreeMap<String, Long>();
+    longestRefusalNanos.forEach(
+        (kind, nanos) -> millis.put(kind, TimeUnit.NANOSECONDS.toMillis(nanos)));
+    return millis;
+  }
+
   public long longestRefusalMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(longestRefusalNanos.get());
+    return longestRefusalsMillis().values().stream().reduce(0L, Math::max);
   }
 
   /** How many writes a repair refused although they were not aimed at damaged rows. */
@@ -103,6 +112,11 @@ public final class ClientGateway implements Gateway, AutoCloseable {
               return CompletableFuture.completedFuture(
                   new Refused(refusal.problem(), refusal.getMessage()));
             });
+  }
+
+  private static String kind(Task task, @Nullable Result result) {
+    String what = task.write() instanceof Task.Invoke invoke ? invoke.endpoint().name() : "edit";
+    return result instanceof Refused refused ? what + " " + refused.problem() : what;
   }
 
   private void noteRefusal(String idempotencyKey) {
