@@ -94,6 +94,15 @@ test("decimals keep their scale", async () => {
   assert.match(await send("shop-get", ""), /"price":1\.10,/);
 });
 
+test("a version that the server does not speak is refused", async () => {
+  const response = await fetch(`${UNPICK_URL}/mcp`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${UNPICK_AGENT}`, "MCP-Protocol-Version": "1999-01-01" },
+    body: `{"jsonrpc":"2.0","id":1,"method":"tools/list"}`,
+  });
+  assert.equal(response.status, 400);
+});
+
 test("an agent answers the decision about its own write", async (context) => {
   const agent = await connect(context, UNPICK_AGENT);
   const rogue = await connect(context, UNPICK_ROGUE);

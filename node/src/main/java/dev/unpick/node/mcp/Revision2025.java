@@ -6,9 +6,11 @@ import dev.unpick.node.http.Exchange;
 import io.modelcontextprotocol.common.McpTransportContext;
 import io.modelcontextprotocol.server.McpServer;
 import io.modelcontextprotocol.server.McpStatelessServerHandler;
+import io.modelcontextprotocol.spec.HttpHeaders;
 import io.modelcontextprotocol.spec.McpSchema;
 import io.modelcontextprotocol.spec.McpStatelessServerTransport;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reactor.core.publisher.Mono;
@@ -16,6 +18,7 @@ import reactor.core.publisher.Mono;
 /** 2025-11-25 and before, for clients that begin with {@code initialize}. It keeps no session. */
 final class Revision2025 implements Revision {
   private final McpStatelessServerHandler handler;
+  private final List<String> versions;
 
   Revision2025(Map<String, Tool> tools) {
     var transport = new Transport();
@@ -51,6 +54,7 @@ final class Revision2025 implements Revision {
     }
     server.build();
     handler = requireNonNull(transport.handler);
+    versions = transport.protocolVersions();
   }
 
   @Override
@@ -58,6 +62,15 @@ final class Revision2025 implements Revision {
     if (!(McpSchema.deserializeJsonRpcMessage(MAPPER, exchange.body())
         instanceof McpSchema.JSONRPCRequest request)) {
       return Answer.ACCEPTED;
+    }
+    // The SDK leaves this check to its transports. No version is agreed before initialize.
+    String version = exchange.request().getHeader(HttpHeaders.PROTOCOL_VERSION);
+    if (version != null
+        && !versions.contains(version)
+        && !request.method().equals(McpSchema.METHOD_INITIALIZE)) {
+      throw new IllegalArgumentException(
+          "%s must be one of %s, unless the message names its version in _meta"
+              .formatted(HttpHeaders.PROTOCOL_VERSION, versions));
     }
     McpTransportContext context = Revision.context(exchange.identity());
     return new Answer(
