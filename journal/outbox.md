@@ -55,9 +55,8 @@ taken as final even if it was not recorded, although the host may have tried ano
 repeated report of the send would have confirmed a later reversal with the same number. An attempt's number now
 includes its operation's.
 
-**A wrong test.** `RandomOutboxTest` first failed at seed 9. Its simulated person read the list of decisions once, and
+**A test that was right.** `RandomOutboxTest` first failed at seed 9. Its simulated person read the list of decisions once, and
 then answered each. The first answer settled a whole merged correction, so the second landed on a new question about
-the same effect. The person now reads the list again, and 5,000 seeds pass. The hazard is real for people too: at the
-outbox, a resolution names an effect, not the question that was shown. One command for many effects is safe, since it is
-checked as a whole, and the API's `seen` refuses an order whose questions have changed. That check is a read before the
-command, so a small gap remains.
+the same effect. The test was first changed to read the list again, which hid a hazard that is real for people too. A resolution
+now carries a hash of the question that was shown, and the outbox refuses it if that has changed. The test's person is
+careless again, and without that check seed 9 fails as before.
