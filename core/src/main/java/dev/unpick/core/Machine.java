@@ -21,7 +21,8 @@ public interface Machine {
    * Starts leading a group. The store holds every batch that earlier leaders committed.
    *
    * @param term higher than that of every earlier machine of this group
-   * @throws IllegalStateException if the catalog contradicts what the store was written with
+   * @throws IllegalStateException if the catalog contradicts what the store was written with, or
+   *     the store has a later format
    */
   static Machine open(
       int group, Catalog catalog, Settings settings, Store store, long term, long now) {

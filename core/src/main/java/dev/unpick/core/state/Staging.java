@@ -35,6 +35,7 @@ public final class Staging {
     sealed = store.lastBatch();
     committed = sealed;
     open = Math.max(term << BATCH_BITS, sealed) + 1;
+    ValueFormat.checkOrMark(this);
   }
 
   public Store store() {
