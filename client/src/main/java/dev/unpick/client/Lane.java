@@ -29,7 +29,7 @@ final class Lane {
   private static final long LONGEST_GAP = TimeUnit.MILLISECONDS.toNanos(8);
 
   /** A batch smaller than this costs its node more than its requests do, so it waits longer. */
-  private static final int SMALL_BATCH = 16;
+  private static final int SMALL_BATCH = 8;
 
   private static final int SMALL_BATCH_PATIENCE = 3;
   private static final long WATCH_MILLIS = 10;

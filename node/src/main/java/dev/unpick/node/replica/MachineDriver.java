@@ -62,13 +62,12 @@ final class MachineDriver {
   private final Pacer pacer = new Pacer(System.nanoTime());
   private final Deque<Drain> unsettled = new ArrayDeque<>();
   private long unsettledBytes;
-  private int arrivals;
+  private int slices;
   private int inputs;
   private long inputBytes;
   private boolean undrained = true;
   private boolean mayHaveWork = true;
   private boolean workedSinceDrain;
-  private boolean repairing;
   private boolean retiring;
   private long nextTickNanos = System.nanoTime();
   private long lastOutputNanos = System.nanoTime();
@@ -100,8 +99,7 @@ final class MachineDriver {
     }
     if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
       mayHaveWork = machine.work(now);
-      arrivals += mayHaveWork ? 1 : 0;
-      repairing |= mayHaveWork;
+      slices += mayHaveWork ? 1 : 0;
       machine.hints().forEach(host::send);
       workedSinceDrain = true;
       undrained = true;
@@ -126,7 +124,7 @@ final class MachineDriver {
   }
 
   private long nanosUntilDrain(long nowNanos) {
-    return pacer.nanosUntilDue(nowNanos, repairing ? Pacer.WORTHWHILE_INPUTS : inputs);
+    return pacer.nanosUntilDue(nowNanos, slices > 0);
   }
 
   private boolean isFull() {
@@ -165,7 +163,6 @@ final class MachineDriver {
   }
 
   private void count(int newInputs, long bytes) {
-    arrivals += newInputs;
     inputs += newInputs;
     inputBytes += bytes;
     undrained = true;
@@ -176,9 +173,9 @@ final class MachineDriver {
     Ready ready = machine.drain(clock.micros());
     undrained = false;
     workedSinceDrain = false;
-    int company = arrivals + (unsettled.isEmpty() ? 0 : 1);
-    repairing = false;
-    arrivals = 0;
+    int drained = inputs;
+    int others = slices + (unsettled.isEmpty() ? 0 : 1);
+    slices = 0;
     inputs = 0;
     inputBytes = 0;
     Batch batch = ready.batch();
@@ -190,11 +187,11 @@ final class MachineDriver {
     var drain = new Drain(ready.outputs());
     unsettled.add(drain);
     if (batch != null) {
-      pacer.sent(startNanos, company);
+      pacer.sent(startNanos, drained, others);
       drain.bytes = host.propose(batch, () -> applied(drain, batch.id(), startNanos));
       unsettledBytes += drain.bytes;
     } else if (ready.needsBarrier()) {
-      pacer.sent(startNanos, company);
+      pacer.sent(startNanos, drained, others);
       host.confirmLeadership(() -> release(drain));
     } else {
       release(drain);

@@ -1,61 +1,73 @@
 package dev.unpick.node.replica;
 
 /**
- * Spaces a leader's log entries. An entry costs much the same CPU whatever its size, so the gap
- * widens for as long as waiting gathers more work, and narrows when it does not. A lone client is
- * never kept waiting for company, and after a quiet spell the first entry goes out at once.
+ * Spaces a leader's log entries. An entry costs much the same CPU whatever its size, so it waits
+ * until it is worth sending, within limits that follow how long commits take.
  *
- * <p>Commits that take longer than they can are a sign of a crowded machine. A small entry then
- * waits longer still, which leaves the cores to the groups that have real work.
+ * <ul>
+ *   <li>A lone client is never kept waiting for company, and after a quiet spell the first entry
+ *       goes out at once.
+ *   <li>A busy group sends the next entry about when the last one commits.
+ *   <li>Commits that take longer than they can are a sign of a crowded machine. A group with little
+ *       traffic then waits longer, which leaves the cores to those that have real work.
+ * </ul>
  */
 final class Pacer {
-  static final long MIN_GAP_NANOS = 1_000_000;
-  static final long MAX_GAP_NANOS = 10_000_000;
+  static final long LONE_GAP_NANOS = 1_000_000;
+  static final long BUSY_GAP_NANOS = 4_000_000;
+  static final long USUAL_GAP_NANOS = 10_000_000;
   static final long MAX_YIELD_NANOS = 20_000_000;
 
   /** From this many inputs on, they cost more than the entry that carries them. */
-  static final int WORTHWHILE_INPUTS = 32;
+  private static final int WORTHWHILE_INPUTS = 32;
 
-  private static final int SMOOTHING = 16;
+  private static final double SMOOTHING = 16;
 
   /** The quickest commit is forgotten slowly, in case the network or the disk has changed. */
   private static final int FORGETTING = 8192;
 
-  private long gapNanos = MIN_GAP_NANOS;
+  /** Widens while waiting gathers more work, and narrows when it does not. */
+  private long patienceNanos = LONE_GAP_NANOS;
+
   private long lastNanos;
-  private long quickestNanos = Long.MAX_VALUE;
-  private long delayNanos;
+  private double meanInputs = 1;
+  private double meanGapNanos = USUAL_GAP_NANOS;
+  private long quickestCommitNanos = Long.MAX_VALUE;
+  private double meanDelayNanos;
 
   Pacer(long nowNanos) {
-    lastNanos = nowNanos - MAX_GAP_NANOS;
+    lastNanos = nowNanos - USUAL_GAP_NANOS;
   }
 
-  /** Zero or less if an entry with that many inputs may go out now. */
-  long nanosUntilDue(long nowNanos, int inputs) {
-    boolean yields = gapNanos == MAX_GAP_NANOS && inputs < WORTHWHILE_INPUTS;
-    return lastNanos
-        + gapNanos
-        + (yields ? Math.min(2 * delayNanos, MAX_YIELD_NANOS) : 0)
-        - nowNanos;
+  /** Zero or less if an entry may go out now. One with repair in it never yields. */
+  long nanosUntilDue(long nowNanos, boolean repairing) {
+    double commit = quickestCommitNanos + meanDelayNanos;
+    double shortest = Math.clamp(commit, BUSY_GAP_NANOS, USUAL_GAP_NANOS);
+    double yielded = repairing ? 0 : Math.min(2 * meanDelayNanos, MAX_YIELD_NANOS);
+    double longest = patienceNanos < USUAL_GAP_NANOS ? patienceNanos : USUAL_GAP_NANOS + yielded;
+    double gathering = WORTHWHILE_INPUTS * meanGapNanos / meanInputs;
+    return lastNanos + (long) Math.min(Math.max(gathering, shortest), longest) - nowNanos;
   }
 
   /**
    * Notes an entry.
    *
-   * @param arrivals the commands, messages and slices of repair in it, plus one if it overlaps an
-   *     entry that has not committed yet
+   * @param inputs the commands and messages in it
+   * @param others its slices of repair, plus one if it overlaps an entry that has not committed yet
    */
-  void sent(long nowNanos, int arrivals) {
+  void sent(long nowNanos, int inputs, int others) {
+    meanGapNanos += (nowNanos - lastNanos - meanGapNanos) / SMOOTHING;
+    meanInputs += (Math.max(1, inputs) - meanInputs) / SMOOTHING;
     lastNanos = nowNanos;
-    long next = arrivals > 1 ? gapNanos * 3 / 2 : gapNanos * 7 / 8;
-    gapNanos = Math.clamp(next, MIN_GAP_NANOS, MAX_GAP_NANOS);
+    long next = inputs + others > 1 ? patienceNanos * 3 / 2 : patienceNanos * 7 / 8;
+    patienceNanos = Math.clamp(next, LONE_GAP_NANOS, USUAL_GAP_NANOS);
   }
 
   /** Notes how long an entry took to commit. */
   void committed(long nanos) {
-    quickestNanos = Math.min(quickestNanos, nanos);
-    long delay = Math.min(nanos - quickestNanos, MAX_YIELD_NANOS);
-    quickestNanos += delay / FORGETTING;
-    delayNanos += (delay - delayNanos) / SMOOTHING;
+    quickestCommitNanos = Math.min(quickestCommitNanos, nanos);
+    long delay = Math.min(nanos - quickestCommitNanos, MAX_YIELD_NANOS);
+    quickestCommitNanos += delay / FORGETTING;
+    meanDelayNanos += (delay - meanDelayNanos) / SMOOTHING;
   }
 }

@@ -5,38 +5,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private final Pacer pacer = new Pacer(0);
+  private long now;
+
   @Test
   void theGapWidensWhileWaitingGathersWorkAndNarrowsForALoneClient() {
-    var pacer = new Pacer(0);
-    assertThat(pacer.nanosUntilDue(0, 1)).isNotPositive();
-    for (int entry = 0; entry < 10; entry++) {
-      pacer.sent(0, 5);
-    }
-    assertThat(pacer.nanosUntilDue(0, 1)).isEqualTo(Pacer.MAX_GAP_NANOS);
-    for (int entry = 0; entry < 20; entry++) {
-      pacer.sent(0, 1);
-    }
-    assertThat(pacer.nanosUntilDue(0, 1)).isEqualTo(Pacer.MIN_GAP_NANOS);
+    assertThat(pacer.nanosUntilDue(0, false)).isNotPositive();
+    assertThat(gapAfter(5, 2)).isEqualTo(Pacer.USUAL_GAP_NANOS);
+    assertThat(gapAfter(1, 2)).isEqualTo(Pacer.LONE_GAP_NANOS);
   }
 
   @Test
-  void onlySmallEntriesYieldAndOnlyWhileCommitsAreSlowerThanTheyCanBe() {
-    var pacer = new Pacer(0);
-    commit(pacer, 30_000_000);
-    assertThat(pacer.nanosUntilDue(0, 1)).as("a slow network").isEqualTo(Pacer.MAX_GAP_NANOS);
-
-    commit(pacer, 90_000_000);
-    assertThat(pacer.nanosUntilDue(0, 1)).isEqualTo(Pacer.MAX_GAP_NANOS + Pacer.MAX_YIELD_NANOS);
-    assertThat(pacer.nanosUntilDue(0, Pacer.WORTHWHILE_INPUTS)).isEqualTo(Pacer.MAX_GAP_NANOS);
-
-    commit(pacer, 30_000_000);
-    assertThat(pacer.nanosUntilDue(0, 1)).isLessThan(Pacer.MAX_GAP_NANOS + Pacer.MIN_GAP_NANOS);
+  void aBusyGroupFollowsItsCommitsAndNeverYields() {
+    assertThat(gapAfter(200, 2)).isEqualTo(Pacer.BUSY_GAP_NANOS);
+    assertThat(gapAfter(200, 7)).isBetween(6 * MILLISECOND, 8 * MILLISECOND);
+    assertThat(gapAfter(200, 90)).isEqualTo(Pacer.USUAL_GAP_NANOS);
   }
 
-  private static void commit(Pacer pacer, long nanos) {
+  @Test
+  void aQuietGroupYieldsOnlyWhileCommitsAreSlowerThanTheyCanBe() {
+    assertThat(gapAfter(5, 30)).as("a slow network").isEqualTo(Pacer.USUAL_GAP_NANOS);
+    assertThat(gapAfter(5, 90)).isEqualTo(Pacer.USUAL_GAP_NANOS + Pacer.MAX_YIELD_NANOS);
+    assertThat(pacer.nanosUntilDue(now, true)).as("repair").isEqualTo(Pacer.USUAL_GAP_NANOS);
+    assertThat(gapAfter(5, 30)).isLessThan(Pacer.USUAL_GAP_NANOS + MILLISECOND);
+  }
+
+  private long gapAfter(int inputs, int commitMillis) {
     for (int entry = 0; entry < 100; entry++) {
-      pacer.sent(0, 5);
-      pacer.committed(nanos);
+      now += pacer.nanosUntilDue(now, false);
+      pacer.sent(now, inputs, 0);
+      pacer.committed(commitMillis * MILLISECOND);
     }
+    return pacer.nanosUntilDue(now, false);
   }
 }

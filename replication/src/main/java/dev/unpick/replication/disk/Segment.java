@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,7 @@ final class Segment implements Closeable {
   void append(List<byte[]> payloads) throws IOException {
     int size = payloads.stream().mapToInt(payload -> HEADER_BYTES + payload.length).sum();
     long start = bytes();
-    int zeros = start + size > fileBytes && size < SMALL_APPEND_BYTES ? ZEROS_AHEAD_BYTES : 0;
+    int zeros = start + size > fileBytes && size < SMALL_APPEND_BYTES ? zerosAhead() : 0;
     ByteBuffer buffer = ByteBuffer.allocate(size + zeros);
     long index = nextIndex();
     for (byte[] payload : payloads) {
@@ -101,6 +102,14 @@ final class Segment implements Closeable {
     writer.force(false);
     fileBytes = Math.max(fileBytes, start + buffer.capacity());
     payloads.forEach(payload -> add(payload.length));
+  }
+
+  /**
+   * Writing them makes one append slow. A majority hides that, unless every replica does it for the
+   * same entry.
+   */
+  private static int zerosAhead() {
+    return ThreadLocalRandom.current().nextInt(ZEROS_AHEAD_BYTES / 2, ZEROS_AHEAD_BYTES);
   }
 
   /** Cuts the file, so that no part of a dropped or torn record can ever be read again. */

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,9 @@ final class LogStore implements LogStorage, Closeable {
   LogStore(Path directory, Mark mark, Consumer<IOException> onFailure) throws IOException {
     this.mark = mark;
     this.onFailure = onFailure;
-    this.log = new SegmentLog(directory, SEGMENT_BYTES, this::recover);
+    // Replicas append the same bytes, and should not all start a new file for the same entry.
+    long segmentBytes = ThreadLocalRandom.current().nextLong(SEGMENT_BYTES * 7 / 8, SEGMENT_BYTES);
+    this.log = new SegmentLog(directory, segmentBytes, this::recover);
     moveLast(log.lastIndex());
   }
 
