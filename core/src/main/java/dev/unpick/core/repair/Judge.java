@@ -79,7 +79,10 @@ final class Judge {
         && hasSameOrders(drafted)
         && !drafted.run().isCancelled()
         && source.firstChange(drafted.run().reads()) == null) {
-      return drafted;
+      // The difference that first brought it in may since have been drafted away.
+      return trigger instanceof Trigger.Read && !trigger.equals(drafted.trigger())
+          ? revision(drafted.run(), drafted.doubt(), drafted.wouldSucceed())
+          : drafted;
     }
     boolean replaced = verdict != null && !verdict.input().isEmpty();
     String input = verdict != null && replaced ? verdict.input() : offered;
