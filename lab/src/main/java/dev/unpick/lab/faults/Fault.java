@@ -13,6 +13,7 @@ enum Fault {
   ONE_WAY_PARTITION(4, Reach.REPLICA, Strike::partitionOneWay),
   BROKEN_LINK(2, Reach.REPLICA, Strike::breakOneLink),
   WIPED_DISK(2, Reach.REPLICA, Strike::wipe),
+  TROUBLED_REFILL(2, Reach.MAJORITY, Strike::troubleRefill),
   OLD_DISK(3, Reach.MAJORITY, Strike::rollBack),
   CORRUPT_FILE(3, Reach.REPLICA, Strike::corrupt),
   FULL_DISK(3, Reach.REPLICA, Strike::fillDisk),

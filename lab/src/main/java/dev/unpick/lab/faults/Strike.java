@@ -28,6 +28,7 @@ record Strike(
   private static final Duration ELECTION = Duration.ofSeconds(3);
 
   private static final Duration START_PATIENCE = Duration.ofMinutes(1);
+  private static final Wire.Quality TERRIBLE = new Wire.Quality(Duration.ofMillis(50), 30);
   private static final int REFILL_MILLIS = 1500;
   private static final List<Duration> JUMPS =
       List.of(Duration.ofMinutes(2), Duration.ofHours(2), Duration.ofDays(40));
@@ -77,15 +78,19 @@ record Strike(
 
   /** Half the time it loses power while it is being refilled. */
   void wipe() throws IOException {
-    machines.kill(victim);
-    PathUtils.deleteDirectory(victim.data());
-    machines.start(victim);
+    beginRefill();
     if (random.nextBoolean()) {
-      Loops.await(() -> health.answers(victim), START_PATIENCE);
-      Loops.sleep(Duration.ofMillis(random.nextInt(REFILL_MILLIS)));
       machines.cutPower(List.of(victim), random);
       machines.start(victim);
     }
+  }
+
+  /** Wipes the victim, and refills it over links that keep breaking, so that leaders change. */
+  void troubleRefill() throws IOException {
+    beginRefill();
+    NodeSpec leader = health.leaderOf(group);
+    List<NodeSpec> rest = group.replicas().stream().filter(node -> !node.equals(leader)).toList();
+    degrade(wiresBetween(leader, rest), TERRIBLE, length.plus(ELECTION));
   }
 
   /**
@@ -170,10 +175,21 @@ record Strike(
 
   void degradeLinks() {
     var quality = new Wire.Quality(Duration.ofMillis(random.nextInt(80)), random.nextInt(10));
-    List<Wire> wires = wiresBetween(victim, others());
+    degrade(wiresBetween(victim, others()), quality, length);
+  }
+
+  private static void degrade(List<Wire> wires, Wire.Quality quality, Duration length) {
     wires.forEach(wire -> wire.setQuality(quality));
     Loops.sleep(length);
     wires.forEach(wire -> wire.setQuality(Wire.Quality.GOOD));
+  }
+
+  private void beginRefill() throws IOException {
+    machines.kill(victim);
+    PathUtils.deleteDirectory(victim.data());
+    machines.start(victim);
+    Loops.await(() -> health.answers(victim), START_PATIENCE);
+    Loops.sleep(Duration.ofMillis(random.nextInt(REFILL_MILLIS)));
   }
 
   private void hold(Shim.Setting setting, long value) throws IOException {
