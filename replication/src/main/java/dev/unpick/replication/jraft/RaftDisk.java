@@ -10,7 +10,6 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.Position;
@@ -113,7 +112,7 @@ final class RaftDisk implements JRaftServiceFactory, Closeable {
 
   @Override
   public SnapshotStorage createSnapshotStorage(NodeOptions options) {
-    var created = new LocalSnapshotStorage(snapshots.toString(), null, options.getRaftOptions());
+    var created = new SnapshotFolder(snapshots, options.getRaftOptions());
     storage = created;
     return created;
   }
