@@ -1,0 +1,26 @@
+# A data folder that later releases must read
+
+**Problem.** Round-trip tests pass when a codec's writer and reader change together, which is exactly
+the change that strands a user's disk. Only old bytes catch it.
+
+**Versions.** Files, log entries, history records and outbox entries had versions. Keyed values and
+the coordinator's JSON had none. A version in each value would cost a byte in every row and could not
+cover a renumbered space or tag, so each store has one marker. It joins the store's first batch and
+causes no log entry of its own.
+
+**The folder.**
+
+- A planned stop takes a snapshot, and leaves nothing to replay. So the writer stops once, starts
+  again, works on, and halts. The last order and statement exist only in the Raft log.
+- It is a zip of 288 KB. Unpacked it is 9.9 MB, nearly all zeros written ahead of the logs.
+- Keys are not part of a data folder, and Raft members are names, so the test makes new keys and
+  picks free ports.
+- Retention and the carrier's deduplication are a century, so that the test does not age. It follows
+  that expiry, and the retry of a request under its 24-hour key, are not covered.
+- The rows and history were printed from the folder and checked against the story. The rows after
+  the further repairs were worked out by hand.
+
+**What failed.** The first folder passed with the clock 1,000 days ahead, and hung with it 800 days
+behind. A pending effect's next attempt is stored as a wall time, and the outbox waited for it. The
+folder was written again with the clock 1,000 days back. The same holds in production: a retry that a
+leader with a fast clock scheduled is late by that clock's error.

@@ -1,0 +1,133 @@
+package dev.unpick.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.unpick.client.Operator;
+import dev.unpick.client.Request;
+import dev.unpick.client.Saved;
+import dev.unpick.client.Session;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.node.auth.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/** Three real nodes that run {@link StoredShop} on a folder's {@code data}, and their carrier. */
+final class StoredCluster implements AutoCloseable {
+  final UnpickClient client;
+  final Operator operator;
+
+  private final ShopCluster setUp;
+  private final List<Node> nodes = new ArrayList<>();
+  private final HttpServer carrier =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final Map<String, String> carriedOut = new ConcurrentHashMap<>();
+  private volatile boolean carrierIsBusy;
+
+  /** Makes keys if the folder has none, and returns once every group has a leader. */
+  StoredCluster(Path folder, boolean carrierIsBusy) throws IOException {
+    this.carrierIsBusy = carrierIsBusy;
+    carrier.createContext("/", this::answer);
+    carrier.start();
+    String settings =
+        "retentionDays: %d\nconnectors: {carrier: {type: http, url: 'http://127.0.0.1:%d'}}"
+            .formatted(StoredShop.CENTURY.toDays(), carrier.getAddress().getPort());
+    setUp = new ShopCluster(folder, 3, settings);
+    for (var node : setUp.cluster.nodes()) {
+      nodes.add(Node.start(setUp.cluster, node.name(), StoredShop.SERVICES, () -> {}));
+    }
+    client = setUp.client();
+    operator = client.operator(setUp.token("admin", Role.OPERATOR));
+    await("leaders", () -> operator.status().join().allLed());
+  }
+
+  void makeCarrierBusy() {
+    carrierIsBusy = true;
+  }
+
+  /** What the carrier has done since this start, once for each idempotency key. */
+  List<String> carriedOut() {
+    return List.copyOf(carriedOut.values());
+  }
+
+  Session session(String principal) {
+    return client.session(setUp.token(principal, Role.OPERATOR));
+  }
+
+  Saved write(String principal, Request.Write request) {
+    return UnpickClient.await(session(principal).write(request));
+  }
+
+  /** A missing node if the row or the field is absent. */
+  JsonNode read(String service, String table, String key, String field) {
+    JsonNode row = session("reader").get(Request.get(service, table, key)).join().fields();
+    return row == null ? Json.MAPPER.missingNode() : row.path(field);
+  }
+
+  long revoke(String principal, boolean apply) {
+    var order = new Orders.Revoke(List.of(Orders.Target.of(principal)), "A wrong price", apply);
+    return operator.revoke(order).join().id();
+  }
+
+  void awaitPlanned(long repair) {
+    await("the plan", () -> operator.show(repair).join().state() == RepairView.State.PLANNED);
+  }
+
+  void awaitSettled(long repair) {
+    await("repair " + repair, () -> operator.show(repair).join().settled());
+  }
+
+  void awaitLabel(String order, String label) {
+    await(label, () -> read("sales", "orders", order, "label").asText().equals(label));
+  }
+
+  void awaitCharge(String line) {
+    await(line, () -> !read("shop", "lines", line, "cents").isMissingNode());
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new AssertionError("Gave up waiting for " + what);
+      }
+    }
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      JsonNode body = Json.MAPPER.readTree(exchange.getRequestBody());
+      if (carrierIsBusy) {
+        exchange.sendResponseHeaders(429, -1);
+        return;
+      }
+      String label = body.path("reference").asText() + "-" + body.at("/payload/cents").asText();
+      carriedOut.put(
+          exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+          (exchange.getRequestURI().getPath().endsWith("/void") ? "void " : "book ") + label);
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(Json.write(Map.of("label", label)).getBytes(UTF_8));
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    nodes.parallelStream().forEach(Node::close);
+    setUp.close();
+    carrier.stop(0);
+  }
+}

@@ -1,0 +1,225 @@
+package dev.unpick.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.Request;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.view.ActionRecord;
+import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.TimeRange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every release must open, read and repair the data of 0.1.0, which {@link StoredDataWriter} wrote.
+ * If this fails, mend the code: the folder and the expected values stand for users' disks.
+ */
+class StoredDataTest {
+  private static final String RELEASE = "/stored/0.1.0";
+  private static final TimeRange WRITTEN = new TimeRange(0, 1_712_763_292_117_479L);
+  private static final long FINISHED_REPAIR = 1;
+  private static final long OPEN_PLAN = 3;
+
+  @TempDir Path folder;
+
+  @Test
+  void theFirstReleasesDataIsReadAndRepaired() throws IOException {
+    unpack();
+    try (var cluster = new StoredCluster(folder, false)) {
+      sendsWhatWasPending(cluster);
+      readsRowsAndHistory(cluster);
+      readsRepairsAndDecisions(cluster);
+      repairsFurther(cluster);
+    }
+  }
+
+  private static void sendsWhatWasPending(StoredCluster cluster) {
+    cluster.awaitLabel("o5", "o5-250");
+    cluster.awaitLabel("o6", "o6-250");
+    assertThat(cluster.carriedOut()).containsExactlyInAnyOrder("book o5-250", "book o6-250");
+  }
+
+  private static void readsRowsAndHistory(StoredCluster cluster) throws IOException {
+    Inspector inspector = cluster.client.inspect();
+    assertThat(rows(inspector)).isEqualTo(expected("rows"));
+    assertThat(history(inspector)).isEqualTo(expected("history"));
+  }
+
+  private static void readsRepairsAndDecisions(StoredCluster cluster) {
+    Inspector inspector = cluster.client.inspect();
+    cluster.awaitPlanned(OPEN_PLAN);
+    assertThat(cluster.operator.list(Long.MAX_VALUE, 10).join())
+        .map(
+            repair ->
+                repair.id() + " " + repair.state() + " " + repair.orders().getFirst().reason())
+        .containsExactly(
+            "3 planned A wrong price", "2 done Results of compensations", "1 done A wrong price");
+    assertThat(affected(inspector, FINISHED_REPAIR))
+        .containsExactlyInAnyOrder(
+            "$edit tea undone",
+            "order o2 re-executed",
+            "charge ann re-executed",
+            "$edit o2 awaiting-decision",
+            "state ann re-executed");
+    assertThat(Page.all(paging -> inspector.outside(FINISHED_REPAIR, EffectFilter.ALL, paging)))
+        .map(it -> "%s %s %s %s".formatted(it.reference(), it.status(), it.sent(), it.right()))
+        .containsExactly("o2 compensated {\"cents\":2500} {\"cents\":250}");
+    assertThat(affected(inspector, OPEN_PLAN))
+        .containsExactlyInAnyOrder(
+            "$edit cake undone",
+            "order o3 re-executed",
+            "charge bob re-executed",
+            "state bob re-executed");
+    assertThat(inspector.why(new CellName("shop", "accounts", "ann", "stated"), null).steps())
+        .map(step -> step.affected().action().handler())
+        .containsExactly("state", "charge", "order", "$edit");
+    assertThat(decisions(inspector))
+        .map(decision -> requireNonNull(decision.action()).key() + " " + decision.group())
+        .containsExactly("o2 cited-read-changed:sales:+edit:sales.orders.amount");
+    for (String revoked : List.of("tea-bot", "cake-bot")) {
+      assertThatExceptionOfType(RefusedException.class)
+          .isThrownBy(() -> cluster.write(revoked, Request.delete("shop", "items", "tea")))
+          .matches(refusal -> refusal.problem() == Problem.REVOKED);
+    }
+  }
+
+  private static void repairsFurther(StoredCluster cluster) throws IOException {
+    Inspector inspector = cluster.client.inspect();
+    cluster.operator.apply(OPEN_PLAN, "Looks right", null).join();
+    cluster.awaitSettled(OPEN_PLAN);
+    cluster.awaitLabel("o3", "o3-400");
+
+    var undo = DecisionOrder.of("undo", "Not dear", List.of(decisions(inspector).getFirst().id()));
+    cluster.awaitSettled(requireNonNull(inspector.decide(undo).repair()));
+
+    cluster.awaitSettled(cluster.revoke("jam-bot", true));
+    cluster.awaitLabel("o4", "o4-110");
+
+    assertThat(rows(inspector)).isEqualTo(expected("repaired-rows"));
+    assertThat(decisions(inspector))
+        .map(decision -> requireNonNull(decision.action()).key())
+        .containsExactly("o4");
+    assertThat(cluster.carriedOut())
+        .containsExactlyInAnyOrder(
+            "book o5-250",
+            "book o6-250",
+            "void o3-4000",
+            "book o3-400",
+            "void o4-1100",
+            "book o4-110");
+
+    var next = new StoredShop.Order("o7", "bob", "jam");
+    assertThat(cluster.write("till", Request.invoke(StoredShop.ORDER, next)).answer())
+        .isEqualTo("1.10");
+    assertThat(cluster.read("sales", "orders", "o7", "number").asLong()).isEqualTo(7);
+  }
+
+  private static List<Decision> decisions(Inspector inspector) {
+    return Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging));
+  }
+
+  private static Stream<String> affected(Inspector inspector, long repair) {
+    return Page.all(paging -> inspector.effects(repair, EffectFilter.ALL, paging)).stream()
+        .map(it -> it.action().handler() + " " + it.action().key() + " " + it.outcome());
+  }
+
+  private static String rows(Inspector inspector) {
+    return Stream.of(StoredShop.ITEMS, StoredShop.ACCOUNTS, StoredShop.LINES, StoredShop.ORDERS)
+        .map(
+            table ->
+                lines(
+                    Page.all(paging -> inspector.exportRows(table.service(), table.name(), paging)),
+                    row -> table + " " + row.key() + " " + Json.write(row.fields())))
+        .collect(joining());
+  }
+
+  private static String history(Inspector inspector) {
+    return Stream.of("shop", "sales")
+        .flatMap(
+            name -> Page.all(paging -> inspector.exportHistory(name, WRITTEN, paging)).stream())
+        .map(StoredDataTest::describe)
+        .collect(joining());
+  }
+
+  /** Names each member, so that views can grow without touching the expected text. */
+  private static String describe(ActionRecord record) {
+    var action = record.action();
+    return "%s %s %s by %s from %s\n"
+            .formatted(
+                action.id(), action.handler(), action.key(), action.principal(), record.parent())
+        + describe("first", requireNonNull(record.first()))
+        + record.repairs().stream()
+            .map(it -> describe("repair " + it.repair() + " " + it.status(), it.run()))
+            .collect(joining());
+  }
+
+  private static String describe(String title, ActionRecord.Execution run) {
+    return "  %s: %s %s %s"
+            .formatted(title, run.outcome(), run.input(), run.answer())
+            .stripTrailing()
+        + "\n"
+        + lines(
+            run.reads(),
+            it ->
+                "    %s %s %s %s"
+                    .formatted(it.cited() ? "cite" : "read", it.table(), it.key(), it.fields()))
+        + lines(
+            run.writes(),
+            it ->
+                "    %s %s %s %s: %s -> %s"
+                    .formatted(
+                        it.delta() ? "add" : "write",
+                        it.table(),
+                        it.key(),
+                        it.field(),
+                        it.before(),
+                        it.after()))
+        + lines(run.calls(), it -> "    call " + it.name() + " " + it.payload())
+        + lines(run.outside(), it -> "    send " + it.name() + " " + it.payload());
+  }
+
+  private static <T> String lines(List<T> items, Function<T, String> line) {
+    return items.stream().map(item -> line.apply(item) + "\n").collect(joining());
+  }
+
+  private static String expected(String name) throws IOException {
+    try (InputStream text = resource(name + ".txt")) {
+      return new String(text.readAllBytes(), UTF_8);
+    }
+  }
+
+  private void unpack() throws IOException {
+    try (var zip = new ZipInputStream(resource("data.zip"))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Path file = folder.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(zip, file);
+      }
+    }
+  }
+
+  private static InputStream resource(String name) {
+    return requireNonNull(StoredDataTest.class.getResourceAsStream(RELEASE + "/" + name), name);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.unpick.node;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.Request;
+import dev.unpick.client.Session;
+import dev.unpick.model.Json;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/**
+ * Writes a data folder for {@link StoredDataTest} into a new zip file. The nodes stop once, which
+ * checkpoints everything, and then crash, which leaves later work in the Raft log alone.
+ */
+final class StoredDataWriter {
+  private StoredDataWriter() {}
+
+  static void main(String[] arguments) throws Exception {
+    Path folder = Files.createTempDirectory("stored");
+    int exit =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Story.class.getName(),
+                folder.toString())
+            .inheritIO()
+            .start()
+            .waitFor();
+    if (exit != 0) {
+      throw new IllegalStateException("The story failed. Its data is in " + folder);
+    }
+    pack(folder, Path.of(arguments[0]));
+    Folders.delete(folder);
+  }
+
+  /** Leaves out the keys, and the working files that a start deletes unread. */
+  private static void pack(Path folder, Path archive) throws IOException {
+    try (var zip = new ZipOutputStream(Files.newOutputStream(archive, CREATE_NEW));
+        Stream<Path> paths = Files.walk(folder.resolve("data"))) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        String name = folder.relativize(file).toString();
+        if (!name.contains(".scratch/")) {
+          zip.putNextEntry(new ZipEntry(name));
+          Files.copy(file, zip);
+        }
+      }
+    }
+  }
+
+  /** Runs in a process of its own, so that it can end in a real crash. */
+  static final class Story {
+    private final StoredCluster cluster;
+
+    private Story(StoredCluster cluster) {
+      this.cluster = cluster;
+    }
+
+    static void main(String[] arguments) throws IOException {
+      Thread.currentThread()
+          .setUncaughtExceptionHandler(
+              (thread, error) -> {
+                thread.getThreadGroup().uncaughtException(thread, error);
+                Runtime.getRuntime().halt(1);
+              });
+      Path folder = Path.of(arguments[0]);
+      try (var cluster = new StoredCluster(folder, false)) {
+        var story = new Story(cluster);
+        story.stockTheShop();
+        story.damageAndRepair();
+        story.leaveWorkOpen();
+      }
+      new Story(new StoredCluster(folder, true)).workAfterTheCheckpoint();
+      Runtime.getRuntime().halt(0);
+    }
+
+    private void stockTheShop() {
+      insert(
+          "items",
+          "tea",
+          """
+          {"name": "Thé 緑 🍵", "grams": -9007199254740993, "price": 2.50, "vegan": true,
+           "icon": "AP8Q", "stock": 10}\
+          """);
+      insert("items", "cake", "{\"name\": null, \"price\": 4.00, \"vegan\": false}");
+      insert("items", "jam", "{\"name\": \"\", \"price\": 1.10}");
+      insert("items", "gone", "{\"price\": 9}");
+      cluster.write("owner", Request.delete("shop", "items", "gone"));
+      insert("accounts", "ann", "{}");
+      insert("accounts", "bob", "{}");
+      cluster.write("till", Request.invoke(StoredShop.TAKE, new StoredShop.Take("tea", 3)));
+      try {
+        cluster.write("till", Request.invoke(StoredShop.TAKE, new StoredShop.Take("tea", 8)));
+      } catch (RefusedException _) {
+        // History should hold a refusal too.
+      }
+    }
+
+    private void damageAndRepair() {
+      orderAndLabel("o1", "ann", "tea", 250);
+      misprice("tea", "25.00");
+      misprice("cake", "40.00");
+      misprice("jam", "11.00");
+      orderAndLabel("o2", "ann", "tea", 2500);
+      orderAndLabel("o3", "bob", "cake", 4000);
+      orderAndLabel("o4", "ann", "jam", 1100);
+      noteCitingAmount("o2");
+      noteCitingAmount("o4");
+      cluster.write("till", Request.invoke(StoredShop.STATE, new StoredShop.State("ann")));
+      cluster.awaitSettled(cluster.revoke("tea-bot", true));
+      cluster.awaitLabel("o2", "o2-250");
+    }
+
+    private void leaveWorkOpen() {
+      cluster.makeCarrierBusy();
+      order("o5", "ann", "tea");
+      cluster.awaitPlanned(cluster.revoke("cake-bot", false));
+    }
+
+    private void workAfterTheCheckpoint() {
+      order("o6", "bob", "tea");
+      cluster.write("till", Request.invoke(StoredShop.STATE, new StoredShop.State("bob")));
+    }
+
+    private void insert(String table, String key, String json) {
+      cluster.write("owner", Request.insert("shop", table, key, fields(json)));
+    }
+
+    private void misprice(String item, String price) {
+      cluster.write(
+          item + "-bot", Request.set("shop", "items", item, fields("{\"price\": " + price + "}")));
+    }
+
+    private void order(String id, String customer, String item) {
+      var order = new StoredShop.Order(id, customer, item);
+      cluster.write("till", Request.invoke(StoredShop.ORDER, order));
+      cluster.awaitCharge(customer + "/" + id);
+    }
+
+    private void orderAndLabel(String id, String customer, String item, long cents) {
+      order(id, customer, item);
+      cluster.awaitLabel(id, id + "-" + cents);
+    }
+
+    private void noteCitingAmount(String order) {
+      Session clerk = cluster.session("clerk");
+      clerk.get(Request.get("sales", "orders", order, "amount")).join();
+      clerk.write(Request.set("sales", "orders", order, fields("{\"note\": \"dear\"}"))).join();
+    }
+
+    private static ObjectNode fields(String json) {
+      return Json.read(json, ObjectNode.class);
+    }
+  }
+}
