@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Instead they mark the row, and the mark says which notes still describe one consistent history.
  */
 public final class CounterImages {
-  private static final Marks UNMARKED = new Marks(0, 0, 0, 0);
+  private static final Marks UNMARKED = new Marks(0, 0, 0, 0, 0, 0);
 
   private final History history;
   private final Rows rows;
@@ -29,9 +29,23 @@ public final class CounterImages {
   private final Shelf<RowRef, Marks> marks;
 
   /**
-   * The clock at the last publishing of earlier epochs, and at the latest epoch's first and last.
+   * What earlier epochs and the latest one did to a row's counters: the clock when they published,
+   * and a bound on how far they moved them.
    */
-  private record Marks(long earlierClock, long epoch, long firstClock, long lastClock) {}
+  private record Marks(
+      long earlierClock,
+      long earlierSwing,
+      long epoch,
+      long firstClock,
+      long lastClock,
+      long swing) {
+    /** The same, as an epoch sees it that may not have published yet. */
+    Marks seenBy(long other) {
+      return other == epoch
+          ? this
+          : new Marks(lastClock, widen(earlierSwing, swing), other, Long.MAX_VALUE, lastClock, 0);
+    }
+  }
 
   public CounterImages(Staging staging, History history, Rows rows, Clock clock) {
     this.history = history;
@@ -45,21 +59,41 @@ public final class CounterImages {
             new Codec<>(
                 (out, m) ->
                     out.number(m.earlierClock)
+                        .number(m.earlierSwing)
                         .number(m.epoch)
                         .number(m.firstClock)
-                        .number(m.lastClock),
-                in -> new Marks(in.number(), in.number(), in.number(), in.number())));
+                        .number(m.lastClock)
+                        .number(m.swing),
+                in ->
+                    new Marks(
+                        in.number(),
+                        in.number(),
+                        in.number(),
+                        in.number(),
+                        in.number(),
+                        in.number())));
   }
 
   /** An epoch has published a change to one of a row's counters. */
-  public void mark(RowRef row, long epoch) {
-    Marks old = marksOf(row);
+  public void mark(RowRef row, long epoch, long swing) {
+    Marks old = marksOf(row, epoch);
     long now = clock.read();
     marks.put(
         row,
-        old.epoch == epoch
-            ? new Marks(old.earlierClock, epoch, old.firstClock, now)
-            : new Marks(old.lastClock, epoch, now, now));
+        new Marks(
+            old.earlierClock, old.earlierSwing, epoch, Math.min(old.firstClock, now), now, swing));
+  }
+
+  /** Adds two swings. The greatest long is no bound at all. */
+  public static long widen(long swing, long more) {
+    return swing + more < 0 ? Long.MAX_VALUE : swing + more;
+  }
+
+  /**
+   * How far earlier epochs may have moved a row's counters from what was recorded after a position.
+   */
+  public long earlierSwing(RowRef row, Position position, long epoch) {
+    return standFrom(row, position, epoch) ? 0 : marksOf(row, epoch).earlierSwing;
   }
 
   /**
@@ -67,14 +101,12 @@ public final class CounterImages {
    * with.
    */
   public boolean standFrom(RowRef row, Position position, long epoch) {
-    Marks known = marksOf(row);
-    return position.clock() > (known.epoch == epoch ? known.earlierClock : known.lastClock);
+    return position.clock() > marksOf(row, epoch).earlierClock;
   }
 
   /** Live actions after this clock value saw some of an epoch's changes to a row's counters. */
   public long mixedAfter(RowRef row, long epoch) {
-    Marks known = marksOf(row);
-    return known.epoch == epoch ? known.firstClock : Long.MAX_VALUE;
+    return marksOf(row, epoch).firstClock;
   }
 
   /** The value before a position as first recorded, or null if the epoch has mixed into that. */
@@ -98,7 +130,7 @@ public final class CounterImages {
     return action == null ? null : action.action().run().write(row);
   }
 
-  private Marks marksOf(RowRef row) {
-    return Objects.requireNonNullElse(marks.get(row), UNMARKED);
+  private Marks marksOf(RowRef row, long epoch) {
+    return Objects.requireNonNullElse(marks.get(row), UNMARKED).seenBy(epoch);
   }
 }

@@ -51,8 +51,9 @@ public final class History {
     firstClock = staging.register(Spaces.META, 'f', Codec.NUMBER, Long.MAX_VALUE);
   }
 
-  public void append(Action action) {
-    log.append(action);
+  /** Call it before the action's writes are applied to the rows. */
+  public void append(Action action, Rows rows) {
+    log.append(action, Postings.of(action, rows));
     if (firstClock.get() == Long.MAX_VALUE) {
       firstClock.set(action.position().clock());
     }
@@ -67,7 +68,7 @@ public final class History {
   /** Indexes what a replay of an action touches and its first run did not. */
   public void index(Action action, Run replay) {
     Postings recorded = Postings.of(action.run());
-    long[] pairs = Postings.of(replay).toPairs();
+    long[] pairs = Postings.ofReplay(replay, action.run()).toPairs();
     for (int i = 0; i < pairs.length; i += 2) {
       long missing = pairs[i + 1] & ~recorded.maskOf(pairs[i]);
       if (missing != 0) {

@@ -20,15 +20,14 @@ final class Postings {
   private int size;
   private @Nullable Map<Long, Integer> offsets;
 
+  /** Without its guards, whose margins a run does not record. */
   static Postings of(Run run) {
     var postings = new Postings();
     Reads reads = run.reads();
     for (Reads.Local read : reads.rows()) {
       postings.add(Terms.row(read.row()), Terms.reads(read.mask()));
     }
-    for (Reads.Guard guard : reads.guards()) {
-      postings.add(Terms.row(guard.row()), Terms.reads(Cells.bit(guard.cell())));
-    }
+
     for (Reads.Scan scan : reads.scans()) {
       postings.add(Terms.row(Terms.range(scan.table(), scan.from())), Terms.reads(Cells.EXISTENCE));
     }
@@ -44,8 +43,13 @@ final class Postings {
     return postings;
   }
 
-  static Postings of(Action action) {
+  /** The rows are as they were before the action. */
+  static Postings of(Action action, Rows rows) {
     Postings postings = of(action.run());
+    for (Reads.Guard guard : action.run().reads().guards()) {
+      postings.add(
+          guard, Terms.gap(rows.get(guard.row()).get(guard.cell()).count(), guard.floor()));
+    }
     switch (action.origin()) {
       case Origin.Request request -> {
         postings.add(Terms.principal(request.principal()), Terms.PRESENT);
@@ -62,6 +66,21 @@ final class Postings {
       case Origin.Result _ -> {}
     }
     return postings;
+  }
+
+  /** What a replay touches. A guard that its first run did not have counts as about to flip. */
+  static Postings ofReplay(Run replay, Run first) {
+    Postings postings = of(replay);
+    for (Reads.Guard guard : replay.reads().guards()) {
+      if (!first.reads().guards().contains(guard)) {
+        postings.add(guard, 0);
+      }
+    }
+    return postings;
+  }
+
+  private void add(Reads.Guard guard, long margin) {
+    add(Terms.guards(guard.row(), guard.cell()), Terms.margin(margin));
   }
 
   private void add(long term, long mask) {

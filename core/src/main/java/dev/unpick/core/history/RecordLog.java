@@ -33,9 +33,9 @@ final class RecordLog {
     store = staging.store();
   }
 
-  void append(Action action) {
+  void append(Action action, Postings postings) {
     long clock = action.position().clock();
-    long[] pairs = Postings.of(action).toPairs();
+    long[] pairs = postings.toPairs();
     staging.append(
         new Batch.Append(clock, HistoryCodec.ACTION.encode(action, staging.scratch()), pairs));
     if (staged.isEmpty() || staged.getLast().batch != staging.openBatch()) {

@@ -50,6 +50,27 @@ public final class Terms {
     return Hashes.of(parent.hash(), index);
   }
 
+  /** The guards on a counter. Their masks say how far each was from flipping. */
+  public static long guards(RowRef row, int cell) {
+    return Hashes.of(row(row), -cell);
+  }
+
+  /** The mask of a guard that a change of this size would flip: one bit for each power of two. */
+  public static long margin(long size) {
+    return Math.min(Long.highestOneBit(Math.max(1, size)), 1L << (FOLD - 1));
+  }
+
+  /** The mask of all guards that a change of up to this size could flip. */
+  public static long marginsUpTo(long size) {
+    return 2 * margin(size) - 1;
+  }
+
+  /** The distance between two counts, or the greatest long if it is more. */
+  public static long gap(long one, long other) {
+    long gap = Math.max(one, other) - Math.min(one, other);
+    return gap < 0 ? Long.MAX_VALUE : gap;
+  }
+
   public static long reads(long cells) {
     return (cells | (cells >>> FOLD) | (cells >>> (2 * FOLD)) | (cells >>> (3 * FOLD)))
         & ((1L << FOLD) - 1);

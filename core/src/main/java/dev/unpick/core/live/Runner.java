@@ -120,7 +120,6 @@ public final class Runner {
     for (Write write : run.writes()) {
       writes.add(
           write.withBefore(parts.rows().get(write.row()).only(write.setMask() | write.addMask())));
-      parts.rows().apply(write);
     }
     run.serials().forEach(serial -> parts.serials().issue(serial.sequence()));
     for (Call call : run.calls()) {
@@ -131,7 +130,8 @@ public final class Runner {
               parts.targetOf(call), new Delivery(origin, call.key(), call.handler(), call.input()));
     }
     Action action = header.with(run.withWrites(writes));
-    parts.history().append(action);
+    parts.history().append(action, parts.rows());
+    writes.forEach(parts.rows()::apply);
     return action;
   }
 }

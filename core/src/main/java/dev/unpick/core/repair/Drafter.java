@@ -33,11 +33,13 @@ final class Drafter {
   private final Guesses guesses;
   private final List<Sent> amended = new ArrayList<>();
   private final Outbox outbox;
+  private final GuardWatch guards;
   private final Notices notices;
 
   private record Sent(int target, long packet, Message.Amendment amendment) {}
 
-  Drafter(Desk desk, Outbox outbox, Notices notices, Guesses guesses) {
+  Drafter(Desk desk, Outbox outbox, Notices notices, Guesses guesses, GuardWatch guards) {
+    this.guards = guards;
     this.guesses = guesses;
     this.desk = desk;
     this.outbox = outbox;
@@ -184,6 +186,10 @@ final class Drafter {
                 .noteChange(row, position, Write.differences(published.write(row), write) & all);
             desk.values().redrafted(row, cells, position);
             desk.queue().follow(Visit.Cursor.over(row, cells), position);
+            long counters = cells & desk.parts().schema().counters(row.table());
+            if (counters != 0) {
+              guards.changed(row, counters, old, write, position);
+            }
             notices.cellsChanged(row, cells, position);
             if (Cells.has(cells, 0) && desk.parts().schema().isScannable(row.table())) {
               desk.parts().rows().remember(row);

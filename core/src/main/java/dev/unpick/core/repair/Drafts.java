@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
+import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
@@ -122,5 +123,17 @@ public final class Drafts {
       }
     }
     return wrong;
+  }
+
+  /** The first position after another at which this epoch sets a cell, or the end. */
+  Position nextSet(RowRef row, int cell, Position after) {
+    Position at = after;
+    while ((at = history.next(Terms.row(row), Terms.sets(Cells.bit(cell)), at)) != null) {
+      Write write = write(at, row);
+      if (write != null && write.sets(cell)) {
+        return at;
+      }
+    }
+    return Position.END;
   }
 }

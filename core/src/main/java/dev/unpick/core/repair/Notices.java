@@ -45,7 +45,13 @@ final class Notices {
             write != null && write.sets(cell)
                 ? write.values().get(cell)
                 : desk.values().before(row, cell, position);
-        tell(new Message.Notice(position, row, cell, nextSet(row, cell, position), value));
+        tell(
+            new Message.Notice(
+                position,
+                row,
+                cell,
+                Position.min(desk.drafts().nextSet(row, cell, position), present()),
+                value));
       }
     }
   }
@@ -78,17 +84,6 @@ final class Notices {
   /** A later read is told at the time that its cell is under repair, and its reader asks. */
   private Position present() {
     return Position.after(parts.clock().read());
-  }
-
-  private Position nextSet(RowRef row, int cell, Position after) {
-    Position at = after;
-    while ((at = parts.history().next(Terms.row(row), Terms.sets(Cells.bit(cell)), at)) != null) {
-      Write write = desk.drafts().write(at, row);
-      if (write != null && write.sets(cell)) {
-        return at;
-      }
-    }
-    return present();
   }
 
   private void tell(Message.Notice notice) {

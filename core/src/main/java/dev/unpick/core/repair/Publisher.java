@@ -24,8 +24,10 @@ final class Publisher {
   private final Desk desk;
   private final Parts parts;
   private final Outbox outbox;
+  private final GuardWatch guards;
 
-  Publisher(Desk desk, Outbox outbox) {
+  Publisher(Desk desk, Outbox outbox, GuardWatch guards) {
+    this.guards = guards;
     this.desk = desk;
     this.outbox = outbox;
     parts = desk.parts();
@@ -80,7 +82,7 @@ final class Publisher {
     long cells = Write.differences(old, write) & parts.schema().cells(row.table());
     desk.values().republished(row, cells);
     if ((cells & parts.schema().counters(row.table())) != 0) {
-      parts.counters().mark(row, desk.epoch());
+      parts.counters().mark(row, desk.epoch(), guards.swing(row));
     }
     Position at = position;
     while (cells != 0 && (at = parts.history().nextSet(row, cells, at)) != null) {

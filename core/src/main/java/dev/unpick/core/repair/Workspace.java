@@ -50,8 +50,9 @@ public final class Workspace {
     notices = new Notices(desk);
     guesses = new Guesses(desk, space);
     amendments = new Amendments(desk, space, guesses);
-    drafter = new Drafter(desk, outbox, notices, guesses);
-    publisher = new Publisher(desk, outbox);
+    var guards = new GuardWatch(desk, space);
+    drafter = new Drafter(desk, outbox, notices, guesses, guards);
+    publisher = new Publisher(desk, outbox, guards);
     applying =
         parts.staging().register(space, 'y', new Codec<>(Encoder::flag, Decoder::flag), false);
     frontier = parts.staging().register(space, 'F', Codec.POSITION, Position.START);
