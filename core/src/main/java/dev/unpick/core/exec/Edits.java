@@ -4,14 +4,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.JsonValues;
+import dev.unpick.model.Value;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Table;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The built-in handler of direct edits. */
 public final class Edits {
@@ -48,11 +51,16 @@ public final class Edits {
     if ((save.mask() & ~read.mask()) != 0) {
       throw new IllegalArgumentException("The receipt does not cover every field that is saved");
     }
-    long changed = save.values().differences(read.values()) & read.mask();
+    long changed = 0;
     var cleared = new ArrayList<String>();
     for (Field<?> field : save.table().fields()) {
-      if (Cells.has(changed & ~save.mask(), field.number())) {
-        cleared.add(field.name());
+      int cell = field.number();
+      if (Cells.has(read.mask(), cell)
+          && isChange(field, read.values().get(cell), save.values().get(cell))) {
+        changed |= Cells.bit(cell);
+        if (!Cells.has(save.mask(), cell)) {
+          cleared.add(field.name());
+        }
       }
     }
     ObjectNode fields = JsonValues.fields(save.table(), save.values(), changed & save.mask());
@@ -62,6 +70,39 @@ public final class Edits {
         save.key(),
         fields,
         cleared.isEmpty() ? null : cleared);
+  }
+
+  /**
+   * Many JSON parsers hold numbers as doubles, and send 99.90 back as 99.9. If that were a write,
+   * the saver would become the author of a wrong price, and no repair would take it back. A number
+   * that has lost digits on that trip may or may not be meant, so it is refused.
+   */
+  private static boolean isChange(Field<?> field, Value read, Value saved) {
+    BigDecimal before = number(read);
+    BigDecimal after = number(saved);
+    if (before == null || after == null) {
+      return !read.equals(saved);
+    }
+    if (before.compareTo(after) == 0) {
+      return false;
+    }
+    double rounded = before.doubleValue();
+    if (Double.isFinite(rounded) && BigDecimal.valueOf(rounded).compareTo(after) == 0) {
+      throw new IllegalArgumentException(
+          ("%s was read as %s and is saved as %s, its nearest floating-point number. Parse numbers"
+                  + " exactly, or set only the fields that you mean to change")
+              .formatted(field, before, after));
+    }
+    return true;
+  }
+
+  private static @Nullable BigDecimal number(Value value) {
+    return switch (value) {
+      case Value.Decimal decimal -> decimal.value();
+      case Value.Whole whole -> BigDecimal.valueOf(whole.value());
+      case Value.Count count -> BigDecimal.valueOf(count.value());
+      default -> null;
+    };
   }
 
   public static Field<?> fieldOrThrow(Table table, String name) {

@@ -1,0 +1,63 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.math.BigDecimal;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whole-row saves from a client that holds numbers as doubles, as JavaScript does. */
+final class SaveTest {
+  private final Table item = Table.of("shop", "item");
+  private final Field<BigDecimal> price = item.decimal("price");
+  private final Field<Long> barcode = item.integer("barcode");
+  private final Field<String> note = item.text("note");
+  private final TestCluster unpick =
+      TestCluster.of(Service.named("shop").tables(item).independent(note, price).build());
+  private final Actor ann = unpick.as("ann");
+
+  @BeforeEach
+  void stock() {
+    ann.insert(item, "tea", Map.of("price", new BigDecimal("4.00")));
+  }
+
+  private void save(Map<String, ?> fields) {
+    ann.readRow(item, "tea");
+    ann.save(item, "tea", fields);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"99.90, 99.9", "100.00, 100", "0.0000001, 1e-7", "5, 5.0"})
+  void aPriceThatComesBackInAnotherFormIsNotLaundered(BigDecimal wrong, BigDecimal saved) {
+    unpick.as("bot").set(price, "tea", wrong);
+    save(Map.of("price", saved, "note", "loose"));
+    assertThat(unpick.get(price, "tea")).isEqualTo(wrong);
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.get(price, "tea")).isEqualTo(new BigDecimal("4.00"));
+    assertThat(unpick.get(note, "tea")).isEqualTo("loose");
+    assertThat(unpick.decisions()).isEmpty();
+  }
+
+  @Test
+  void aNumberThatLostDigitsIsRefusedAndAnyOtherChangeIsWritten() {
+    ann.set(price, "tea", new BigDecimal("0.12345678901234567890"));
+    assertThatThrownBy(() -> save(Map.of("price", new BigDecimal("0.12345678901234568"))))
+        .hasMessageContaining("nearest floating-point number");
+    save(Map.of("price", new BigDecimal("0.12345678901234567891")));
+    assertThat(unpick.get(price, "tea")).isEqualTo(new BigDecimal("0.12345678901234567891"));
+
+    ann.set(barcode, "tea", 9_007_199_254_740_993L);
+    assertThatThrownBy(() -> save(Map.of("barcode", 9_007_199_254_740_992L)))
+        .hasMessageContaining("nearest floating-point number");
+    assertThat(unpick.get(barcode, "tea")).isEqualTo(9_007_199_254_740_993L);
+  }
+}
