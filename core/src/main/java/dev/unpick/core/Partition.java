@@ -60,6 +60,10 @@ final class Partition implements Machine, Outbox.Host {
       case Command.Write write -> requests.submit(ticket, write, now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
       case Query query -> respond(ticket, () -> queries.answer(query, now));
+      case OutboxCommand.Resolve order when liaison.isBlocked(order.author().principal()) ->
+          respond(
+              ticket,
+              () -> Reply.refuse(Problem.REVOKED, order.author().principal() + " is revoked"));
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
       case Control _ ->
           parts

@@ -56,6 +56,7 @@ final class Orders {
         Problem.BAD_REQUEST,
         "Give a reason of 1 to " + REASON_CHARS + " characters");
     if (author.idempotencyKey().isEmpty()) {
+      requireUnrevoked(author);
       return effect.get();
     }
     String key = "key " + Json.write(List.of(author.principal(), author.idempotencyKey()));
@@ -66,6 +67,7 @@ final class Orders {
     if (first != null) {
       return findOrThrow(first);
     }
+    requireUnrevoked(author);
     require(
         known.get(key) == null,
         Problem.KEY_REUSED,
@@ -74,6 +76,14 @@ final class Orders {
     known.put(key, repair.id);
     known.put(keyAndContent, repair.id);
     return repair;
+  }
+
+  /** Otherwise a revoked operator could discard its own repair, or reinstate itself. */
+  private void requireUnrevoked(Control.Author author) {
+    require(
+        !docket.books().blocked.containsKey(author.principal()),
+        Problem.REVOKED,
+        author.principal() + " is revoked. Another operator must give this order");
   }
 
   Repair findOrThrow(long id) {
