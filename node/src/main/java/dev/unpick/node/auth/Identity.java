@@ -64,10 +64,6 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
     return new Identity(caller, role, other, expires);
   }
 
-  public Identity withVia(List<String> via) {
-    return new Identity(new Caller(principal(), List.copyOf(via)), role, scope, expires);
-  }
-
   /**
    * An agent that acts for this principal, with no more rights and no longer a life. Its name
    * starts with this one's, so that delegating cannot impersonate anybody else.

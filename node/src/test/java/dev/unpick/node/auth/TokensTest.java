@@ -14,6 +14,7 @@ import dev.unpick.client.RefusedException;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Receipt;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,9 +51,14 @@ class TokensTest {
         .hasMessageContaining(why);
   }
 
+  private static Identity via(String delegator, Identity identity) {
+    var caller = new Caller(identity.principal(), List.of(delegator));
+    return new Identity(caller, identity.role(), identity.scope(), identity.expires());
+  }
+
   @Test
   void carriesTheIdentityUntilItExpiresEvenWhenCached() {
-    Identity minted = agent.withScope(Scope.parse("orders:write *:read")).withVia(List.of("alice"));
+    Identity minted = via("alice", agent.withScope(Scope.parse("orders:write *:read")));
     String token = tokens.mint(minted);
 
     assertThat(tokens.verify(token, now))
@@ -81,7 +87,7 @@ class TokensTest {
   void nobodyBecomesOneOfUnpicksOwnPrincipals() throws Exception {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Identity.of("$effects", Role.AGENT, Duration.ofHours(1)));
-    assertThatIllegalArgumentException().isThrownBy(() -> agent.withVia(List.of("$effects")));
+    assertThatIllegalArgumentException().isThrownBy(() -> via("$effects", agent));
 
     var claims =
         new JWTClaimsSet.Builder(SignedJWT.parse(tokens.mint(agent)).getJWTClaimsSet())
