@@ -29,7 +29,9 @@ public final class ReinstateCommand extends ConnectedCommand {
   @Override
   protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
     long id = await(connection.operator().reinstate(principal, reason.text(), apply)).id();
-    terminal.say("The reinstatement is saved as repair " + id + ".\n");
+    terminal.say("The reinstatement is saved as repair " + id + ".");
+    terminal.say(
+        "Decisions made since the revocation stand. `unpick decision reopen` takes them back.\n");
     return new Following(terminal, connection, id).finish();
   }
 }
