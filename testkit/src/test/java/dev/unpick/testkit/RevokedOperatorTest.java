@@ -56,7 +56,8 @@ final class RevokedOperatorTest {
     assertRevoked(
         cluster.call(
             cluster.partitionOf("shop", "tea"),
-            new OutboxCommand.Resolve(rogue, effects, OutboxCommand.Resolution.SEND, "", Map.of())));
+            new OutboxCommand.Resolve(
+                rogue, effects, OutboxCommand.Resolution.SEND, "", Map.of())));
     assertThat(unpick.repairs()).hasSize(1);
   }
 

@@ -39,12 +39,12 @@ final class Deciding {
   private static final List<String> ON_EFFECTS = List.of("happened", "send", "leave", "failed");
 
   private final Partitions partitions;
-  private final Inbox inbox;
+  private final DecisionInbox inbox;
   private final DecisionOrder order;
   private final Control.Author author;
   private final boolean outside;
 
-  Deciding(Partitions partitions, Inbox inbox, DecisionOrder order) {
+  Deciding(Partitions partitions, DecisionInbox inbox, DecisionOrder order) {
     this.partitions = partitions;
     this.inbox = inbox;
     this.order = order;

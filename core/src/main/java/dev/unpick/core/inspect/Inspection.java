@@ -42,11 +42,11 @@ import org.jspecify.annotations.Nullable;
 /** An {@link Inspector} that asks the partitions. It holds no state, and its calls block. */
 public final class Inspection implements Inspector {
   private final Partitions partitions;
-  private final Inbox inbox;
+  private final DecisionInbox inbox;
 
   public Inspection(Catalog catalog, Leaders leaders, Viewer viewer) {
     partitions = new Partitions(catalog, leaders);
-    inbox = new Inbox(partitions, viewer);
+    inbox = new DecisionInbox(partitions, viewer);
   }
 
   @Override

@@ -44,7 +44,9 @@ final class Tracing {
       if (clue == null && steps.isEmpty()) {
         String which =
             repair == null ? "No published repair has" : "Repair " + repair.id() + " has not";
-        throw new InspectionException(Problem.NOT_FOUND, which + " changed " + subject);
+        String hint =
+            start.row() == null ? "" : ". A compensation is a new write, which its history shows";
+        throw new InspectionException(Problem.NOT_FOUND, which + " changed " + subject + hint);
       }
       if (clue == null) {
         return end(

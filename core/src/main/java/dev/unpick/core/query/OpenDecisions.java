@@ -147,7 +147,7 @@ final class OpenDecisions {
     return touch != null
             && touch.revision().awaitsDecision()
             && (selection.plan().id() == 0 || touch.isDraft())
-            && (principal == null || Requests.isBy(touch.action(), principal))
+            && (principal == null || Senders.isBy(touch.action(), principal))
             && (group == null || group.equals(groupOf(touch)))
         ? touch
         : null;

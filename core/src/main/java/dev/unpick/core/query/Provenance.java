@@ -133,7 +133,7 @@ final class Provenance {
                   principal == null
                       ? nextOfAll(at, log)
                       : parts.history().next(Terms.principal(principal), Terms.PRESENT, at);
-              return found == null || Requests.isPast(found, range) ? null : found;
+              return found == null || Senders.isPast(found, range) ? null : found;
             },
             records,
             query.paging().limit(),
@@ -141,7 +141,7 @@ final class Provenance {
               Revised action = parts.history().get(at);
               if (action != null
                   && range.contains(action.action().wallMicros())
-                  && (principal == null || Requests.isBy(action.action(), principal))) {
+                  && (principal == null || Senders.isBy(action.action(), principal))) {
                 records.add(record(action));
               }
             });

@@ -45,9 +45,9 @@ public final class Queries {
       case Query.ListVersions list -> new Provenance(evidence).versions(list);
       case Query.ShowAction show -> new Provenance(evidence).action(show.position());
       case Query.ListActions list -> new Provenance(evidence).actions(list);
-      case Query.FindSpan find -> new Requests(parts).span(find.principal(), find.range());
-      case Query.CountRequests count -> new Requests(parts).histogram(count);
-      case Query.SampleRequests sample -> new Requests(parts).sample(sample, evidence.now);
+      case Query.FindSpan find -> new Senders(parts).span(find.principal(), find.range());
+      case Query.CountRequests count -> new Senders(parts).histogram(count);
+      case Query.SampleRequests sample -> new Senders(parts).sample(sample, evidence.now);
     };
   }
 

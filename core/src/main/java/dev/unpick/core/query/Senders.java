@@ -20,7 +20,7 @@ import java.util.Locale;
 import java.util.TreeMap;
 
 /** Who sent requests to this partition, and when. Counts go by the clock, from the index alone. */
-final class Requests {
+final class Senders {
   /** How far past a range's end to look, since a clock can be ahead of the recorded wall time. */
   private static final long DRIFT_MICROS = Duration.ofMinutes(1).toNanos() / 1000;
 
@@ -33,7 +33,7 @@ final class Requests {
   private final Parts parts;
   private final Store store;
 
-  Requests(Parts parts) {
+  Senders(Parts parts) {
     this.parts = parts;
     store = parts.staging().store();
   }

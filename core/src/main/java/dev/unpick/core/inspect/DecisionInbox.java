@@ -19,14 +19,14 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The open decisions that one viewer may see. */
-final class Inbox {
+final class DecisionInbox {
   /** Each decision in a page is described down to its cells, so a query takes only so many. */
   private static final int DESCRIBED_AT_ONCE = 64;
 
   final Viewer viewer;
   private final Partitions partitions;
 
-  Inbox(Partitions partitions, Viewer viewer) {
+  DecisionInbox(Partitions partitions, Viewer viewer) {
     this.partitions = partitions;
     this.viewer = viewer;
   }
