@@ -1,0 +1,33 @@
+# Journal
+
+Why Unpick is built as it is: each problem, the options, their numbers, and the wrong guesses. Figures here are those of
+their day. The current ones are in [performance](../docs/performance.md).
+
+| Repair | |
+|---|---|
+| [The repair protocol](repair-protocol.md) | Why drafts are private and published behind a frontier, and where the engine left its model |
+| [Past values](past-values.md) | Finding a cell's value at an old position, hot counters included |
+| [Deep chains](deep-chains.md) | Hints and waves, for a chain that the first engine never finished |
+| [The outbox](outbox.md) | One reconciling function for every state of an outside effect |
+| [Inspection](inspection.md) | Queries between live writes, and deciding a group that is still growing |
+
+| Replication and storage | |
+|---|---|
+| [Replication](replication.md) | Why SOFAJRaft, with other links and another log, and what its source turned up |
+| [Empty and rolled-back disks](disk-rule.md) | Keeping a replica that has forgotten from voting |
+| [Elections](elections.md) | Telling a dead leader from a slow one |
+| [Pacing entries](pacing-entries.md) | How often a leader writes to its log |
+| [The history store](history-store.md) | Segments, index runs, and reading against mapping |
+
+| The node | |
+|---|---|
+| [The front door](front-door.md) | Batches, tokens and the client's failover |
+| [Metering handlers](metering-handlers.md) | Stopping a handler that never returns |
+| [The start cache](start-cache.md) | Starting a JVM quickly, and building on first use |
+
+| Checks | |
+|---|---|
+| [The oracle](oracle.md) | One serial replay that judges any number of repairs |
+| [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |
+| [The PostgreSQL reference](postgres-reference.md) | Making the comparison fair to PostgreSQL |
+| [A stranger's review](strangers-review.md) | An auction house written from the docs alone, and a reading of the code |

@@ -1,0 +1,59 @@
+# A stranger's review
+
+This review was made without having written any of Unpick: first from the docs alone, and then in the code.
+
+## An auction house
+
+Two services of two partitions each ran on three processes. `auction.close` scans a lot's bids and charges the highest
+bidder the second price. `wallet.charge` checks a floor, posts to a reversible ledger, and calls back with "paid" or
+"defaulted". The damage is unlike any scenario's, because hardly a value is wrong: a moderator **deleted** the top bid of every
+third lot, and **inserted** a shill's bid in every fourth, 3,500 requests over 6,000 lots. So the repair has to change who is
+called, in which partition, and whether the floor holds. Half of those lots were still open, and their closing began with the
+revocation, at 174 a second beside 430 unrelated writes a second. The machine was busy, so the times are only a guide.
+
+A short Python model worked out every lot, bid, purse and ledger total from what the clients were told.
+
+| Step | Actions changed | Against the model |
+|---|---|---|
+| Before any repair | | Equal |
+| Revoke, read the plan, apply; undo one close that now has no bid, and replace 30 notes | 16,200, about a second after approval | Not compared: the script tripped on `export` refusing to overwrite |
+| Reinstate under load; undo three closes whose only bid is deleted again | 18,383 | One lot and one purse differ: the close undone above |
+| Revoke again | | Three lots and three purses differ: the three closes undone above |
+| Reopen those three decisions | | Equal, on 9,773 closed lots |
+
+No value was wrong. The model's first guess was that reinstating also takes back the decisions that the revocation had forced.
+It does not, rightly, since a person made them, but nothing said so. Of 17,870 unrelated writes that spanned the first repair,
+none timed out, the p99 was 44 ms, and the slowest took 281 ms.
+
+## What was fixed
+
+| Found | Now |
+|---|---|
+| Scans, calls, field types, facts and independent fields could not be written from the docs. It took `javap`. | The tutorial ends with the rest of the SDK. |
+| A whole-row save counted 99.9 against 99.90 as a write. A JavaScript client that edited a note became the author of the wrong price beside it. | Numbers are compared by value. |
+| The same trip through a double also turns 9007199254740993 into 9007199254740992. Ignoring that could lose a real write, and taking it launders. | The save is refused, and says why. |
+| A revoked operator could discard its own repair, reinstate itself, or decide. | The coordinator and the outboxes refuse it. The price: an operator who revokes their own name needs another. |
+| `reinstate` did not say that decisions stand. | It does. |
+| `why` said that no repair had changed a ledger's total, just after one had reversed its entries. | It says that compensations are new writes, and points to the history. |
+| `core` had two classes named `Requests` and two named `Inbox`, with unrelated jobs. | One of each is renamed. |
+
+## The code
+
+Tests aside, no source file had 400 lines, and a search by name found no unused method. Of the 60 longest repeated runs, nearly all are
+option declarations and constructors, and the longest real one is the oracle's, which is deliberate.
+
+## A test that was changed after it failed
+
+`ApiTest`'s check that a replica's leader gauge is 1 failed once, and `ShopCluster.start` was then made to wait for healthy
+replicas, where it had waited for a read from each. No assertion changed, the wait has a deadline, and a cluster that never
+reports itself healthy now fails every test. So it is as strict. It no longer notices a replica that serves before it reports
+that it leads, which by a reading of the code is what had happened: a group of one elects itself with no vote, before its disk
+is marked as proven. With no other disk to ask, that loses nothing. Larger groups cannot ask for votes until then.
+
+## Still weak
+
+- A revoked operator's token can still read history, and move or resume replicas, until its key is retired. Resuming has to
+  work without the coordinator, so the fix is a list of revoked names on each node, checked where tokens are.
+- `why` does not follow a compensation into the handler that received it.
+- An exception that holds a problem and a detail is written five times.
+- `repair.Desk` and `partition.Parts` hand everything to everyone, so a class's needs cannot be read from its constructor.
