@@ -12,7 +12,7 @@ what the API and the client cost with replicas that do nothing.
 |---|---|
 | One JSON array each way | One malformed request fails every principal's. One request that waits for a dead partition's look-up holds up the whole answer. |
 | A binary protocol or gRPC streams | Cheaper (5 µs a request in the spike), but a second API to secure, describe and test. |
-| **JSON Lines, results by index** | Chosen. Each line has its own parser and its own token. Results go in one write if all come within 20 ms, and are streamed otherwise. |
+| **JSON Lines, results by index** | Chosen. Each line has its own parser and its own token. Results that commit together go in one write. |
 
 A handler's input is cut out of the line as text and never becomes a tree here. It is still scanned three times on a node: to
 find its end, to find its key, and by the engine. Merging the first two is the first thing to try if a profile asks.

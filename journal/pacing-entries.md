@@ -25,3 +25,5 @@ The price is paid by work that is serial across groups: under live load, each ho
 
 While it waits out the gap, the replica's thread is not woken by arrivals. Not tried: applying a follower's entries on
 JRaft's own thread, and running its replicators on the event loop. Each would save about two wake-ups an entry.
+
+The gap later came to follow the rate and the commit latency as well: see [the live path](live-path.md).
