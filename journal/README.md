@@ -30,4 +30,6 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The oracle](oracle.md) | One serial replay that judges any number of repairs |
 | [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |
 | [The PostgreSQL reference](postgres-reference.md) | Making the comparison fair to PostgreSQL |
+| [Stored data](stored-data.md) | A data folder that later releases must still read |
+| [Outside assumptions](outside-assumptions.md) | The code read against its libraries and protocols |
 | [A stranger's review](strangers-review.md) | An auction house written from the docs alone, and a reading of the code |

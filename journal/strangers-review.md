@@ -35,6 +35,7 @@ none timed out, the p99 was 44 ms, and the slowest took 281 ms.
 | A revoked operator could discard its own repair, reinstate itself, or decide. | The coordinator and the outboxes refuse it. The price: an operator who revokes their own name needs another. |
 | `reinstate` did not say that decisions stand. | It does. |
 | `why` said that no repair had changed a ledger's total, just after one had reversed its entries. | It says that compensations are new writes, and points to the history. |
+| `CommandsTest` failed once, because `status` exited 3 with a group unled and every node up. Polling a cluster showed such a gap, of 140 ms, as leadership returned to a preferred node. | `status` asks again for two seconds before it says so. The test is unchanged. |
 | `core` had two classes named `Requests` and two named `Inbox`, with unrelated jobs. | One of each is renamed. |
 
 ## The code

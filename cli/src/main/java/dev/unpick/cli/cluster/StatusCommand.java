@@ -12,6 +12,7 @@ import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Command;
 public final class StatusCommand extends ConnectedCommand {
   private static final int REPAIRS_EXAMINED = 100;
   private static final int HEALTHY_NODES_LISTED = 20;
+  private static final Duration HANDOVER = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(100);
 
   /** The open repairs are null if the coordinator has no leader to tell them. */
   record Health(
@@ -41,8 +44,8 @@ public final class StatusCommand extends ConnectedCommand {
   }
 
   @Override
-  protected Health run(Terminal terminal, Connection connection) {
-    ClusterStatus status = await(connection.operator().status());
+  protected Health run(Terminal terminal, Connection connection) throws InterruptedException {
+    ClusterStatus status = pastHandovers(connection);
     long up = status.nodes().stream().filter(ClusterStatus.Node::up).count();
     terminal.say(
         "%s: %d of %s up, and %d of %s led\n\n%s"
@@ -73,6 +76,17 @@ public final class StatusCommand extends ConnectedCommand {
         status.nodes(),
         status.groups(),
         open);
+  }
+
+  /** A healthy group has no leader for a moment whenever it hands over. That needs no person. */
+  private static ClusterStatus pastHandovers(Connection connection) throws InterruptedException {
+    long deadline = System.nanoTime() + HANDOVER.toNanos();
+    ClusterStatus status = await(connection.operator().status());
+    while (!status.allLed() && System.nanoTime() - deadline < 0) {
+      Thread.sleep(POLL);
+      status = await(connection.operator().status());
+    }
+    return status;
   }
 
   private static String nodes(ClusterStatus status) {
