@@ -22,6 +22,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | The node | |
 |---|---|
 | [The front door](front-door.md) | Batches, tokens and the client's failover |
+| [The live path](live-path.md) | Where a write spends its time, and doing fewer operations for each |
 | [Metering handlers](metering-handlers.md) | Stopping a handler that never returns |
 | [The start cache](start-cache.md) | Starting a JVM quickly, and building on first use |
 
