@@ -2,8 +2,11 @@ package dev.unpick.lab.faults;
 
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
+import dev.unpick.lab.load.Span;
 import dev.unpick.model.api.RepairView;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -15,6 +18,8 @@ final class Board {
   private final Operator operator;
   private final Logbook logbook;
   private final NavigableMap<Long, RepairView> repairs = new ConcurrentSkipListMap<>();
+  private final Map<Long, Long> firstSeenMicros = new HashMap<>();
+  private double longestSeconds;
 
   Board(Operator operator, Logbook logbook) {
     this.operator = operator;
@@ -40,12 +45,19 @@ final class Board {
     RepairView earlier = repairs.put(repair.id(), repair);
     if (earlier == null || Stage.of(earlier) != Stage.of(repair)) {
       logbook.note("Repair " + repair.id() + " is " + Stage.of(repair));
+      long first = firstSeenMicros.computeIfAbsent(repair.id(), _ -> Span.nowMicros());
+      longestSeconds = Math.max(longestSeconds, Span.since(first).seconds());
     }
     if (earlier != null && hasEnded(earlier) && earlier.state() != repair.state()) {
       logbook.violation(
           Violation.LOST_ORDERS,
           "Repair %s was %s, and is %s".formatted(repair.id(), earlier.state(), repair.state()));
     }
+  }
+
+  /** The longest that any repair was seen to take, until its last compensation was answered. */
+  double longestSeconds() {
+    return longestSeconds;
   }
 
   Optional<RepairView> find(long id) {

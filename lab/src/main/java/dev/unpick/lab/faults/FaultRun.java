@@ -15,6 +15,7 @@ import dev.unpick.lab.load.Span;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.view.DecisionFilter;
@@ -126,7 +127,8 @@ final class FaultRun implements AutoCloseable {
     var board = new Board(bed.operator(), logbook);
     var commander =
         new Commander(bed, board, witness, logbook, random.nextLong(), workload.sinceMicros());
-    var listings = new Listings(bed.inspector(), bed.catalog(), logbook, random.split());
+    List<String> services = bed.catalog().services().stream().map(Deployment::name).toList();
+    var listings = new Listings(bed.inspector(), services, logbook, random.split());
     var probes = new Probes(bed, api, health, logbook);
     probes.start(watching, machines != null);
     LoadGenerator load = startLoad(witness);
@@ -158,6 +160,7 @@ final class FaultRun implements AutoCloseable {
     List<RepairView> repairs = bed.repairs();
     commander.audit(repairs);
     reportRepairs(repairs);
+    figures.put("drained_s", board.longestSeconds());
     OutsideHistory.judgeDecisions(bed.inspector(), logbook);
     return true;
   }
@@ -194,7 +197,9 @@ final class FaultRun implements AutoCloseable {
       Loops.sleep(Duration.ofSeconds(1));
     }
     striking.stop();
-    if (nemesis != null) {
+    if (nemesis == null) {
+      figures.put("faults", null);
+    } else {
       nemesis.report(figures);
     }
     if (logbook.count(Violation.HANGS) == 0) {

@@ -2,8 +2,6 @@ package dev.unpick.lab.faults;
 
 import dev.unpick.client.RefusedException;
 import dev.unpick.lab.bench.Figures;
-import dev.unpick.model.Catalog;
-import dev.unpick.model.Deployment;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Inspector;
@@ -32,10 +30,10 @@ final class Listings {
   private final Map<Listing, Map<String, Status>> seen = new HashMap<>();
   private long observations;
 
-  Listings(Inspector inspector, Catalog catalog, Logbook logbook, RandomGenerator random) {
+  Listings(Inspector inspector, List<String> services, Logbook logbook, RandomGenerator random) {
     this.inspector = inspector;
     this.logbook = logbook;
-    this.services = catalog.services().stream().map(Deployment::name).toList();
+    this.services = services;
     this.random = random;
   }
 
