@@ -17,7 +17,8 @@ All runs are `--shape compact --rate 1000` on 8 to 16 cores of a busy machine, o
 | Wait for the parent when most work is wasted; forward amendments as hints before they commit | `e00d084` | 0.2 | 2.3 | 13.1 |
 | The same | `fcc0ede` | 0.3 | 10.4 | 30.1 |
 | Also trust every committed amendment | not kept | 0.3 | | not ended after 70 s |
-| Hints carry a wave number, and only the latest wave is trusted | the next commit to `Pace` | 0.3 | 2.0 and 1.1 | 20.0 and 18.7 |
+| Hints carry a wave number, and only the latest wave is trusted | `2007ab2` | 0.3 | 2.0 and 1.1 | 20.0 and 18.7 |
+| The same, but stop waiting for a kind of call after eight stalls, with no strides | `47b01ea` | 0.2 | 6.0 | 24.1 |
 
 The 10.4 puzzled us. We guessed at hints that timed out, and at the stride growing back. Counters showed neither: no timeout, no
 stride, and exactly half of every window was a repeat. A hint sent in the last moment of running ahead is wrong, but is trusted,

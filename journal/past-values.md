@@ -7,7 +7,7 @@ has millions of adds, and a repair changes some of them.
 
 ## Options
 
-These were worked through on paper. Only the last was built.
+These were worked through on paper. The last was built, and [counters.md](counters.md) later added a quick path beside it.
 
 | Option | Cost |
 |---|---|

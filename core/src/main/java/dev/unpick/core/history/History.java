@@ -1,5 +1,9 @@
 package dev.unpick.core.history;
 
+import java.util.function.Function;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.Value;
+
 import dev.unpick.core.state.Presence;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
@@ -65,10 +69,14 @@ public final class History {
     revisedPositions.add(position.clock() >> CLOCK_PAGE_SHIFT, position.hash());
   }
 
-  /** Indexes what a replay of an action touches and its first run did not. */
-  public void index(Action action, Run replay) {
+  /**
+ * Indexes what a replay of an action touches and its first run did not.
+ *
+ * @param counter the value that a guard of the replay was checked against
+ */
+public void index(Action action, Run replay, Function<Reads.Guard, Value> counter) {
     Postings recorded = Postings.of(action.run());
-    long[] pairs = Postings.ofReplay(replay, action.run()).toPairs();
+    long[] pairs = Postings.ofReplay(replay, action.run(), counter).toPairs();
     for (int i = 0; i < pairs.length; i += 2) {
       long missing = pairs[i + 1] & ~recorded.maskOf(pairs[i]);
       if (missing != 0) {

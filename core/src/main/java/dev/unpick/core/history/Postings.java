@@ -1,5 +1,8 @@
 package dev.unpick.core.history;
 
+import java.util.function.Function;
+import dev.unpick.model.Value;
+
 import dev.unpick.model.Cells;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -48,7 +51,7 @@ final class Postings {
     Postings postings = of(action.run());
     for (Reads.Guard guard : action.run().reads().guards()) {
       postings.add(
-          guard, Terms.gap(rows.get(guard.row()).get(guard.cell()).count(), guard.floor()));
+          guard, rows.get(guard.row()).get(guard.cell()));
     }
     switch (action.origin()) {
       case Origin.Request request -> {
@@ -68,19 +71,19 @@ final class Postings {
     return postings;
   }
 
-  /** What a replay touches. A guard that its first run did not have counts as about to flip. */
-  static Postings ofReplay(Run replay, Run first) {
+  /** What a replay touches, with the guards that its first run did not have. */
+  static Postings ofReplay(Run replay, Run first, Function<Reads.Guard, Value> counter) {
     Postings postings = of(replay);
     for (Reads.Guard guard : replay.reads().guards()) {
       if (!first.reads().guards().contains(guard)) {
-        postings.add(guard, 0);
+        postings.add(guard, counter.apply(guard));
       }
     }
     return postings;
   }
 
-  private void add(Reads.Guard guard, long margin) {
-    add(Terms.guards(guard.row(), guard.cell()), Terms.margin(margin));
+  private void add(Reads.Guard guard, Value counter) {
+    add(Terms.guards(guard.row(), guard.cell()), Terms.margin(Terms.gap(counter.count(), guard.floor())));
   }
 
   private void add(long term, long mask) {

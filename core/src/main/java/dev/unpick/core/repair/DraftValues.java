@@ -72,9 +72,12 @@ final class DraftValues {
     stepsLeft = steps;
   }
 
-  boolean ranOut() {
-    return stepsLeft <= 0;
-  }
+  /** Returns whether the steps had run out. */
+boolean liftLimit() {
+boolean ranOut = stepsLeft <= 0;
+stepsLeft = Integer.MAX_VALUE;
+return ranOut;
+}
 
   Value before(RowRef row, int number, Position position) {
     var cell = new Cell(row, number);

@@ -12,24 +12,16 @@ import org.jspecify.annotations.Nullable;
  * How far drafting runs ahead of other partitions. Normally it never waits. But where hot rows feed
  * each other through calls, running ahead drafts the whole chain once for each hop. So when most
  * executions are repeats, a call waits until its parent's partition hints at its input, or until
- * nothing earlier is left anywhere. Kinds of call for which that keeps happening are not waited
- * for.
+ * nothing earlier is left anywhere. Waits that turn out needless lengthen the stride again.
  *
  * <p>It only ever delays work, and none of it is stored.
  */
 final class Pace {
   private static final int SLICES_PER_WINDOW = 16;
-
-  /**
-   * A wait that no hint ends costs a round trip to the coordinator: about this many hinted hops.
-   */
-  private static final int STALL_COST = 8;
-
-  /** A kind of call is no longer waited for once its stalls outweigh its hints by this much. */
-  private static final int MAX_DEBT = 64;
+  private static final long FREE_STRIDE = 4096;
 
   private final TreeSet<Position> hinted = new TreeSet<>();
-  private final Map<Kind, Integer> debts = new HashMap<>();
+  private final Map<Kind, Stride> strides = new HashMap<>();
   private final int window;
   private Position safe = Position.START;
   private @Nullable Position waitingAt;
@@ -38,9 +30,13 @@ final class Pace {
   private boolean careful;
   private int drafted;
   private int repeated;
-  private int followed;
 
   private record Kind(int source, String handler) {}
+
+  private static final class Stride {
+    long length;
+    long left;
+  }
 
   Pace(int sliceSteps) {
     window = SLICES_PER_WINDOW * sliceSteps;
@@ -86,14 +82,12 @@ final class Pace {
     lastDrafted = position;
     repeated += again ? 1 : 0;
     if (++drafted == window) {
-      boolean wasteful = 2 * repeated > drafted;
-      if (wasteful) {
-        debts.clear();
+      if (2 * repeated > drafted) {
+        careful = true;
+        strides.clear();
       }
-      careful = wasteful || (careful && followed > 0);
       drafted = 0;
       repeated = 0;
-      followed = 0;
     }
   }
 
@@ -103,17 +97,18 @@ final class Pace {
       return true;
     }
     Position position = action.position();
-    var kind = new Kind(call.source(), action.handler());
-    int debt = debts.getOrDefault(kind, 0);
+    Stride stride =
+        strides.computeIfAbsent(new Kind(call.source(), action.handler()), _ -> new Stride());
     hinted.headSet(position).clear();
-    if (debt >= MAX_DEBT) {
-      return true;
-    }
     if (hinted.remove(position)) {
-      followed++;
-      debts.put(kind, Math.max(0, debt - 1));
+      stride.length /= 2;
+      stride.left = Math.min(stride.left, stride.length);
+    } else if (stride.left > 0) {
+      stride.left--;
     } else if (!safe.isBefore(position)) {
-      debts.put(kind, debt + STALL_COST);
+      stride.left = stride.length;
+      stride.length = 2 * stride.length + 1;
+      careful = strides.values().stream().anyMatch(each -> each.length < FREE_STRIDE);
     } else {
       waitingAt = position;
       return false;

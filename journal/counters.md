@@ -1,0 +1,41 @@
+# Counters in a long history
+
+## Problem
+
+The night repaired at the same speed with and without unrelated history, except in one service. At half the night's damage,
+with the machines on one thread each and no Raft, inventory took 2.4 s of CPU with no other history and 7.1 s under 8 million
+other actions. That is linear, and the default night has 100 million.
+
+A repaired order changes a few reservations. Each product's stock counter then differs from there on. The engine visited every
+later guard on it, and to check one it walked over every add since the last. An eighth of the ordinary traffic is goods received.
+[past-values.md](past-values.md) had accepted that cost on paper, as "its adds since the damage, once".
+
+## Steps
+
+| Design | Commit | Inventory's CPU under 8 million actions |
+|---|---|---|
+| Walk the adds | `2007ab2` | 7.1 s |
+| Each live add notes the value that it found; add the drafts' differences to that | `93c3e53` | 4.9 s |
+| Index each guard by its distance from flipping; visit only those within reach | `47b01ea` | 5.3 s, on a busier machine |
+| Index replayed guards by their real distance too, not as "about to flip" | the next commit to `Postings` | 4.7 s |
+
+One run each, on a shared machine whose noise is about 20%.
+
+**Images on adds** were rejected at first because a repair makes later ones wrong. The way round is not to correct them. They stay a
+consistent record of how things first ran, and a mark on the row says from when to when repairs have mixed into that. A second repair
+of the same stretch of the same counter falls back to walking.
+
+**Margins** use the index's masks, which can already skip postings: one bit for each power of two of a guard's distance from its
+floor. The sum of the sizes of all changes to a row bounds how far it has moved, in this repair and earlier ones.
+
+We also considered summaries of blocks of adds, with the range of starting values for which all their guards hold. They are exact, but each
+changed action opens its block, and the live path has to keep them.
+
+## What it cost
+
+A few bytes on each add, and one more index term for each guard.
+
+The first version of margins broke progress, and the simulator caught it (seed 997399066701). Guards had left the row's own term, so their
+cursor no longer stopped at the next set, and it followed live guards for as long as they came. It now ends at that set, or at the
+clock. We first blamed the pacing of chains, and simplified that. The chain then took 6 executions an action instead of 1 to 2, and the
+change was taken back.
