@@ -17,7 +17,8 @@ later guard on it, and to check one it walked over every add since the last. An 
 | Walk the adds | `2007ab2` | 7.1 s |
 | Each live add notes the value that it found; add the drafts' differences to that | `93c3e53` | 4.9 s |
 | Index each guard by its distance from flipping; visit only those within reach | `47b01ea` | 5.3 s, on a busier machine |
-| Index replayed guards by their real distance too, not as "about to flip" | the next commit to `Postings` | 4.7 s |
+| Index replayed guards by their real distance too, not as "about to flip" | `248ee12` | 4.7 s |
+| Bound each counter by itself, not the whole row | the next commit to `GuardWatch` | 1.6 s |
 
 One run each, on a shared machine whose noise is about 20%.
 
@@ -26,7 +27,9 @@ consistent record of how things first ran, and a mark on the row says from when 
 of the same stretch of the same counter falls back to walking.
 
 **Margins** use the index's masks, which can already skip postings: one bit for each power of two of a guard's distance from its
-floor. The sum of the sizes of all changes to a row bounds how far it has moved, in this repair and earlier ones.
+floor. The sum of the sizes of all changes to a counter bounds how far it has moved, in this repair and earlier ones.
+Margins gained nothing at first, and we guessed wrong about why (the fourth row). Printing the cursors showed that the bound was shared by
+the row, and a product's freight, which the bad tariff moves by millions of pence, put all its stock guards within reach.
 
 We also considered summaries of blocks of adds, with the range of starting values for which all their guards hold. They are exact, but each
 changed action opens its block, and the live path has to keep them.

@@ -1,9 +1,5 @@
 package dev.unpick.core.history;
 
-import java.util.function.Function;
-import dev.unpick.model.history.Reads;
-import dev.unpick.model.Value;
-
 import dev.unpick.core.state.Presence;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
@@ -11,16 +7,19 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,11 +69,11 @@ public final class History {
   }
 
   /**
- * Indexes what a replay of an action touches and its first run did not.
- *
- * @param counter the value that a guard of the replay was checked against
- */
-public void index(Action action, Run replay, Function<Reads.Guard, Value> counter) {
+   * Indexes what a replay of an action touches and its first run did not.
+   *
+   * @param counter the value that a guard of the replay was checked against
+   */
+  public void index(Action action, Run replay, Function<Reads.Guard, Value> counter) {
     Postings recorded = Postings.of(action.run());
     long[] pairs = Postings.ofReplay(replay, action.run(), counter).toPairs();
     for (int i = 0; i < pairs.length; i += 2) {

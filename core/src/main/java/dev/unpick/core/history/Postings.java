@@ -1,9 +1,7 @@
 package dev.unpick.core.history;
 
-import java.util.function.Function;
-import dev.unpick.model.Value;
-
 import dev.unpick.model.Cells;
+import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
@@ -12,6 +10,7 @@ import dev.unpick.model.history.Write;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct terms of one action, each with its mask. */
@@ -50,8 +49,7 @@ final class Postings {
   static Postings of(Action action, Rows rows) {
     Postings postings = of(action.run());
     for (Reads.Guard guard : action.run().reads().guards()) {
-      postings.add(
-          guard, rows.get(guard.row()).get(guard.cell()));
+      postings.add(guard, rows.get(guard.row()).get(guard.cell()));
     }
     switch (action.origin()) {
       case Origin.Request request -> {
@@ -83,7 +81,9 @@ final class Postings {
   }
 
   private void add(Reads.Guard guard, Value counter) {
-    add(Terms.guards(guard.row(), guard.cell()), Terms.margin(Terms.gap(counter.count(), guard.floor())));
+    add(
+        Terms.guards(guard.row(), guard.cell()),
+        Terms.margin(Terms.gap(counter.count(), guard.floor())));
   }
 
   private void add(long term, long mask) {

@@ -73,11 +73,11 @@ final class DraftValues {
   }
 
   /** Returns whether the steps had run out. */
-boolean liftLimit() {
-boolean ranOut = stepsLeft <= 0;
-stepsLeft = Integer.MAX_VALUE;
-return ranOut;
-}
+  boolean liftLimit() {
+    boolean ranOut = stepsLeft <= 0;
+    stepsLeft = Integer.MAX_VALUE;
+    return ranOut;
+  }
 
   Value before(RowRef row, int number, Position position) {
     var cell = new Cell(row, number);

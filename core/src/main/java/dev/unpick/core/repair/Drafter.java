@@ -100,7 +100,9 @@ final class Drafter {
                   old == null ? List.of() : old.forecasts()),
               steps,
               now);
-      if (desk.values().liftLimit()) { return false; }
+      if (desk.values().liftLimit()) {
+        return false;
+      }
       if (!Objects.equals(judged, old)) {
         replace(stored, old, judged);
         desk.pace().drafted(position, old != null && old.revision() != null);
@@ -163,7 +165,12 @@ final class Drafter {
     desk.drafts().put(action, draft);
     desk.tallies().count(action.handler(), old, -1);
     desk.tallies().count(action.handler(), draft, 1);
-    desk.parts().history().index(action, after, guard -> desk.values().before(guard.row(), guard.cell(), action.position()));
+    desk.parts()
+        .history()
+        .index(
+            action,
+            after,
+            guard -> desk.values().before(guard.row(), guard.cell(), action.position()));
     spreadWrites(action.position(), published, before, after);
     amendCalls(action, before, after);
     notices.answerChanged(action, before, after);
