@@ -17,8 +17,8 @@ later guard on it, and to check one it walked over every add since the last. An 
 | Walk the adds | `2007ab2` | 7.1 s |
 | Each live add notes the value that it found; add the drafts' differences to that | `93c3e53` | 4.9 s |
 | Index each guard by its distance from flipping; visit only those within reach | `47b01ea` | 5.3 s, on a busier machine |
-| Index replayed guards by their real distance too, not as "about to flip" | `248ee12` | 4.7 s |
-| Bound each counter by itself, not the whole row | the next commit to `GuardWatch` | 1.6 s |
+| Index replayed guards by their real distance too, not as "about to flip" | `7842973` | 4.7 s |
+| Bound each counter by itself, not the whole row | `6767bd3` | 1.6 s |
 
 One run each, on a shared machine whose noise is about 20%.
 
