@@ -12,7 +12,7 @@ causes no log entry of its own.
 
 - A planned stop takes a snapshot, and leaves nothing to replay. So the writer stops once, starts
   again, works on, and halts. The last order and statement exist only in the Raft log.
-- It is a zip of 288 KB. Unpacked it is 9.9 MB, nearly all zeros written ahead of the logs.
+- It is a zip of 293 KB. Unpacked it is 9.1 MB, nearly all zeros written ahead of the logs.
 - Keys are not part of a data folder, and Raft members are names, so the test makes new keys and
   picks free ports.
 - Retention and the carrier's deduplication are a century, so that the test does not age. It follows

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class StoredDataTest {
   private static final String RELEASE = "/stored/0.1.0";
-  private static final TimeRange WRITTEN = new TimeRange(0, 1_712_763_292_117_479L);
+  private static final TimeRange WRITTEN = new TimeRange(0, 1_712_764_055_733_172L);
   private static final long FINISHED_REPAIR = 1;
   private static final long OPEN_PLAN = 3;
 
@@ -88,6 +88,7 @@ class StoredDataTest {
     assertThat(affected(inspector, OPEN_PLAN))
         .containsExactlyInAnyOrder(
             "$edit cake undone",
+            "take tea undone",
             "order o3 re-executed",
             "charge bob re-executed",
             "state bob re-executed");

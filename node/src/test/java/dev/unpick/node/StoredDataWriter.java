@@ -96,9 +96,9 @@ final class StoredDataWriter {
       cluster.write("owner", Request.delete("shop", "items", "gone"));
       insert("accounts", "ann", "{}");
       insert("accounts", "bob", "{}");
-      cluster.write("till", Request.invoke(StoredShop.TAKE, new StoredShop.Take("tea", 3)));
+      takeTea("till", 3);
       try {
-        cluster.write("till", Request.invoke(StoredShop.TAKE, new StoredShop.Take("tea", 8)));
+        takeTea("till", 8);
       } catch (RefusedException _) {
         // History should hold a refusal too.
       }
@@ -122,16 +122,24 @@ final class StoredDataWriter {
     private void leaveWorkOpen() {
       cluster.makeCarrierBusy();
       order("o5", "ann", "tea");
+      // The plan then holds a changed counter, and watches the guards on it.
+      takeTea("cake-bot", 1);
+      takeTea("till", 2);
       cluster.awaitPlanned(cluster.revoke("cake-bot", false));
     }
 
     private void workAfterTheCheckpoint() {
       order("o6", "bob", "tea");
+      takeTea("till", 1);
       cluster.write("till", Request.invoke(StoredShop.STATE, new StoredShop.State("bob")));
     }
 
     private void insert(String table, String key, String json) {
       cluster.write("owner", Request.insert("shop", table, key, fields(json)));
+    }
+
+    private void takeTea(String principal, long count) {
+      cluster.write(principal, Request.invoke(StoredShop.TAKE, new StoredShop.Take("tea", count)));
     }
 
     private void misprice(String item, String price) {
