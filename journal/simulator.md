@@ -18,15 +18,33 @@ Seeds are those of the simulator as it then was. Adding a feature reshuffles the
 | 2569, 3958 | **A wrong cell:** a voided booking's tracking number stayed | Retention moved past a result whose follow-up verdict had not been taken yet, and the verdict was dropped | The horizon waits for follow-ups |
 | 75 of 3,000 | `why` ended in "expired" | A doubt raised again blamed a citation that an earlier repair had changed | The trigger is this repair's first difference |
 | 184, 2303, 2807 | `why` ended in "expired" | A person's verdict on an effect's result was explained as a compensation | It ends at the ruling |
+| 9865 | **A wrong cell:** a refused request, given its own input again by a decision, did not run | The revision that only noted "would succeed" was taken for a run that still stood | A replaced input stands only on a run that succeeded |
+| 24365 | A needless decision | Replacing an input with itself dropped its citations, and that counted as a change that needed the unloaded handler | The run stands if all else that it read holds |
+| 11744, 16445 | A kept doubt was asked again | It came back after a run that read other cells, so its hash differed although the values were those shown | Earlier doubts are checked against the keep |
+| 54478 | `why` ended in "expired" | A draft that still stood kept a trigger whose own cause had been drafted away | The trigger is refreshed |
 
 Not fixed: a run that is refused does not record the serial numbers that it took, so a handler that rejects because
 of a number's value may replay differently. The generated handlers avoid that.
+
+## 100,000 seeds
+
+`./unpick lab simulate --seeds 100000 --seed 1`, run as ten ranges at `dcf88ee` on 8 threads in nine minutes: 99,999 pass. They
+ran 19.5 million actions, 1.6 million faults and 406,361 repairs, which changed 4.4 million actions. The last four bugs above
+came from the three attempts before it, over parts of the same range.
+
+**Seed 74894 fails `EverythingEnds`, and is not fixed.** Its one partition gets one visit every 1.5 ms, at most 667 a
+second, against 400 requests a second and their calls, which never stop. After 60 s and 116 fences the frontier was still moving, 11 s
+behind. Refused clients retry, so a fence does not lower the load, and a lease is capped at 700 ms. Ending such a repair would take
+leases without a cap, or slowing live traffic. That reading comes from the seed's settings and last report, not from a trace.
 
 ## Bugs in the checks
 
 - The oracle knew nothing of retention, and reinstated actions that had expired (20 of the first 2,000 seeds). Rulings
   now stop at the horizon that their repair reports.
 - An unknown outcome goes to a person only after ten look-ups and an hour. The simulator gave up sooner, and called the effect lost.
+  It did so again at seeds 5803 and 8853, by waiting 20 minutes for a retry that may take an hour.
+- The oracle let an old keep answer a doubt whose citations a replacement had since dropped (5844, 6528), and lost a
+  replacement that was kept on its own plan (7155).
 - Seed 982937130213 reported a call that never ran. A cut had outlived the quiet second, so the stores were checked while
   the call was still held. The simulator now waits until every fault is mended.
 - Undo and then keep on one plan, over an earlier replacement, kept the replacement in the engine and dropped it in the
