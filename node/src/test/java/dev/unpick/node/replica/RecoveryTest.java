@@ -44,6 +44,22 @@ class RecoveryTest {
   }
 
   @Test
+  void aReplicaWithAGapBetweenItsSnapshotAndItsLogIsRebuilt() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.awaitCaughtUp("c");
+      cluster.stop("c");
+      Path folder = GroupsConfig.replicaFolder(cluster.data("c"), 0);
+      Files.createFile(folder.resolve("raft/log/00000000000000001000.log1"));
+
+      cluster.start("c");
+      cluster.awaitHealthy();
+      cluster.awaitCaughtUp("c");
+      assertThat(countOn(cluster, "c")).isEqualTo(1);
+    }
+  }
+
+  @Test
   void aLeaderWhoseSnapshotIsDamagedFindsOutWhenItSendsIt() throws IOException {
     try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
       String leader = cluster.leader(0);

@@ -114,6 +114,7 @@ final class Applier extends StateMachineAdapter {
         verifyFetched(reader);
       } else {
         SnapshotFiles.checkSeal(reader);
+        group.checkLogFollows(reader.load().getLastIncludedIndex());
       }
       SnapshotFiles.deleteUnlisted(reader);
       listener.loadSnapshot(Path.of(reader.getPath()), fetched);

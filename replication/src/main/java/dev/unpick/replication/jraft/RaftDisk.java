@@ -91,6 +91,10 @@ final class RaftDisk implements JRaftServiceFactory, Closeable {
     return votes.getTerm();
   }
 
+  long firstIndex() {
+    return log.getFirstLogIndex();
+  }
+
   Position lastEntry() {
     return log.last();
   }

@@ -156,6 +156,15 @@ final class RaftGroup implements ReplicatedLog {
     gate.lift();
   }
 
+  /** At a gap, JRaft would throw on another thread and never finish starting. */
+  void checkLogFollows(long snapshotIndex) throws CorruptionException {
+    if (disk.firstIndex() > snapshotIndex + 1) {
+      throw new CorruptionException(
+          "The log of %s lacks the entries from %s to %s"
+              .formatted(name, snapshotIndex + 1, disk.firstIndex() - 1));
+    }
+  }
+
   Position durableLast() {
     Position entry = disk.lastEntry();
     Position snapshot = applier.loadedSnapshot();
