@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Commander {
   private static final int MOST_UNFINISHED = 3;
+  private static final int MOST_OVERTAKING = 5;
   private static final int AGENTS_AT_ONCE = 25;
   private static final int MOST_DECISIONS_AT_ONCE = 200;
   private static final Duration THINKING = Duration.ofMillis(700);
@@ -77,8 +78,7 @@ final class Commander {
           if (Span.nowMicros() >= nextOrderMicros) {
             nextOrderMicros = Span.starting(Span.nowMicros(), THINKING).toMicros();
             board.anyIn(Stage.PLANNED).ifPresent(this::review);
-            if (board.open().stream().filter(one -> !Board.hasEnded(one)).count()
-                < MOST_UNFINISHED) {
+            if (hasRoom()) {
               order(mayReinstate);
             }
           }
@@ -113,6 +113,15 @@ final class Commander {
                     .formatted(reason, repair, recorded.get(reason)));
           }
         });
+  }
+
+  /** Each repair that publishes restarts the plans, so small ones could starve a large one. */
+  private boolean hasRoom() {
+    List<RepairView> unfinished =
+        board.open().stream().filter(one -> !Board.hasEnded(one)).toList();
+    return unfinished.isEmpty()
+        || (unfinished.size() < MOST_UNFINISHED
+            && unfinished.getLast().id() - unfinished.getFirst().id() < MOST_OVERTAKING);
   }
 
   private void order(boolean mayReinstate) {
