@@ -16,6 +16,12 @@ public final class NodeCommandLine {
   /** Up to here a single-threaded collection is short, and G1's threads and tables cost more. */
   private static final int SMALL_HEAP_MEGABYTES = 384;
 
+  /** Up to here, with one replica in it, even a full parallel collection is short. */
+  private static final int MEDIUM_HEAP_MEGABYTES = 1024;
+
+  /** With more nodes than this for each core, optimising costs more time than it wins back. */
+  private static final int CROWDED_NODES_PER_CORE = 2;
+
   private NodeCommandLine() {}
 
   public static List<String> of(Cluster cluster, NodeSpec node) {
@@ -27,7 +33,8 @@ public final class NodeCommandLine {
     command.addAll(StartCache.flags());
     command.add("-Xmx" + node.memoryMegabytes() + "m");
     command.add("-XX:ActiveProcessorCount=" + coresFor(cluster, node));
-    command.addAll(collectorFlags(node.memoryMegabytes()));
+    command.addAll(compilerFlags(cluster, node));
+    command.addAll(collectorFlags(node.memoryMegabytes(), cluster.groupsOn(node).size()));
     String extra = System.getenv().getOrDefault(EXTRA_FLAGS_VARIABLE, "").strip();
     if (!extra.isEmpty()) {
       command.addAll(List.of(extra.split("\\s+", -1)));
@@ -61,15 +68,43 @@ public final class NodeCommandLine {
   /** Twice its even share, since leaders are busier than followers. It sizes thread pools. */
   private static long coresFor(Cluster cluster, NodeSpec node) {
     int cores = Runtime.getRuntime().availableProcessors();
-    long neighbours =
-        cluster.nodes().stream().filter(other -> other.host().equals(node.host())).count();
-    return Math.min(cores, Math.max(2, 2L * cores / neighbours));
+
+    return Math.min(cores, Math.max(2, 2L * cores / neighbours(cluster, node)));
   }
 
-  private static List<String> collectorFlags(int heapMegabytes) {
-    return heapMegabytes <= SMALL_HEAP_MEGABYTES
-        ? List.of(
-            "-XX:+UseSerialGC", "-Xms" + heapMegabytes + "m", "-Xmn" + heapMegabytes / 5 + "m")
-        : List.of("-XX:+UseG1GC", "-Xms" + heapMegabytes + "m", "-XX:MaxGCPauseMillis=20");
+  private static long neighbours(Cluster cluster, NodeSpec node) {
+    return cluster.nodes().stream().filter(other -> other.host().equals(node.host())).count();
+  }
+
+  /**
+   * A repair runs code that the JIT has not seen. By default that code waits for the optimising
+   * compiler in a slow form that gathers profiles. These flags keep it in the quick form, with no
+   * profiling, for as long as that compiler has a queue.
+   */
+  private static List<String> compilerFlags(Cluster cluster, NodeSpec node) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return neighbours(cluster, node) > (long) CROWDED_NODES_PER_CORE * cores
+        ? List.of("-XX:TieredStopAtLevel=1")
+        : List.of("-XX:Tier3DelayOn=1", "-XX:Tier3DelayOff=0");
+  }
+
+  private static List<String> collectorFlags(int heapMegabytes, int replicas) {
+    var flags = new ArrayList<>(List.of("-Xms" + heapMegabytes + "m"));
+    if (heapMegabytes <= SMALL_HEAP_MEGABYTES) {
+      flags.addAll(List.of("-XX:+UseSerialGC", "-Xmn" + heapMegabytes / 5 + "m"));
+    } else if (heapMegabytes <= MEDIUM_HEAP_MEGABYTES && replicas == 1) {
+      flags.addAll(
+          List.of(
+              "-XX:+UseParallelGC",
+              "-XX:ParallelGCThreads=4",
+              "-XX:-UseAdaptiveSizePolicy",
+              "-Xmn" + heapMegabytes * 3 / 5 + "m"));
+      if (System.getProperty("os.name").equals("Linux")) {
+        flags.add("-XX:+UseTransparentHugePages");
+      }
+    } else {
+      flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    }
+    return flags;
   }
 }

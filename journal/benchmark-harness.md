@@ -1,0 +1,42 @@
+# The benchmark harness
+
+## Traffic as a function of time
+
+The night has to be played twice over: as history, on a simulated clock and many threads, and live,
+on a fixed schedule. At a hundred times the damage, a list of its requests would not fit in memory. So
+a schedule has no state: an item's content comes from a hash of the seed and its number, and any thread
+can ask for any window. The price is that a step cannot see an earlier step's answer. Staff who lift
+a hold guess from the order's value whether there is one, and a few such requests are rejected: about
+80 in a night, reported as `history_refusals`.
+
+Ordinary traffic avoids the bad zone and the night's customers. Otherwise the closure would grow with
+the history, and `old` would compare two different repairs.
+
+## Loading history
+
+History runs through the real machines and stores in rounds. The clock stands still within a round, so
+no message or attempt times out, and jumps between rounds. A profile of the loading threads showed
+nothing but the engine and the store.
+
+At first mail and bookings went through the real connectors to the stand-ins' processes. Writing
+straight into their logs cut the load of the bare night from 16.3 s (ed4ba0d) to 7.6–9.0 s (a96a0d4).
+The demo keeps the sockets.
+
+## The size of the damage
+
+15,000 orders of six lines give the 90,000 lines. The first count of wrong emails was 12,861, because
+it missed the tracking mails, which change only in follow-up repairs, after the carrier has rebooked.
+Counting those, and billing 86.5% of the orders before dawn, four runs had 13,935 to 13,995. There are
+12 groups of decisions. In the fleet there are over 100, since a group belongs to one service.
+
+## What the checks found
+
+- **A mail sent twice.** The SMTP connector read a pooled connection's state after handing it back, so
+  under load a delivered mail looked like a stale connection and was sent again. The first two runs
+  with the full damage passed by luck at ed4ba0d; a later one there had `duplicate_effects` 1. Fixed in
+  50431dc.
+- **Fences while far behind.** The first night took 622 fences on a crowded machine, and 117 on a
+  quiet one, although live traffic was not what held the frontier. After 50e2c5b it took 12 or 13.
+- **Repairs that did not end.** On a crowded machine, `hot-row` drafted no faster than its 5,000 live
+  writes a second, and `chain` ran 235 executions for each action while its frontier moved 25 hops a
+  second. Runs now have `--give-up-after`.
