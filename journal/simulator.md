@@ -32,10 +32,7 @@ of a number's value may replay differently. The generated handlers avoid that.
 ran 19.5 million actions, 1.6 million faults and 406,361 repairs, which changed 4.4 million actions. The last four bugs above
 came from the three attempts before it, over parts of the same range.
 
-**Seed 74894 fails `EverythingEnds`, and is not fixed.** Its one partition gets one visit every 1.5 ms, at most 667 a
-second, against 400 requests a second and their calls, which never stop. After 60 s and 116 fences the frontier was still moving, 11 s
-behind. Refused clients retry, so a fence does not lower the load, and a lease is capped at 700 ms. Ending such a repair would take
-leases without a cap, or slowing live traffic. That reading comes from the seed's settings and last report, not from a trace.
+Seed 74894 failed `EverythingEnds` in that run. Its cause and fix are [below](#a-cursor-that-followed-live-scans-for-ever).
 
 ## Bugs in the checks
 
@@ -53,6 +50,13 @@ leases without a cap, or slowing live traffic. That reading comes from the seed'
   chain over three hot rows ran at about 70 hops a second and never caught up. The first guess was the engine's pacing,
   and counting showed that nearly every hop had its hint. Links now keep their order once healed, as a connection does.
   The engine is safe under reordering, but it needs ordered links to be quick.
+
+## A cursor that followed live scans for ever
+
+Seed 74894 was the one failure among the first 100,000: a repair that never ended. We blamed the fence, and tried overlapping leases and
+never shortening them. Neither helped. A trace showed no executions at all. The cursor over a range's scans had no set to end it, and
+went on visiting live scans, a little slower than they came. Every cursor over readers now ends at the clock value at which it
+started, since later actions are checked as they run. The same kind had appeared with guards, in [counters.md](counters.md).
 
 ## Hot rows
 

@@ -188,7 +188,7 @@ final class Drafter {
             desk.drafts()
                 .noteChange(row, position, Write.differences(published.write(row), write) & all);
             desk.values().redrafted(row, cells, position);
-            desk.queue().follow(Visit.Cursor.over(row, cells), position);
+            desk.queue().follow(Visit.Cursor.over(row, cells, desk.parts().clock()), position);
             long counters = cells & desk.parts().schema().counters(row.table());
             if (counters != 0) {
               guards.changed(row, counters, old, write, position);
@@ -206,7 +206,8 @@ final class Drafter {
               range,
               position,
               changesExistence(range.table(), published, after) ? Cells.EXISTENCE : 0);
-      desk.queue().follow(Visit.Cursor.over(range, Cells.EXISTENCE), position);
+      desk.queue()
+          .follow(Visit.Cursor.over(range, Cells.EXISTENCE, desk.parts().clock()), position);
     }
   }
 

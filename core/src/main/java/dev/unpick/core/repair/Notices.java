@@ -109,7 +109,7 @@ final class Notices {
             notice.position());
     desk.queue()
         .follow(
-            new Visit.Cursor(Terms.remote(from, row, true), null, cell, Visit.Cursor.ENDLESS),
+            new Visit.Cursor(Terms.remote(from, row, true), null, cell, parts.clock().read()),
             notice.position());
   }
 

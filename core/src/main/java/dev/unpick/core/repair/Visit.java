@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.state.Clock;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
@@ -57,8 +58,12 @@ record Visit(List<Cursor> cursors, @Nullable Offer offer) {
   record Cursor(long term, @Nullable RowRef row, long cells, long lastClock) {
     static final long ENDLESS = -1;
 
-    static Cursor over(RowRef row, long cells) {
-      return new Cursor(Terms.row(row), row, cells, ENDLESS);
+    /**
+     * Ends at the present: later readers are checked as they run, and following them too might
+     * never end.
+     */
+    static Cursor over(RowRef row, long cells, Clock clock) {
+      return new Cursor(Terms.row(row), row, cells, clock.read());
     }
 
     long stops() {
