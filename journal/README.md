@@ -7,6 +7,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 |---|---|
 | [The repair protocol](repair-protocol.md) | Why drafts are private and published behind a frontier, and where the engine left its model |
 | [Past values](past-values.md) | Finding a cell's value at an old position, hot counters included |
+| [Counters](counters.md) | Making a changed counter cost nothing for the adds and guards that it leaves alone |
+| [The night's speed](night-speed.md) | The baseline, where a repair's time goes, and why 3 s was missed |
 | [Deep chains](deep-chains.md) | Hints and waves, for a chain that the first engine never finished |
 | [The outbox](outbox.md) | One reconciling function for every state of an outside effect |
 | [Inspection](inspection.md) | Queries between live writes, and deciding a group that is still growing |
@@ -24,12 +26,15 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The front door](front-door.md) | Batches, tokens and the client's failover |
 | [The live path](live-path.md) | Where a write spends its time, and doing fewer operations for each |
 | [Metering handlers](metering-handlers.md) | Stopping a handler that never returns |
+| [JVM flags](jvm-and-layout.md) | Compilers, collectors and partition counts, measured on a first repair |
 | [The start cache](start-cache.md) | Starting a JVM quickly, and building on first use |
 
 | Checks | |
 |---|---|
 | [The oracle](oracle.md) | One serial replay that judges any number of repairs |
 | [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |
+| [Fault checks](fault-checks.md) | Each promise, the check that holds it, every run, and the bugs found |
+| [The benchmark harness](benchmark-harness.md) | Loading history, fixed-schedule load, and checking from outside |
 | [The PostgreSQL reference](postgres-reference.md) | Making the comparison fair to PostgreSQL |
 | [Stored data](stored-data.md) | A data folder that later releases must still read |
 | [Outside assumptions](outside-assumptions.md) | The code read against its libraries and protocols |
