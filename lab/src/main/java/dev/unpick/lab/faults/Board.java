@@ -28,11 +28,7 @@ final class Board {
 
   /** Reads back to the oldest repair that was open, or to the newest that was known. */
   void refresh() {
-    long oldest =
-        open().stream()
-            .mapToLong(RepairView::id)
-            .min()
-            .orElse(repairs.isEmpty() ? 0 : repairs.lastKey());
+    long oldest = open().stream().mapToLong(RepairView::id).min().orElse(newestId());
     List<RepairView> page = UnpickClient.await(operator.list(Long.MAX_VALUE, PAGE));
     page.forEach(this::update);
     while (!page.isEmpty() && page.getLast().id() > oldest) {
@@ -58,6 +54,10 @@ final class Board {
   /** The longest that any repair was seen to take, until its last compensation was answered. */
   double longestSeconds() {
     return longestSeconds;
+  }
+
+  long newestId() {
+    return repairs.isEmpty() ? 0 : repairs.lastKey();
   }
 
   Optional<RepairView> find(long id) {

@@ -121,7 +121,7 @@ final class Commander {
         board.open().stream().filter(one -> !Board.hasEnded(one)).toList();
     return unfinished.isEmpty()
         || (unfinished.size() < MOST_UNFINISHED
-            && unfinished.getLast().id() - unfinished.getFirst().id() < MOST_OVERTAKING);
+            && board.newestId() - unfinished.getFirst().id() < MOST_OVERTAKING);
   }
 
   private void order(boolean mayReinstate) {
