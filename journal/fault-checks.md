@@ -69,7 +69,7 @@ Seen, and not mended:
 
 - **Small repairs can starve a large plan.** Each one that publishes restarts every draft. With one every second or two, a
   plan of some 17,000 actions was still drafting after four minutes, and was ready once they stopped.
-- **Four of 60,000 fresh simulator seeds fail** on the last engine; see [below](#the-simulator). Their causes are not known.
+- **Four of 60,000 fresh simulator seeds fail** on the last engine; see [below](#the-simulator). None is mended.
 - **`status` calls a slow node down.** On a fleet with no idle processor it said that 1 of 153 nodes was up, while the
   cluster acknowledged some 10,000 writes a second.
 
@@ -147,12 +147,12 @@ No run on the fleet at 25,000 writes a second has been right: no more machines c
 
 | Commit | Seeds | Failures |
 |---|---|---|
-| `8db1af6` | 12,000 fresh | 3, each a needless decision after a `replace`: 364359632140, 513105525503, 174833075260 |
+| `8db1af6` | 12,000 fresh | 3, each a needless decision after a `replace`: 364359632140, 513105525503, 174833075260. All three pass on `7ab8642` |
 | `7ab8642` | 1 to 100,000, which had been used to find bugs | 0 |
 | `7ab8642` | 60,000 fresh, from 331793242958 | 4 |
 
 | Seed | Failure |
 |---|---|
-| 331793249065, 331793291028 | `EffectsHappenOnce`: an effect of the kind `hold` should stand, and does not |
+| 331793249065, 331793291028 | `EffectsHappenOnce`: an effect of the kind `hold` should stand, and does not. In both, a send with an unknown outcome never arrived, and its last attempts were look-ups (four and three), fewer than the ten after which a person is asked. So the simulation probably ended too early; that is not confirmed |
 | 331793260491 | Calls or effects were still flowing after a simulated minute |
 | 331793286516 | `EverythingEnds`: under endless traffic, a repair had not ended after 110 fences |
