@@ -40,3 +40,10 @@ Counting those, and billing 86.5% of the orders before dawn, four runs had 13,93
 - **Repairs that did not end.** On a crowded machine, `hot-row` drafted no faster than its 5,000 live
   writes a second, and `chain` ran 235 executions for each action while its frontier moved 25 hops a
   second. Runs now have `--give-up-after`.
+
+## A check that knew only the last repair
+
+The first whole run of `lab bench operator` reported 949 wrong outside effects. Its bulk undo is a second repair, which takes back some
+discounts and so corrects some invoices again. The mail log of the one that we traced showed £269.46, then £212.98, then £213.48, each right
+when it was sent, but the check compared every correction with the final state alone. After a decision it now also knows what stood after each earlier repair, as
+the fault runs do. Those earlier states come from the engine's revisions, and the final one from the oracle.

@@ -40,5 +40,4 @@ A few bytes on each add, and one more index term for each guard.
 
 The first version of margins broke progress, and the simulator caught it (seed 997399066701). Guards had left the row's own term, so their
 cursor no longer stopped at the next set, and it followed live guards for as long as they came. It now ends at that set, or at the
-clock. We first blamed the pacing of chains, and simplified that. The chain then took 6 executions an action instead of 1 to 2, and the
-change was taken back.
+clock. We first blamed the pacing of chains, and simplified that. It did not help, and was taken back.

@@ -19,11 +19,15 @@ All runs are `--shape compact --rate 1000` on 8 to 16 cores of a busy machine, o
 | Also trust every committed amendment | not kept | 0.3 | | not ended after 70 s |
 | Hints carry a wave number, and only the latest wave is trusted | `2007ab2` | 0.3 | 2.0 and 1.1 | 20.0 and 18.7 |
 | The same, but stop waiting for a kind of call after eight stalls, with no strides | `47b01ea` | 0.2 | 6.0 | 24.1 |
+| Wave numbers and strides again, at full size | `73a9410` | 1 | 8.8 | 37.7 |
 
 The 10.4 puzzled us. We guessed at hints that timed out, and at the stride growing back. Counters showed neither: no timeout, no
 stride, and exactly half of every window was a repeat. A hint sent in the last moment of running ahead is wrong, but is trusted,
 and travels down the whole chain one hop in front of the right one. Nothing ever merged the two, and each stall could start
 another. Numbering the waves lets the one behind kill the one in front within a lap.
+
+That is not the whole story. The full-size run again made nearly nine executions an action, with drafts never more than a hundred hops ahead
+of the frontier. So repeats still survive somehow, and the 6.0 that we blamed on the simpler rule may have been the same thing. We have not found how.
 
 ## Why a hint is safe
 

@@ -10,6 +10,7 @@ import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.lab.standin.EffectCheck;
 import dev.unpick.lab.standin.OutsideAudit;
+import dev.unpick.lab.standin.OutsideHistory;
 import dev.unpick.lab.standin.StandIns;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.RepairView;
@@ -61,8 +62,16 @@ public final class Checker {
       Acknowledgements acknowledgements, @Nullable PlantedFault fault, Figures figures)
       throws IOException {
     var excuses = new Excuses();
-    Map<Cause, Long> decisions =
-        check(acknowledgements, fault, new OutsideAudit(), excuses, figures);
+    var outside = new OutsideAudit();
+    if (repairs.stream()
+        .flatMap(repair -> repair.orders().stream())
+        .anyMatch(order -> order.command().equals("decide"))) {
+      // A correction that was right when it was sent may have been overtaken by a decision.
+      try (var stores = new Stores(bed)) {
+        OutsideHistory.stages(stores.all(), repairs).forEach(outside::stoodEarlier);
+      }
+    }
+    Map<Cause, Long> decisions = check(acknowledgements, fault, outside, excuses, figures);
     figures.error("needless_decisions", excuses.needless(decisions, bed.hasLostLeaders()));
   }
 

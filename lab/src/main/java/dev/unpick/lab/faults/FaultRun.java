@@ -13,6 +13,7 @@ import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.standin.OutsideAudit;
+import dev.unpick.lab.standin.OutsideHistory;
 import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Deployment;
@@ -161,7 +162,7 @@ final class FaultRun implements AutoCloseable {
     commander.audit(repairs);
     reportRepairs(repairs);
     figures.put("drained_s", board.longestSeconds());
-    OutsideHistory.judgeDecisions(bed.inspector(), logbook);
+    OutsideDecisions.judge(bed.inspector(), logbook);
     return true;
   }
 

@@ -1,6 +1,5 @@
-package dev.unpick.lab.faults;
+package dev.unpick.lab.standin;
 
-import dev.unpick.lab.bench.Testbed;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
@@ -9,20 +8,14 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
-import dev.unpick.model.view.DecisionFilter;
-import dev.unpick.model.view.DecisionGroup;
-import dev.unpick.model.view.Inspector;
-import dev.unpick.model.view.OutsideEffect;
-import dev.unpick.model.view.Page;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
-/** What the check of the providers' logs must know of a run with many repairs. */
-final class OutsideHistory {
+/** The outside effects that stood between one repair and the next, for a run that has many. */
+public final class OutsideHistory {
   private OutsideHistory() {}
 
   /**
@@ -31,7 +24,8 @@ final class OutsideHistory {
    * corrections that were sent on the way: what the providers hold in the end is held against the
    * oracle.
    */
-  static List<Map<EffectId, Run.Effect>> stages(List<Store> stores, List<RepairView> repairs) {
+  public static List<Map<EffectId, Run.Effect>> stages(
+      List<Store> stores, List<RepairView> repairs) {
     var changes = new HashMap<Long, Map<ActionId, Run>>();
     for (int partition = 1; partition <= stores.size(); partition++) {
       int number = partition;
@@ -52,33 +46,6 @@ final class OutsideHistory {
       }
     }
     return stages;
-  }
-
-  /** Reports each outside effect that waits for a person without a reason that the run gave it. */
-  static void judgeDecisions(Inspector inspector, Logbook logbook) {
-    for (DecisionGroup group : inspector.decisionGroups(DecisionFilter.OPEN)) {
-      if (group.outside()) {
-        Page.forEach(
-            paging -> inspector.decisions(new DecisionFilter(null, group.id(), null), paging),
-            decision -> {
-              if (!isRightful(group.cause(), Objects.requireNonNull(decision.effect()))) {
-                logbook.violation(
-                    Violation.NEEDLESS_DECISIONS, group.id() + ": " + decision.effect());
-              }
-            });
-      }
-    }
-  }
-
-  /** The carrier deduplicates and can be asked, so only a mail's outcome can stay unknown. */
-  private static boolean isRightful(String cause, OutsideEffect effect) {
-    boolean booking = effect.kind().equals("booking");
-    return switch (cause) {
-      case "outcome-unknown" -> effect.kind().equals("mail");
-      case "late" -> booking;
-      case "refused" -> booking && Testbed.QUIRKS.isCollected(effect.reference());
-      default -> false;
-    };
   }
 
   private static void note(int partition, Revised revised, Map<Long, Map<ActionId, Run>> changes) {

@@ -1,0 +1,41 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.lab.bench.Testbed;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.OutsideEffect;
+import dev.unpick.model.view.Page;
+import java.util.Objects;
+
+/** Judges the outside effects that a fault run has left for a person. */
+final class OutsideDecisions {
+  private OutsideDecisions() {}
+
+  /** Reports each outside effect that waits for a person without a reason that the run gave it. */
+  static void judge(Inspector inspector, Logbook logbook) {
+    for (DecisionGroup group : inspector.decisionGroups(DecisionFilter.OPEN)) {
+      if (group.outside()) {
+        Page.forEach(
+            paging -> inspector.decisions(new DecisionFilter(null, group.id(), null), paging),
+            decision -> {
+              if (!isRightful(group.cause(), Objects.requireNonNull(decision.effect()))) {
+                logbook.violation(
+                    Violation.NEEDLESS_DECISIONS, group.id() + ": " + decision.effect());
+              }
+            });
+      }
+    }
+  }
+
+  /** The carrier deduplicates and can be asked, so only a mail's outcome can stay unknown. */
+  private static boolean isRightful(String cause, OutsideEffect effect) {
+    boolean booking = effect.kind().equals("booking");
+    return switch (cause) {
+      case "outcome-unknown" -> effect.kind().equals("mail");
+      case "late" -> booking;
+      case "refused" -> booking && Testbed.QUIRKS.isCollected(effect.reference());
+      default -> false;
+    };
+  }
+}
