@@ -47,3 +47,5 @@ The first whole run of `lab bench operator` reported 949 wrong outside effects. 
 discounts and so corrects some invoices again. The mail log of the one that we traced showed £269.46, then £212.98, then £213.48, each right
 when it was sent, but the check compared every correction with the final state alone. After a decision it now also knows what stood after each earlier repair, as
 the fault runs do. Those earlier states come from the engine's revisions, and the final one from the oracle.
+A review found what that lets through, in runs with a decision and in fault runs: a wrong correction that a later one puts right, corrections
+that go back to an earlier state, and a false withdrawal that is followed by a resend.

@@ -40,7 +40,7 @@ partition, the receiver merely looks slow. The simulator sends false hints to ch
 
 ## What is left
 
-A hop now costs about 500 µs, against the 100 µs that 10 s for 100,000 hops allows. It crosses three thread wake-ups and a socket,
+A hop now costs 350 to 500 µs, against the 100 µs that 10 s for 100,000 hops allows. It crosses three thread wake-ups and a socket,
 and the same threads also commit and publish. The design that would remove that is drafting tightly coupled partitions in one
 process. It was not built: that process needs the others' history, which breaks "each service repairs its own data".
 

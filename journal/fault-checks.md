@@ -153,6 +153,6 @@ No run on the fleet at 25,000 writes a second has been right: no more machines c
 
 | Seed | Failure |
 |---|---|
-| 331793249065, 331793291028 | `EffectsHappenOnce`: an effect of the kind `hold` should stand, and does not. In both, a send with an unknown outcome never arrived, and its last attempts were look-ups (four and three), fewer than the ten after which a person is asked. So the simulation probably ended too early; that is not confirmed |
+| 331793249065, 331793291028 | `EffectsHappenOnce`: an effect of the kind `hold` should stand, and does not. In both, a send with an unknown outcome never arrived, and its last attempts were look-ups (four and three), fewer than the ten after which a person is asked. Both pass in a scratch copy that goes on waiting while an effect is open, so the simulation ends too early. Main's is not changed yet |
 | 331793260491 | Calls or effects were still flowing after a simulated minute |
 | 331793286516 | `EverythingEnds`: under endless traffic, a repair had not ended after 110 fences |
