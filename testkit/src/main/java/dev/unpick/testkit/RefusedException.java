@@ -1,20 +1,18 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 
 /** A {@link TestCluster} refused a command. */
-public final class RefusedException extends RuntimeException {
+public final class RefusedException extends Refusal {
   private static final long serialVersionUID = 1;
 
-  private final Problem problem;
-
   RefusedException(Reply.Refused refusal) {
-    super(refusal.problem() + ": " + refusal.detail());
-    problem = refusal.problem();
+    super(refusal, true);
   }
 
-  public Problem problem() {
-    return problem;
+  @Override
+  public String getMessage() {
+    return problem() + ": " + super.getMessage();
   }
 }

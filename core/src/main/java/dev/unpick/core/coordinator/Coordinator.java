@@ -13,6 +13,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
@@ -70,8 +71,8 @@ public final class Coordinator implements Machine {
           command instanceof Control control
               ? execute(control, now)
               : Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
-    } catch (Orders.Refusal e) {
-      reply = Reply.refuse(e.problem, String.valueOf(e.getMessage()));
+    } catch (Refusal e) {
+      reply = e.refusal();
     }
     post.respond(ticket, reply);
   }

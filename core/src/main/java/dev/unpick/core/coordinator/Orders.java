@@ -8,6 +8,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
@@ -29,17 +30,6 @@ final class Orders {
 
   /** Repairs by the idempotency key or the content of the command that made them. */
   private final Shelf<String, Long> known;
-
-  /** A command that cannot be carried out. Nothing has changed. */
-  static final class Refusal extends RuntimeException {
-    private static final long serialVersionUID = 1;
-    final Problem problem;
-
-    Refusal(Problem problem, String detail) {
-      super(detail, null, false, false);
-      this.problem = problem;
-    }
-  }
 
   Orders(Staging staging, Docket docket, Catalog catalog, ToLongFunction<Repair> outsideCount) {
     this.docket = docket;

@@ -12,6 +12,7 @@ import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Decided;
@@ -106,7 +107,7 @@ final class Deciding {
       require(choices.contains(choice), "The choices for this group are " + choices);
     }
     if (outside && inbox.viewer.ownOnly()) {
-      throw new InspectionException(Problem.FORBIDDEN, "Only an operator resolves outside effects");
+      throw new Refusal(Problem.FORBIDDEN, "Only an operator resolves outside effects");
     }
   }
 
@@ -202,8 +203,7 @@ final class Deciding {
           throw notOpen();
       case Reply.Refused refused when refused.problem() == Problem.KEY_REUSED ->
           submit(List.of(), verdicts.size() + remaining);
-      case Reply.Refused refused ->
-          throw new InspectionException(refused.problem(), refused.detail());
+      case Reply.Refused refused -> throw new Refusal(refused.problem(), refused.detail());
       case Reply reply ->
           new Decided(
               verdicts.size(), ((Reply.Repairs) reply).repairs().getFirst().id(), remaining);
@@ -240,12 +240,12 @@ final class Deciding {
     return new Decided(count, null, ids.size() - count);
   }
 
-  private InspectionException notOpen() {
+  private Refusal notOpen() {
     String what =
         order.group() != null
             ? "The group is empty"
             : "Not every id awaits a decision" + (inbox.viewer.ownOnly() ? " of yours" : "");
-    return new InspectionException(
+    return new Refusal(
         Problem.CONFLICT,
         what
             + (order.seen() == null ? "" : ", or has changed since it was shown")

@@ -4,6 +4,7 @@ import dev.unpick.core.query.GroupKey;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
@@ -107,7 +108,7 @@ final class DecisionInbox {
   Query.Selection select(DecisionFilter filter) {
     if (viewer.ownOnly()) {
       if (filter.plan() != null) {
-        throw new InspectionException(Problem.FORBIDDEN, "Only operators and auditors see plans");
+        throw new Refusal(Problem.FORBIDDEN, "Only operators and auditors see plans");
       }
       Caller caller = viewer.caller();
       return new Query.Selection(Query.Repair.LATEST, filter.group(), caller.principal(), caller);
@@ -121,10 +122,9 @@ final class DecisionInbox {
     return switch (view.state()) {
       case PLANNED -> new Query.Repair(plan, true);
       case WAITING, DRAFTING ->
-          throw new InspectionException(
-              Problem.UNDER_REPAIR, "Plan " + plan + " is still being drafted");
+          throw new Refusal(Problem.UNDER_REPAIR, "Plan " + plan + " is still being drafted");
       case APPLYING, NEEDS_APPROVAL, DONE, DISCARDED ->
-          throw new InspectionException(
+          throw new Refusal(
               Problem.CONFLICT,
               "Repair %d is no longer a plan: it is %s. Leave the plan out for the decisions that are open now"
                   .formatted(plan, view.state()));

@@ -7,6 +7,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
@@ -153,7 +154,7 @@ public final class Inspection implements Inspector {
   /** A decision to keep that has seen nothing holds for nothing, so each action asks again. */
   public Decided reopen(long repair, Control.Author author) {
     if (inbox.viewer.ownOnly()) {
-      throw new InspectionException(Problem.FORBIDDEN, "Only an operator takes decisions back");
+      throw new Refusal(Problem.FORBIDDEN, "Only an operator takes decisions back");
     }
     RepairView view = partitions.repair(repair);
     var choices = new LinkedHashMap<ActionId, Ruling.Choice>();
@@ -169,7 +170,7 @@ public final class Inspection implements Inspector {
             .toList();
     boolean automatic = view.orders().getFirst().principal().startsWith("$");
     if (view.state() != RepairView.State.DONE || verdicts.isEmpty() || automatic) {
-      throw new InspectionException(
+      throw new Refusal(
           Problem.CONFLICT,
           "Repair "
               + repair

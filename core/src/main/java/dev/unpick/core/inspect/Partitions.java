@@ -8,6 +8,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Query.Listing;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Page;
@@ -51,7 +52,7 @@ final class Partitions {
 
   int holding(ActionId action) {
     if (action.partition() < 1 || action.partition() > catalog.partitionCount()) {
-      throw new InspectionException(Problem.NOT_FOUND, "There is no action " + action);
+      throw new Refusal(Problem.NOT_FOUND, "There is no action " + action);
     }
     return action.partition();
   }
@@ -74,7 +75,7 @@ final class Partitions {
     for (int i = 0; i < asks.size(); i++) {
       if (replies.get(i) instanceof Reply.Refused refused) {
         String who = catalog.groupName(asks.get(i).group()) + " did not answer: ";
-        throw new InspectionException(
+        throw new Refusal(
             refused.problem(),
             (refused.problem() == Problem.UNAVAILABLE ? who : "") + refused.detail());
       }

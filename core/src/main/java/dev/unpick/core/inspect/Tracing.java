@@ -3,6 +3,7 @@ package dev.unpick.core.inspect;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionLabel;
@@ -46,7 +47,7 @@ final class Tracing {
             repair == null ? "No published repair has" : "Repair " + repair.id() + " has not";
         String hint =
             start.row() == null ? "" : ". A compensation is a new write, which its history shows";
-        throw new InspectionException(Problem.NOT_FOUND, which + " changed " + subject + hint);
+        throw new Refusal(Problem.NOT_FOUND, which + " changed " + subject + hint);
       }
       if (clue == null) {
         return end(
@@ -55,8 +56,7 @@ final class Tracing {
       }
     }
     if (steps.isEmpty()) {
-      throw new InspectionException(
-          Problem.NOT_FOUND, "No repair has changed any recent write of " + subject);
+      throw new Refusal(Problem.NOT_FOUND, "No repair has changed any recent write of " + subject);
     }
     return end("The path goes further back.", steps.getLast().affected().action().id());
   }

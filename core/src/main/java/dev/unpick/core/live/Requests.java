@@ -15,6 +15,7 @@ import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.EditInput;
@@ -89,7 +90,7 @@ public final class Requests {
               case Command.Edit edit -> prepare(origin, edit, input);
             };
       } catch (Refusal e) {
-        refusal = Reply.refuse(e.problem, String.valueOf(e.getMessage()));
+        refusal = e.refusal();
       } catch (IllegalArgumentException e) {
         refusal = Reply.refuse(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
       }
@@ -128,16 +129,6 @@ public final class Requests {
     return waiting.size() < MAX_WAITING
         ? null
         : Reply.refuse(Problem.OVERLOADED, "Too many requests are waiting for look-ups");
-  }
-
-  private static final class Refusal extends RuntimeException {
-    private static final long serialVersionUID = 1;
-    final Problem problem;
-
-    Refusal(Problem problem, String detail) {
-      super(detail, null, false, false);
-      this.problem = problem;
-    }
   }
 
   private Runner.Task prepare(Origin origin, Command.Invoke invoke) {

@@ -2,11 +2,10 @@ package dev.unpick.node.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.ProblemDetails;
-import dev.unpick.core.inspect.InspectionException;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
@@ -50,8 +49,8 @@ public final class Responses {
     boolean wraps = failure instanceof CompletionException || failure instanceof ExecutionException;
     Throwable cause = failure.getCause();
     return switch (wraps && cause != null ? cause : failure) {
-      case RefusedException e -> e.refusal();
-      case InspectionException e -> Reply.refuse(e.problem(), String.valueOf(e.getMessage()));
+      case Refusal e -> e.refusal();
+
       case StreamConstraintsException e -> Reply.refuse(Problem.TOO_LARGE, e.getOriginalMessage());
       case JsonProcessingException e -> Reply.refuse(Problem.BAD_REQUEST, e.getOriginalMessage());
       case IllegalArgumentException e ->

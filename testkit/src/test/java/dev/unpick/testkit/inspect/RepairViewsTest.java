@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.core.inspect.InspectionException;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Status;
@@ -191,6 +191,6 @@ class RepairViewsTest {
                           5)))
           .hasMessageContaining("cursor");
     }
-    assertThatThrownBy(() -> inspector.summary(repair + 9)).isInstanceOf(InspectionException.class);
+    assertThatThrownBy(() -> inspector.summary(repair + 9)).isInstanceOf(Refusal.class);
   }
 }
