@@ -12,6 +12,9 @@ import picocli.CommandLine.Command;
       FanOut.class,
       HotRow.class,
       Chain.class,
+      AppearingChain.class,
+      VanishingChain.class,
+      Half.class,
       Live.class,
       OperatorWaits.class
     })

@@ -4,6 +4,7 @@ import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.terminal.CommandFailure;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -110,6 +111,10 @@ final class BenchOptions {
           counts.put(service, count);
         });
     return new Layout(shape, layout.jars(), counts);
+  }
+
+  int partitionsEach() {
+    return Objects.requireNonNullElse(partitions, shape.partitions());
   }
 
   long scaled(long count) {

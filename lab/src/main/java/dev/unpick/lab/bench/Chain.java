@@ -15,18 +15,22 @@ final class Chain extends Scenario {
    * A request goes round the ring and ends where the next one starts. They are further apart than
    * the workload's gap, so none overlaps another, and the whole history is one chain.
    */
-  private static final int REQUESTS = 1000;
+  static final int REQUESTS = 1000;
 
-  private static final int RING = 3;
-  private static final int LIVE_REQUESTS_PER_SECOND = 50;
+  static final int RING = 3;
+  static final int LIVE_REQUESTS_PER_SECOND = 50;
+
+  static int hopsPerRequest(BenchOptions options) {
+    return RING * (int) Math.max(1, options.scaled(HOPS) / REQUESTS / RING);
+  }
 
   @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
-    int laps = (int) Math.max(1, options.scaled(HOPS) / REQUESTS / RING);
+    int hops = hopsPerRequest(options);
     Workload workload =
         new RelayWorkload(options)
             .spoiled()
-            .with(REQUESTS, (_, random) -> RelayWorkload.hop(random, laps * RING))
+            .with(REQUESTS, (_, random) -> RelayWorkload.hop(random, hops))
             .thenLive(LIVE_REQUESTS_PER_SECOND, random -> RelayWorkload.hop(random, RING));
     return repair(RelayWorkload.layout(options), workload, terminal);
   }

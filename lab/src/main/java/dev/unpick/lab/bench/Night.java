@@ -23,12 +23,7 @@ final class Night extends Scenario {
     long ordinary =
         night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, DEFAULT_HISTORY));
     var workload = new NightWorkload(firm, night, ordinary, Span.nowMicros());
-    Figures figures = repair(options.layout(), workload, terminal);
-    if (!options.noReferences) {
-      figures.put(
-          "full_replay_s",
-          References.fullReplaySeconds(options.layout(), workload, options.site.folder, terminal));
-    }
-    return figures;
+    Layout layout = options.layout();
+    return withFullReplay(repair(layout, workload, terminal), layout, workload, terminal);
   }
 }

@@ -21,6 +21,9 @@ public final class Relays implements ServiceProvider {
   static final List<Relay> RING =
       Stream.of("relay-a", "relay-b", "relay-c").map(Relay::new).toList();
 
+  static final long SHUT = 0;
+  static final long OPEN = 1;
+
   public record Amount(String gauge, long amount) {}
 
   public record Hop(String gauge, long carried, int hopsLeft) {}
@@ -29,9 +32,11 @@ public final class Relays implements ServiceProvider {
   static final class Relay {
     final Table gauges;
     final Field<Long> value;
+    final Field<Long> gate;
     final Field<Long> stock;
     final Field<Long> misses;
     final Endpoint<Hop> hop;
+    final Endpoint<Hop> launch;
     final Endpoint<Amount> add;
     final Endpoint<Amount> take;
 
@@ -40,7 +45,9 @@ public final class Relays implements ServiceProvider {
       value = gauges.integer("value");
       stock = gauges.counter("stock");
       misses = gauges.counter("misses");
+      gate = gauges.integer("gate");
       hop = new Endpoint<>(service, "hop", Hop.class, "gauge");
+      launch = new Endpoint<>(service, "launch", Hop.class, "gauge");
       add = new Endpoint<>(service, "add", Amount.class, "gauge");
       take = new Endpoint<>(service, "take", Amount.class, "gauge");
     }
@@ -49,6 +56,7 @@ public final class Relays implements ServiceProvider {
       return Service.named(gauges.service())
           .tables(gauges)
           .handler(Handler.of(hop, 1, (context, input) -> hop(context, input, next)))
+          .handler(Handler.of(launch, 1, (context, input) -> launch(context, input, next)))
           .handler(Handler.of(add, 1, (context, input) -> row(context).add(stock, input.amount())))
           .handler(Handler.of(take, 1, this::take))
           .build();
@@ -63,6 +71,12 @@ public final class Relays implements ServiceProvider {
       if (input.hopsLeft() > 0) {
         context.call("next", next.hop, new Hop(input.gauge(), mixed, input.hopsLeft() - 1));
       }
+    }
+
+    /** A hop that goes on only while the gauge's gate is open. */
+    private void launch(Context context, Hop input, Relay next) {
+      int hopsLeft = row(context).get(gate) == OPEN ? input.hopsLeft() : 0;
+      hop(context, new Hop(input.gauge(), input.carried(), hopsLeft), next);
     }
 
     private void take(Context context, Amount input) {

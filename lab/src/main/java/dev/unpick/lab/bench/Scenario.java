@@ -59,6 +59,16 @@ abstract class Scenario extends TerminalCommand {
     }
   }
 
+  /** Adds the time of replaying everything, unless references are off. */
+  final Figures withFullReplay(Figures figures, Layout layout, Workload workload, Terminal terminal)
+      throws IOException {
+    return options.noReferences
+        ? figures
+        : figures.put(
+            "full_replay_s",
+            References.fullReplaySeconds(layout, workload, options.site.folder, terminal));
+  }
+
   private void awaitDone(RepairClock clock, Trial trial, Terminal terminal) {
     if (options.killEverySeconds == null) {
       clock.await(RepairClock::isDone);

@@ -131,7 +131,7 @@ public final class Firm {
   }
 
   /** How many actions {@link #setUp} makes. Opening an account takes two. */
-  long setUpActions() {
+  public long setUpActions() {
     return 2L * size.accounts()
         + (long) size.products() * regions.size()
         + size.standingOrders()
