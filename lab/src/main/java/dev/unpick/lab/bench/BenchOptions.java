@@ -1,7 +1,10 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.terminal.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -82,10 +85,24 @@ final class BenchOptions {
       description = "Make the check fail, to test it: ${COMPLETION-CANDIDATES}.")
   @Nullable PlantedFault plant;
 
+  @Option(
+      names = "--saved-history",
+      paramLabel = "DIR",
+      description =
+          "Start from the history in this folder, and its seed. If it is empty, load it first.")
+  @Nullable Path savedHistory;
+
+  @Option(names = "--load-only", description = "Stop once --saved-history has been loaded.")
+  boolean loadOnly;
+
+  /** When the history ends. */
+  long endMicros = Span.nowMicros();
+
   @Mixin SiteOptions site = new SiteOptions();
 
   void validate() {
     require(killEverySeconds == null || !site.isElsewhere(), "--kill-every cannot reach --hosts");
+    require(!loadOnly || savedHistory != null, "--load-only needs --saved-history");
     require(scale > 0 && scale <= MAX_SCALE, "--scale must be above 0 and at most " + MAX_SCALE);
     require(history == null || history >= 0, "--history must not be negative");
     require(rate >= 1 && rate <= MAX_RATE, "--rate must be from 1 to " + MAX_RATE);
@@ -94,6 +111,24 @@ final class BenchOptions {
     require(
         partitions == null || (partitions >= 1 && partitions <= MAX_PARTITIONS),
         "--partitions must be from 1 to " + MAX_PARTITIONS);
+  }
+
+  /** Opens the saved history, if one was named, and takes over its seed and its end. */
+  @Nullable SavedHistory openSavedHistory(String scenario) throws IOException {
+    if (savedHistory == null) {
+      return null;
+    }
+    String recipe =
+        "%s --scale %s%s on %s"
+            .formatted(
+                scenario,
+                scale,
+                history == null ? "" : " --history " + history,
+                layout().partitions());
+    var saved = new SavedHistory(savedHistory, recipe, seed, endMicros);
+    seed = saved.label().seed();
+    endMicros = saved.label().endMicros();
+    return saved;
   }
 
   /** Runs with a fraction of the damage get a firm to match, so that they load quickly. */

@@ -18,6 +18,7 @@ import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.StoreOptions;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -112,6 +113,14 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
       groups.forEach(LoadingGroup::tick);
       awaitQuiet();
     } while (!answered.getAsBoolean());
+  }
+
+  /** Returns how many requests handlers turned down, by handler. */
+  Map<String, Long> play(List<Phase> history, Consumer<String> progress) {
+    var rounds = new Rounds(this, progress);
+    history.forEach(rounds::play);
+    progress.accept("Merging the stores' indexes");
+    return rounds.refusals();
   }
 
   /** Ends the load. Returns each group's checkpoint, by its number. */

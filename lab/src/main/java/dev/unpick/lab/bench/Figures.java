@@ -47,6 +47,14 @@ public final class Figures implements TerminalCommand.Judged {
     return all;
   }
 
+  /** The times so far, on one line. */
+  String timings() {
+    return values.entrySet().stream()
+        .filter(figure -> figure.getKey().matches(".*_m?s(_before|_during)?"))
+        .map(figure -> figure.getKey() + " " + figure.getValue())
+        .collect(Collectors.joining(", "));
+  }
+
   /** One line for each error. */
   public String errorLines() {
     return lines(errors);

@@ -1,6 +1,7 @@
 package dev.unpick.lab.bench;
 
 import dev.unpick.examples.tidewell.Tidewell;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param partitions by service, in the cluster's order
  */
 public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partitions) {
+  static final String CLUSTER = "tidewell";
+
   private static final int REPLICAS = 3;
   private static final int PORTS_PER_PROCESS = 2;
   private static final int STAND_IN_PORTS = 2;
@@ -69,6 +72,13 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     return jars.stream().flatMap(jar -> jar.provider().services(jar.settings()).stream()).toList();
   }
 
+  /** The catalog that the cluster file will give. */
+  Catalog catalog() {
+    var catalog = new Catalog();
+    services().forEach(one -> catalog.add(one, partitions.getOrDefault(one.name(), 1)));
+    return catalog;
+  }
+
   /** Writes a cluster file on the first free run of ports. The two stand-ins get the lowest. */
   Path write(Path folder, SiteOptions site) throws IOException {
     if (site.isElsewhere() && site.ownHost.equals(SiteOptions.LOOPBACK)) {
@@ -77,7 +87,8 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     int groups = 1 + partitions.values().stream().mapToInt(Integer::intValue).sum();
     int portsPerNode = PORTS_PER_PROCESS * (shape.processPerReplica() ? groups : 1);
     int port = freeRun(site.port, STAND_IN_PORTS + REPLICAS * portsPerNode);
-    var text = new StringBuilder("name: tidewell\n" + (site.tls ? "tls: true\n" : "") + "jars:\n");
+    var text =
+        new StringBuilder("name: " + CLUSTER + "\n" + (site.tls ? "tls: true\n" : "") + "jars:\n");
     for (Jar jar : jars) {
       text.append(
           "  - {path: %s, settings: %s}\n"

@@ -42,6 +42,11 @@ final class Live extends Scenario {
   }
 
   @Override
+  boolean takesSavedHistory() {
+    return false;
+  }
+
+  @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
 
     Figures figures = measureUnpick(terminal);

@@ -1,6 +1,5 @@
 package dev.unpick.lab.bench;
 
-import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.terminal.Terminal;
@@ -22,7 +21,7 @@ final class Night extends Scenario {
     BadNight night = BadNight.scaled(firm, options.scale);
     long ordinary =
         night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, DEFAULT_HISTORY));
-    var workload = new NightWorkload(firm, night, ordinary, Span.nowMicros());
+    var workload = new NightWorkload(firm, night, ordinary, options.endMicros);
     Layout layout = options.layout();
     return withFullReplay(repair(layout, workload, terminal), layout, workload, terminal);
   }

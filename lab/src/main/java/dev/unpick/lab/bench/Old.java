@@ -25,8 +25,9 @@ final class Old extends Scenario {
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
     Figures figures =
         repairUnder(Objects.requireNonNullElse(options.history, Night.DEFAULT_HISTORY), terminal);
-    if (!options.noReferences) {
+    if (wantsReferences()) {
       terminal.say("The same again, without the unrelated history");
+      saved = null;
       Figures small = repairUnder(0, terminal);
       figures
           .withErrorsOf(small)
@@ -40,7 +41,7 @@ final class Old extends Scenario {
       throws IOException, InterruptedException {
     Firm firm = options.firm();
     BadNight night = BadNight.scaled(firm, options.scale);
-    long now = Span.nowMicros();
+    long now = options.endMicros;
     var workload =
         new NightWorkload(firm, night, 0, Span.ending(now, AGE).fromMicros())
             .followedBy(night.ordinaryActionsIn(history), now);

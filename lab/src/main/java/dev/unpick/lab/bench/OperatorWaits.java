@@ -49,6 +49,11 @@ final class OperatorWaits extends Scenario {
   private static final Paging PAGE = Paging.first(100);
 
   @Override
+  boolean takesSavedHistory() {
+    return false;
+  }
+
+  @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
     Firm firm = options.firm();
     BadNight night = BadNight.scaled(firm, options.scale);

@@ -14,9 +14,14 @@ public final class QuietWorkload implements Workload {
 
   private final Firm firm;
   private final long ordinaryActions;
-  private final Span hour = Span.ending(Span.nowMicros(), Duration.ofHours(1));
+  private final Span hour;
 
   public QuietWorkload(Firm firm, long ordinaryActions) {
+    this(firm, ordinaryActions, Span.nowMicros());
+  }
+
+  QuietWorkload(Firm firm, long ordinaryActions, long endMicros) {
+    this.hour = Span.ending(endMicros, Duration.ofHours(1));
     this.firm = firm;
     this.ordinaryActions = ordinaryActions;
   }

@@ -4,7 +4,6 @@ import dev.unpick.examples.tidewell.Carrier;
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.Firm;
-import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.OutboxCommand;
@@ -42,14 +41,11 @@ final class References {
    */
   static double fullReplaySeconds(Layout layout, Workload workload, Path parent, Terminal terminal)
       throws IOException {
-    var catalog = new Catalog();
-    layout
-        .services()
-        .forEach(one -> catalog.add(one, layout.partitions().getOrDefault(one.name(), 1)));
     Path folder = Files.createTempDirectory(Files.createDirectories(parent), "replay-");
     var clock = new AtomicLong(workload.history().getFirst().span().fromMicros());
     long start = Span.nowMicros();
-    try (var loader = new BulkLoader(catalog, "replay", folder, clock, References::answerAtOnce)) {
+    try (var loader =
+        new BulkLoader(layout.catalog(), "replay", folder, clock, References::answerAtOnce)) {
       var rounds = new Rounds(loader, text -> terminal.progress("Full replay. " + text));
       workload.history().forEach(phase -> rounds.play(withoutAgent(phase, workload.sinceMicros())));
       return Span.since(start).seconds();

@@ -37,7 +37,8 @@ final class RelayWorkload implements Workload {
     this.firm = options.firm();
     this.seed = options.seed;
     List<Phase> phases =
-        new QuietWorkload(firm, Objects.requireNonNullElse(options.history, 0L)).history();
+        new QuietWorkload(firm, Objects.requireNonNullElse(options.history, 0L), options.endMicros)
+            .history();
     this.setUp = phases.getFirst();
     this.quiet = phases.getLast();
     this.hour = quiet.span();

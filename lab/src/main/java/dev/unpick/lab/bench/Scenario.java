@@ -1,14 +1,24 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 /** A benchmark: one subcommand of {@code lab bench}. */
 abstract class Scenario extends TerminalCommand {
   @Mixin BenchOptions options = new BenchOptions();
+
+  @Spec private @Nullable CommandSpec command;
+
+  /** Where {@link #repair} gets its history, if it does not load its own. */
+  @Nullable SavedHistory saved;
 
   /** Runs it, and checks the result. */
   abstract Figures measure(Terminal terminal) throws IOException, InterruptedException;
@@ -16,6 +26,10 @@ abstract class Scenario extends TerminalCommand {
   @Override
   protected final Object run(Terminal terminal) throws IOException, InterruptedException {
     options.validate();
+    if (options.savedHistory != null && !takesSavedHistory()) {
+      throw new CommandFailure("This scenario takes no --saved-history.");
+    }
+    saved = options.openSavedHistory(Objects.requireNonNull(command).name());
     terminal.say("Shape " + options.shape + ", seed " + options.seed);
     Figures figures =
         measure(terminal)
@@ -24,8 +38,19 @@ abstract class Scenario extends TerminalCommand {
             .put("seed", options.seed)
             .put("cores", Runtime.getRuntime().availableProcessors());
     terminal.say(figures.lines());
-    terminal.say(figures.exitCode() == 0 ? "The run is right." : "The run is WRONG.");
+    if (!options.loadOnly) {
+      terminal.say(figures.exitCode() == 0 ? "The run is right." : "The run is WRONG.");
+    }
     return figures;
+  }
+
+  /** False for those that do not take the usual course of {@link #repair}. */
+  boolean takesSavedHistory() {
+    return true;
+  }
+
+  final boolean wantsReferences() {
+    return !options.noReferences && !options.loadOnly;
   }
 
   /** What to do between the load and the cluster's start. */
@@ -34,9 +59,19 @@ abstract class Scenario extends TerminalCommand {
   /** The usual course: one revocation, applied at once, under live traffic. */
   final Figures repair(Layout layout, Workload workload, Terminal terminal)
       throws IOException, InterruptedException {
+    if (saved != null) {
+      saved.loadIfMissing(layout, workload, terminal::progress);
+      if (options.loadOnly) {
+        return new Figures().put("load_s", saved.label().loadSeconds());
+      }
+    }
     try (var trial = new Trial(layout, options.site, workload, terminal)) {
       Figures figures = trial.figures();
-      trial.loadHistory(false);
+      if (saved == null) {
+        trial.loadHistory(false);
+      } else {
+        trial.restore(saved);
+      }
       afterLoading(trial.bed());
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
@@ -55,6 +90,7 @@ abstract class Scenario extends TerminalCommand {
       if (!options.noReferences) {
         figures.put("fresh_write_s", References.freshWriteSeconds(traffic, repaired, terminal));
       }
+      terminal.say("Not yet checked: " + figures.timings());
       return trial.check(options.plant);
     }
   }
@@ -62,7 +98,7 @@ abstract class Scenario extends TerminalCommand {
   /** Adds the time of replaying everything, unless references are off. */
   final Figures withFullReplay(Figures figures, Layout layout, Workload workload, Terminal terminal)
       throws IOException {
-    return options.noReferences
+    return !wantsReferences()
         ? figures
         : figures.put(
             "full_replay_s",

@@ -154,16 +154,24 @@ public final class Testbed implements AutoCloseable {
       throws IOException {
     Path stores = folder.resolve("loading");
     try (var loader = new BulkLoader(catalog, cluster.name(), stores, clock, outside)) {
-      var rounds = new Rounds(loader, progress);
-      history.forEach(rounds::play);
-      progress.accept("Merging the stores' indexes");
-      List<Checkpoint> checkpoints = loader.finish();
-      for (GroupSpec group : cluster.groups()) {
-        storeFolders(group).parallelStream()
-            .forEach(store -> DiskStore.install(checkpoints.get(group.number()), store));
-      }
+      Map<String, Long> refusals = loader.play(history, progress);
+      install(loader.finish());
       PathUtils.deleteDirectory(stores);
-      return rounds.refusals();
+      return refusals;
+    }
+  }
+
+  /** The same as a load, with a history that has already been played. */
+  void restore(SavedHistory saved) throws IOException {
+    install(saved.checkpoints(cluster.groups().size()));
+    PathUtils.copyDirectory(saved.receivers(), receivers());
+    startStandIns();
+  }
+
+  private void install(List<Checkpoint> checkpoints) {
+    for (GroupSpec group : cluster.groups()) {
+      storeFolders(group).parallelStream()
+          .forEach(store -> DiskStore.install(checkpoints.get(group.number()), store));
     }
   }
 

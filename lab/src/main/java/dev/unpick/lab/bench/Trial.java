@@ -60,6 +60,17 @@ public final class Trial implements AutoCloseable {
     long start = Span.nowMicros();
     figures.put("history_refusals", bed.load(workload.history(), overSockets, terminal::progress));
     figures.put("load_s", Span.since(start).seconds());
+    measureHistory();
+  }
+
+  void restore(SavedHistory saved) throws IOException {
+    bed.restore(saved);
+    figures.put("history_refusals", saved.label().refusals());
+    figures.put("load_s", saved.label().loadSeconds());
+    measureHistory();
+  }
+
+  private void measureHistory() throws IOException {
     try (var stores = new Stores(bed)) {
       long actions = stores.actionCount();
       figures.put("history_actions", actions).put("bytes_per_action", stores.bytes() / actions);
