@@ -18,6 +18,7 @@ final class BenchOptions {
   private static final double MAX_SCALE = 1000;
   private static final int MAX_RATE = 2_000_000;
   private static final int MAX_PARTITIONS = 64;
+  private static final int MAX_REGIONS = 99;
 
   @Option(
       names = "--shape",
@@ -64,6 +65,12 @@ final class BenchOptions {
   long seed = ThreadLocalRandom.current().nextLong(1L << 48);
 
   @Option(
+      names = "--regions",
+      paramLabel = "N",
+      description = "How many times the five services repeat. Default: 10 for fleet, otherwise 1.")
+  @Nullable Integer regions;
+
+  @Option(
       names = "--partitions",
       paramLabel = "N",
       description = "For each service. Default: what suits the shape and this machine.")
@@ -104,6 +111,7 @@ final class BenchOptions {
     require(killEverySeconds == null || !site.isElsewhere(), "--kill-every cannot reach --hosts");
     require(!loadOnly || savedHistory != null, "--load-only needs --saved-history");
     require(scale > 0 && scale <= MAX_SCALE, "--scale must be above 0 and at most " + MAX_SCALE);
+    require(regions() >= 1 && regions() <= MAX_REGIONS, "--regions must be from 1 to " + MAX_REGIONS);
     require(history == null || history >= 0, "--history must not be negative");
     require(rate >= 1 && rate <= MAX_RATE, "--rate must be from 1 to " + MAX_RATE);
     require(
@@ -133,11 +141,11 @@ final class BenchOptions {
 
   /** Runs with a fraction of the damage get a firm to match, so that they load quickly. */
   Firm firm() {
-    return new Firm(shape.regions(), scale < 0.5 ? Firm.Size.SMALL : Firm.Size.FULL, seed);
+    return new Firm(regions(), scale < 0.5 ? Firm.Size.SMALL : Firm.Size.FULL, seed);
   }
 
   Layout layout() {
-    Layout layout = Layout.tidewell(shape, partitions);
+    Layout layout = Layout.tidewell(shape, regions(), partitions);
     var counts = new LinkedHashMap<>(layout.partitions());
     splits.forEach(
         (service, count) -> {
@@ -154,6 +162,10 @@ final class BenchOptions {
 
   long scaled(long count) {
     return Math.max(1, (long) (count * scale));
+  }
+
+  private int regions() {
+    return Objects.requireNonNullElse(regions, shape.regions());
   }
 
   private static void require(boolean holds, String rule) {

@@ -51,7 +51,11 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
    * @param partitions of each service; null for what suits the shape and this machine
    */
   public static Layout tidewell(Shape shape, @Nullable Integer partitions) {
-    var jar = new Jar(new Tidewell(), Map.of(Tidewell.REGIONS, Integer.toString(shape.regions())));
+    return tidewell(shape, shape.regions(), partitions);
+  }
+
+  static Layout tidewell(Shape shape, int regions, @Nullable Integer partitions) {
+    var jar = new Jar(new Tidewell(), Map.of(Tidewell.REGIONS, Integer.toString(regions)));
     int each = Objects.requireNonNullElse(partitions, shape.partitions());
     var layout = new Layout(shape, List.of(), Map.of()).with(jar, each);
     if (shape != Shape.TIDEWELL || each == 1) {
