@@ -1,6 +1,7 @@
 package dev.unpick.lab;
 
 import dev.unpick.lab.bench.BenchCommand;
+import dev.unpick.lab.bench.Sender;
 import dev.unpick.lab.faults.FaultsCommand;
 import dev.unpick.lab.postgres.PostgresCommand;
 import dev.unpick.lab.simulate.SimulateCommand;
@@ -12,6 +13,7 @@ import picocli.CommandLine.Command;
     description = "Benchmarks, fault runs and the simulator.",
     subcommands = {
       BenchCommand.class,
+      Sender.class,
       FaultsCommand.class,
       SimulateCommand.class,
       PostgresCommand.class

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       VanishingChain.class,
       Half.class,
       Live.class,
+      Ramp.class,
       OperatorWaits.class
     })
 public final class BenchCommand {}

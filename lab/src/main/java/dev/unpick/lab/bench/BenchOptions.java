@@ -111,7 +111,8 @@ final class BenchOptions {
     require(killEverySeconds == null || !site.isElsewhere(), "--kill-every cannot reach --hosts");
     require(!loadOnly || savedHistory != null, "--load-only needs --saved-history");
     require(scale > 0 && scale <= MAX_SCALE, "--scale must be above 0 and at most " + MAX_SCALE);
-    require(regions() >= 1 && regions() <= MAX_REGIONS, "--regions must be from 1 to " + MAX_REGIONS);
+    require(
+        regions() >= 1 && regions() <= MAX_REGIONS, "--regions must be from 1 to " + MAX_REGIONS);
     require(history == null || history >= 0, "--history must not be negative");
     require(rate >= 1 && rate <= MAX_RATE, "--rate must be from 1 to " + MAX_RATE);
     require(

@@ -2,26 +2,19 @@ package dev.unpick.lab.bench;
 
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
-import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.examples.tidewell.Carrier;
 import dev.unpick.examples.tidewell.Notifications;
 import dev.unpick.lab.load.ClientGateway;
-import dev.unpick.lab.load.Span;
 import dev.unpick.lab.standin.DirectStandIns;
 import dev.unpick.lab.standin.Quirks;
 import dev.unpick.lab.standin.StandIns;
-import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Inspector;
-import dev.unpick.node.Clients;
 import dev.unpick.node.auth.Certificates;
-import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
-import dev.unpick.node.auth.Role;
-import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.GroupSpec;
@@ -30,13 +23,11 @@ import dev.unpick.node.local.LocalNode;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.DiskStore;
-import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -44,11 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +48,6 @@ public final class Testbed implements AutoCloseable {
   /** One parcel in ten has been collected, so that its booking can no longer be voided. */
   public static final Quirks QUIRKS = Quirks.NONE.refusingVoids(10);
 
-  private static final Duration TOKEN_LIFETIME = Duration.ofDays(1);
-  private static final Duration OPERATOR_PATIENCE = Duration.ofHours(1);
-  private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(60);
-
   private final Path folder;
   private final boolean keepFiles;
   private final boolean elsewhere;
@@ -72,8 +55,7 @@ public final class Testbed implements AutoCloseable {
   private final Catalog catalog;
   private final LocalCluster nodes;
 
-  private final Tokens tokens;
-  private final Map<String, String> minted = new ConcurrentHashMap<>();
+  private final Access access;
   private final Thread onExit = new Thread(this::tearDown);
   private volatile @Nullable StandIns standIns;
   private @Nullable UnpickClient operator;
@@ -93,7 +75,7 @@ public final class Testbed implements AutoCloseable {
     if (cluster.tls()) {
       Certificates.issue(cluster, false);
     }
-    tokens = new Tokens(cluster.name(), KeyRing.open(cluster.secrets()));
+    access = new Access(cluster);
     Runtime.getRuntime().addShutdownHook(onExit);
   }
 
@@ -184,50 +166,33 @@ public final class Testbed implements AutoCloseable {
 
   /** Starts the nodes. If they are on other machines, asks for that and waits. */
   public void start(Terminal terminal) {
-    if (!elsewhere) {
+    if (elsewhere) {
+      Hosts.awaitStart(cluster, access, terminal);
+    } else {
       nodes.up(terminal::progress);
-      return;
-    }
-    terminal.say(
-"""
-Copy %s to the same path on each host. Host number N needs, of the data, only data/nN*.
-Then run there: unpick up %s\
-"""
-            .formatted(folder, cluster.file()));
-    try (UnpickClient client = connect().connectWithin(OPERATOR_PATIENCE).connect()) {
-      Operator waiting = client.operator(operatorToken());
-      await(
-          () -> {
-            ClusterStatus status = UnpickClient.await(waiting.status());
-            return status.allLed() && status.nodes().stream().allMatch(ClusterStatus.Node::up);
-          });
     }
   }
 
   /** Stops the nodes cleanly, so that their stores can be read here. */
   void stop(Terminal terminal) {
-    if (!elsewhere) {
+    if (elsewhere) {
+      Hosts.awaitReturn(cluster, terminal);
+    } else {
       terminal.progress("Stopping the cluster");
       nodes.down();
-      return;
     }
-    Path signal = folder.resolve("returned");
-    terminal.say(
-"""
-Run on each host: unpick down %s
-Then replace the folders in %s with the hosts' own, and create the file %s\
-"""
-            .formatted(cluster.file(), folder.resolve("data"), signal));
-    await(() -> Files.exists(signal));
+  }
+
+  Access access() {
+    return access;
   }
 
   public String token(String principal) {
-    return minted.computeIfAbsent(
-        principal, name -> mint(name, Firm.isStaff(name) ? Role.STAFF : Role.AGENT));
+    return access.token(principal);
   }
 
   public ClientGateway gateway(int threads) {
-    return new ClientGateway(connect().threads(threads), this::token);
+    return access.gateway(threads);
   }
 
   public Operator operator() {
@@ -267,7 +232,7 @@ Then replace the folders in %s with the hosts' own, and create the file %s\
 
   /** Whether a mail can have been in flight when its sender died. */
   boolean hasLostLeaders() {
-    return lostLeaders || elsewhere;
+    return lostLeaders;
   }
 
   public List<ProcessHandle> standIns() {
@@ -302,31 +267,13 @@ Then replace the folders in %s with the hosts' own, and create the file %s\
 
   private synchronized UnpickClient operatorClient() {
     if (operator == null) {
-      operator = connect().deadline(CONNECT_PATIENCE).connect();
+      operator = access.connect().deadline(Access.CONNECT_PATIENCE).connect();
     }
     return operator;
   }
 
-  private UnpickClient.Builder connect() {
-    return Clients.builder(cluster, operatorToken()).connectWithin(CONNECT_PATIENCE);
-  }
-
-  private static void await(BooleanSupplier condition) {
-    long deadline = Span.starting(Span.nowMicros(), OPERATOR_PATIENCE).toMicros();
-    while (!condition.getAsBoolean()) {
-      if (Span.nowMicros() > deadline) {
-        throw new CommandFailure("That did not happen within an hour.");
-      }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
-    }
-  }
-
   public String operatorToken() {
-    return minted.computeIfAbsent("night-operator", name -> mint(name, Role.OPERATOR));
-  }
-
-  private String mint(String principal, Role role) {
-    return tokens.mint(Identity.of(principal, role, TOKEN_LIFETIME));
+    return access.operatorToken();
   }
 
   private ConnectorConfig connector(String name) {

@@ -23,14 +23,23 @@ public final class Traffic implements AutoCloseable {
 
   private final ClientGateway gateway;
   private final Firm firm;
-  private final Acknowledgements acknowledgements =
-      new Acknowledgements(Long.toString(Span.nowMicros() / 1000 % 46_656, Character.MAX_RADIX));
+  private final Acknowledgements acknowledgements;
   private int stretches;
 
   Traffic(Testbed bed, Firm firm, int peakRate) {
-    Firm.principals().parallelStream().forEach(bed::token);
-    this.gateway = bed.gateway(threads(peakRate));
+    this(
+        bed.access(),
+        firm,
+        peakRate,
+        Long.toString(Span.nowMicros() / 1000 % 46_656, Character.MAX_RADIX));
+  }
+
+  /** The name sets its idempotency keys apart from other senders'. */
+  Traffic(Access access, Firm firm, int peakRate, String name) {
+    Firm.principals().parallelStream().forEach(access::token);
+    this.gateway = access.gateway(threads(peakRate));
     this.firm = firm;
+    this.acknowledgements = new Acknowledgements(name);
   }
 
   /**

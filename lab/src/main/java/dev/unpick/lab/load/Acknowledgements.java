@@ -5,6 +5,14 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +32,8 @@ public final class Acknowledgements {
   private static final int RADIX = Character.MAX_RADIX;
 
   private final String prefix;
-  private final long sinceMicros = Span.nowMicros();
+  private final long sinceMicros;
+  private final List<Acknowledgements> others = new ArrayList<>();
   private final AtomicLong issued = new AtomicLong();
   private final LongAdder acknowledged = new LongAdder();
   private final Map<Long, Chunk> chunks = new ConcurrentHashMap<>();
@@ -40,11 +49,56 @@ public final class Acknowledgements {
    * @param lost acknowledged, but not stored as the action that the client was told
    * @param doubled requests that were saved again under a key that had already been used
    */
-  public record Audit(long acknowledged, long lost, long doubled) {}
+  public record Audit(long acknowledged, long lost, long doubled) {
+    Audit plus(Audit other) {
+      return new Audit(
+          acknowledged + other.acknowledged, lost + other.lost, doubled + other.doubled);
+    }
+  }
 
   /** The name sets these keys apart from all others in the cluster. */
   public Acknowledgements(String name) {
-    this.prefix = name + ".";
+    this(name + ".", Span.nowMicros());
+  }
+
+  private Acknowledgements(String prefix, long sinceMicros) {
+    this.prefix = prefix;
+    this.sinceMicros = sinceMicros;
+  }
+
+  /** Reads what {@link #write} left, in the same run. */
+  public static Acknowledgements read(Path file) throws IOException {
+    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      var read = new Acknowledgements(in.readUTF(), in.readLong());
+      read.acknowledged.add(in.readLong());
+      for (long count = in.readLong(); read.issued.get() < count; ) {
+        long request = read.issue();
+        Chunk chunk = read.chunk(request);
+        chunk.clocks[(int) (request % CHUNK)] = in.readLong();
+        chunk.partitions[(int) (request % CHUNK)] = in.readInt();
+      }
+      return read;
+    }
+  }
+
+  /** For an audit by another process. Call it once all traffic has ended. */
+  public void write(Path file) throws IOException {
+    try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+      out.writeUTF(prefix);
+      out.writeLong(sinceMicros);
+      out.writeLong(count());
+      out.writeLong(issued.get());
+      for (long request = 0; request < issued.get(); request++) {
+        Chunk chunk = chunk(request);
+        out.writeLong(chunk.clocks[(int) (request % CHUNK)]);
+        out.writeInt(chunk.partitions[(int) (request % CHUNK)]);
+      }
+    }
+  }
+
+  /** Makes another sender's writes part of the audit. */
+  public void include(Acknowledgements other) {
+    others.add(other);
   }
 
   long issue() {
@@ -73,7 +127,8 @@ public final class Acknowledgements {
     IntStream.range(0, stores.size())
         .parallel()
         .forEach(index -> audit(index + 1, new Archive(stores.get(index)), found, doubled));
-    return new Audit(count(), count() - found.sum(), doubled.sum());
+    var own = new Audit(count(), count() - found.sum(), doubled.sum());
+    return others.stream().map(other -> other.audit(stores)).reduce(own, Audit::plus);
   }
 
   private void audit(int partition, Archive archive, LongAdder found, LongAdder doubled) {

@@ -65,6 +65,10 @@ public final class Firm {
     return Stream.of(AGENTS, STAFF, List.of(PRICING_AGENT)).flatMap(List::stream).toList();
   }
 
+  public Size size() {
+    return size;
+  }
+
   public List<Region> regions() {
     return regions;
   }

@@ -14,11 +14,14 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Table;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LoadGeneratorTest {
   private static final Field<Long> NUMBER = Table.of("test", "items").integer("number");
@@ -58,6 +61,17 @@ class LoadGeneratorTest {
     play((_, key) -> key.equals("test.7") ? save(key).thenCompose(_ -> save(key)) : save(key));
 
     assertThat(acknowledgements.audit(List.of(store)).doubled()).isEqualTo(1);
+  }
+
+  @Test
+  void anAuditFindsAWriteThatAnotherSenderLost(@TempDir Path folder) throws IOException {
+    play((_, key) -> key.equals("test.7") ? saved(firstClock - 1) : save(key));
+    acknowledgements.write(folder.resolve("sent"));
+
+    var auditor = new Acknowledgements("auditor");
+    auditor.include(Acknowledgements.read(folder.resolve("sent")));
+
+    assertThat(auditor.audit(List.of(store))).isEqualTo(new Acknowledgements.Audit(TASKS, 1, 0));
   }
 
   @Test
