@@ -10,7 +10,7 @@ import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.lab.standin.EffectCheck;
 import dev.unpick.lab.standin.OutsideAudit;
-import dev.unpick.lab.standin.OutsideHistory;
+import dev.unpick.model.Position;
 import dev.unpick.lab.standin.StandIns;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.RepairView;
@@ -62,41 +62,39 @@ public final class Checker {
       Acknowledgements acknowledgements, @Nullable PlantedFault fault, Figures figures)
       throws IOException {
     var excuses = new Excuses();
-    var outside = new OutsideAudit();
-    if (repairs.stream()
-        .flatMap(repair -> repair.orders().stream())
-        .anyMatch(order -> order.command().equals("decide"))) {
-      // A correction that was right when it was sent may have been overtaken by a decision.
-      try (var stores = new Stores(bed)) {
-        OutsideHistory.stages(stores.all(), repairs).forEach(outside::stoodEarlier);
-      }
-    }
-    Map<Cause, Long> decisions = check(acknowledgements, fault, outside, excuses, figures);
-    figures.error("needless_decisions", excuses.needless(decisions, bed.hasLostLeaders()));
+    // Only a decision can rightly overtake a correction.
+    boolean decided =
+        repairs.stream()
+            .flatMap(repair -> repair.orders().stream())
+            .anyMatch(order -> order.command().equals("decide"));
+    OutsideAudit.Report outside = check(acknowledgements, fault, excuses, figures);
+    figures.error("wrong_outside_effects", decided ? 0 : outside.receivers().overtaken());
+    figures.error("needless_decisions", excuses.needless(outside.decisions(), bed.hasLostLeaders()));
   }
 
   /** For a run with many repairs, which judges the outside effects that await a person itself. */
   public void checkAllButOutsideDecisions(
-      Acknowledgements acknowledgements, OutsideAudit outside, Figures figures) throws IOException {
-    var _ = check(acknowledgements, null, outside, new Excuses(), figures);
+      Acknowledgements acknowledgements, Figures figures) throws IOException {
+    var _ = check(acknowledgements, null, new Excuses(), figures);
   }
 
   public List<RepairView> repairs() {
     return repairs;
   }
 
-  private Map<Cause, Long> check(
+  private OutsideAudit.Report check(
       Acknowledgements acknowledgements,
       @Nullable PlantedFault fault,
-      OutsideAudit outside,
       Excuses excuses,
       Figures figures)
       throws IOException {
     try (var opened = new Stores(bed)) {
       List<Store> stores = fault == null ? opened.all() : fault.spoil(opened.all());
       terminal.progress("Replaying " + Words.count(opened.actionCount(), "action"));
-      Report report =
-          Oracle.of(bed.catalog(), stores, repairs).onEffect(outside.andThen(excuses)).check();
+      var outside = new OutsideAudit();
+      outside.recall(stores, repairs);
+      Oracle oracle = Oracle.of(bed.catalog(), stores, repairs);
+      Report report = oracle.onEffect(outside.andThen(excuses)).check();
       terminal.progress("Checking acknowledgements, outside effects and the ledger");
       Acknowledgements.Audit writes = acknowledgements.audit(stores);
       report(report, writes, figures);
@@ -107,7 +105,19 @@ public final class Checker {
       OutsideAudit.Report effects = outside.check(bed.catalog(), stores, repairs, received);
       report(effects, figures);
       figures.error("unreconciled_accounts", unreconciledAccounts(stores));
-      return effects.decisions();
+      checkClaims(oracle, effects.receivers().claims(), figures);
+      return effects;
+    }
+  }
+
+  private void checkClaims(Oracle oracle, Map<Long, Position> claims, Figures figures) {
+    if (!claims.isEmpty()) {
+      terminal.progress("Replaying " + Words.count(claims.size(), "earlier repair"));
+      Report earlier = oracle.checkEarlier(claims);
+      earlier.examples().forEach(terminal::warn);
+      figures
+          .error("wrong_records", earlier.errors())
+          .put("earlier_repairs_replayed", claims.size());
     }
   }
 

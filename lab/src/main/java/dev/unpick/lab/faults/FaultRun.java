@@ -13,7 +13,6 @@ import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.standin.OutsideAudit;
-import dev.unpick.lab.standin.OutsideHistory;
 import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Deployment;
@@ -224,12 +223,10 @@ final class FaultRun implements AutoCloseable {
 
   private void checkStores(Witness witness) throws IOException {
     var checker = new Checker(bed, terminal);
-    var outside = new OutsideAudit();
     try (var stores = new Stores(bed)) {
       witness.audit(stores.all());
-      OutsideHistory.stages(stores.all(), checker.repairs()).forEach(outside::stoodEarlier);
     }
-    checker.checkAllButOutsideDecisions(acknowledgements, outside, figures);
+    checker.checkAllButOutsideDecisions(acknowledgements, figures);
     terminal.progress("Comparing the replicas");
     Replicas.compare(bed, logbook);
   }

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's actions with their revisions, in position order, decoded a page ahead. */
-final class Feed {
+final class Feed implements Replay.Source {
   private static final int PAGE = 2048;
 
   private final int partition;
@@ -51,12 +51,13 @@ final class Feed {
         .forEach(CompletableFuture::join);
   }
 
-  int partition() {
+  @Override
+  public int partition() {
     return partition;
   }
 
-  /** The next action, or null at the end. */
-  @Nullable Revised next() {
+  @Override
+  public @Nullable Revised next() {
     if (index == page.size()) {
       page = nextPage.join();
       index = 0;

@@ -1,5 +1,7 @@
 package dev.unpick.lab.oracle;
 
+import dev.unpick.model.Position;
+import java.util.Map;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
@@ -42,16 +44,18 @@ public final class Oracle {
 
   private final Catalog catalog;
   private final List<Store> stores;
+  private final List<RepairView> repairs;
   private final Rulings rulings;
   private Consumer<Effect> effects = _ -> {};
   private BiFunction<Handler<?>, Long, Presence> presence = (_, _) -> Presence.LOADED;
   private boolean thorough;
   private boolean callsInFlight;
 
-  private Oracle(Catalog catalog, List<Store> stores, Rulings rulings) {
+  private Oracle(Catalog catalog, List<Store> stores, List<RepairView> repairs) {
     this.catalog = catalog;
     this.stores = stores;
-    this.rulings = rulings;
+    this.repairs = repairs;
+    this.rulings = new Rulings(repairs);
   }
 
   /**
@@ -66,7 +70,7 @@ public final class Oracle {
       throw new IllegalArgumentException(
           "Expected %d stores, found %d".formatted(catalog.partitionCount(), stores.size()));
     }
-    return new Oracle(catalog, List.copyOf(stores), new Rulings(repairs));
+    return new Oracle(catalog, List.copyOf(stores), repairs);
   }
 
   /** Shows a visitor each effect that was first requested or should now stand, in serial order. */
@@ -105,6 +109,15 @@ public final class Oracle {
     }
   }
 
+  /**
+   * Checks revisions that later repairs have replaced, by one more replay for each repair.
+   *
+   * @param lastPositions how far to check, by the repair's id
+   */
+  public Report checkEarlier(Map<Long, Position> lastPositions) {
+    return new EarlierRepairs(catalog, stores, repairs, presence).check(lastPositions);
+  }
+
   private Report check(Executor readers) {
     var findings = new Findings();
     var world = new World(catalog, Watched.in(stores, readers));
@@ -113,7 +126,7 @@ public final class Oracle {
     var audit = new Audit(world, rulings, presence, findings);
     var feeds = new ArrayList<Feed>();
     stores.forEach(store -> feeds.add(new Feed(feeds.size() + 1, store, readers)));
-    new Replay(world, calls, judge, audit, effects).run(feeds);
+    new Replay(world, calls, judge, audit, _ -> true, effects).run(feeds);
     calls.checkAllRan(callsInFlight);
     Feed.onEach(
         stores,

@@ -1,5 +1,7 @@
 package dev.unpick.lab.oracle;
 
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Action;
@@ -14,7 +16,15 @@ import java.util.function.Consumer;
 
 /** The serial order: merges the partitions' records with the calls that the replay creates. */
 final class Replay {
-  private record Head(Position position, Revised entry, Feed feed) implements Comparable<Head> {
+  /** One partition's actions, in position order. */
+  interface Source {
+    int partition();
+
+    /** The next action, or null at the end. */
+    @Nullable Revised next();
+  }
+
+  private record Head(Position position, Revised entry, Source feed) implements Comparable<Head> {
     @Override
     public int compareTo(Head other) {
       return position.compareTo(other.position);
@@ -25,25 +35,27 @@ final class Replay {
   private final Calls calls;
   private final Judge judge;
   private final Audit audit;
+  private final Predicate<Revised> audited;
   private final Consumer<Oracle.Effect> effects;
   private final PriorityQueue<Head> heads = new PriorityQueue<>();
 
-  Replay(World world, Calls calls, Judge judge, Audit audit, Consumer<Oracle.Effect> effects) {
+  Replay(World world, Calls calls, Judge judge, Audit audit, Predicate<Revised> audited, Consumer<Oracle.Effect> effects) {
     this.world = world;
     this.calls = calls;
     this.judge = judge;
     this.audit = audit;
+    this.audited = audited;
     this.effects = effects;
   }
 
-  void run(List<Feed> feeds) {
+  void run(List<? extends Source> feeds) {
     feeds.forEach(this::advance);
     while (!heads.isEmpty() || calls.nextCreated() != null) {
       play(next());
     }
   }
 
-  private void advance(Feed feed) {
+  private void advance(Source feed) {
     Revised entry = feed.next();
     if (entry != null) {
       heads.add(new Head(entry.action().position(), entry, feed));
@@ -61,7 +73,10 @@ final class Replay {
     int partition = head.feed.partition();
     Action action = head.entry.action();
     if (created != null && created.action().position().equals(head.position)) {
-      audit.checkCreated(calls.takeCreated(), partition, head.entry);
+      calls.takeCreated();
+      if (audited.test(head.entry)) {
+        audit.checkCreated(created, partition, head.entry);
+      }
       return new Subject(partition, head.entry, created.input());
     }
     String offered = action.run().input();
@@ -73,7 +88,9 @@ final class Replay {
 
   private void play(Subject subject) {
     Judgement right = judge.judge(subject);
-    audit.check(subject, right);
+    if (audited.test(subject.recorded())) {
+      audit.check(subject, right);
+    }
     world.apply(subject.partition(), subject.action().position(), right.run());
     calls.send(subject.partition(), subject.action(), right.run().calls());
     if (!subject.action().run().effects().isEmpty() || !right.run().effects().isEmpty()) {

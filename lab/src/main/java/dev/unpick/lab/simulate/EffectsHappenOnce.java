@@ -32,7 +32,11 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   public void accept(Oracle.Effect effect) {
     long age = cluster.timeline().now() - effect.id().action().position().clock();
     boolean expired = age > TimeUnit.MICROSECONDS.convert(cluster.settings().retention());
-    audit.accept(expired ? new Oracle.Effect(effect.id(), effect.right(), effect.right()) : effect);
+    if (expired) {
+      audit.acceptExpired(effect);
+    } else {
+      audit.accept(effect);
+    }
   }
 
   @Override

@@ -1,5 +1,12 @@
 package dev.unpick.lab.standin;
 
+import dev.unpick.model.Position;
+import dev.unpick.lab.standin.OutsideHistory.State;
+import dev.unpick.lab.standin.OutsideHistory.Course;
+import java.util.Optional;
+import java.util.Comparator;
+import java.util.function.Predicate;
+import java.util.function.BinaryOperator;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
@@ -20,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out from the receivers' own logs what each now holds, and compares that with the effects
- * that should stand. It asks Unpick only which effects it has handed to a person.
+ * that should stand. Every step on the way must lead to a state that was right, and was right later
+ * than the one before.
  */
 public final class EffectCheck {
   private static final int MAX_EXAMPLES = 10;
@@ -31,6 +39,9 @@ public final class EffectCheck {
    * @param duplicates sends and compensations that took effect more than once
    * @param missing effects that should stand and do not
    * @param wrong effects that stand and should not, and compensations that say the wrong thing
+   * @param overtaken corrections that were right only by a revision which a later one replaced
+   * @param claims the repairs whose replaced revisions explain a step, each with the position of
+   *     the last such revision. Nothing has checked those revisions yet
    */
   public record Result(
       long received,
@@ -38,6 +49,8 @@ public final class EffectCheck {
       long duplicates,
       long missing,
       long wrong,
+      long overtaken,
+      Map<Long, Position> claims,
       List<String> examples) {
     public boolean isClean() {
       return duplicates + missing + wrong == 0;
@@ -47,9 +60,11 @@ public final class EffectCheck {
   private record Held(String key, EffectKind<?> kind, String reference, String payload) {}
 
   private final Catalog catalog;
-  private final List<Map<String, Run.Effect>> stages;
+  private final OutsideHistory history;
   private final Set<String> excused;
   private final Map<String, Held> held = new HashMap<>();
+  private final Map<String, Long> reachedStages = new HashMap<>();
+  private final Map<Long, Position> claims = new HashMap<>();
   private final Set<String> keys = new HashSet<>();
   private final Map<String, String> lastCorrections = new HashMap<>();
   private final List<String> examples = new ArrayList<>();
@@ -57,35 +72,25 @@ public final class EffectCheck {
   private long duplicates;
   private long missing;
   private long wrong;
+  private long overtaken;
 
-  private EffectCheck(
-      Catalog catalog, List<Map<EffectId, Run.Effect>> stages, Set<EffectId> excused) {
+  private EffectCheck(Catalog catalog, OutsideHistory history, Set<EffectId> excused) {
     this.catalog = catalog;
-    this.stages = stages.reversed().stream().map(EffectCheck::byToken).toList();
+    this.history = history;
     this.excused = excused.stream().map(EffectId::token).collect(Collectors.toSet());
-  }
-
-  private static Map<String, Run.Effect> byToken(Map<EffectId, Run.Effect> effects) {
-    var byToken = HashMap.<String, Run.Effect>newHashMap(effects.size());
-    effects.forEach((id, effect) -> byToken.put(id.token(), effect));
-    return byToken;
   }
 
   /**
    * Checks a cluster whose outboxes have drained.
    *
-   * @param stages the effects that should stand after each repair, oldest first. The last is what
-   *     must hold now, and the others only explain earlier corrections
+   * @param history whose last stage is what must hold now
    * @param received in each receiver's order
    * @param excused effects that await a decision, or that a person settled. They may be missing or
    *     wrong, but never doubled
    */
-  public static Result of(
-      Catalog catalog,
-      List<Map<EffectId, Run.Effect>> stages,
-      List<Received> received,
-      Set<EffectId> excused) {
-    var check = new EffectCheck(catalog, stages, excused);
+  static Result of(
+      Catalog catalog, OutsideHistory history, List<Received> received, Set<EffectId> excused) {
+    var check = new EffectCheck(catalog, history, excused);
     received.forEach(check::take);
     check.compare();
     return new Result(
@@ -94,6 +99,8 @@ public final class EffectCheck {
         check.duplicates,
         check.missing,
         check.wrong,
+        check.overtaken,
+        Map.copyOf(check.claims),
         List.copyOf(check.examples));
   }
 
@@ -115,13 +122,51 @@ public final class EffectCheck {
     } else if (standing != null && takesBack(kind, request, standing)) {
       compensations++;
       held.remove(token);
+      advance(token, state -> !matches(standing, state), "Taken back, and was right", request);
     } else if (standing == null && request.amends().isEmpty()) {
-      held.put(token, new Held(request.key(), kind, request.reference(), request.payload()));
+      var sent = new Held(request.key(), kind, request.reference(), request.payload());
+      held.put(token, sent);
+      advance(token, state -> matches(sent, state), "Sent, and was not right", request);
     } else if (standing != null && !request.amends().isEmpty()) {
       wrong += note("A compensation does not match what was sent", request);
     } else {
       duplicates += note("An effect was sent or taken back twice", request);
     }
+  }
+
+  /** Moves a receiver on to the earliest state that explains its step. */
+  private void advance(String token, Predicate<State> explains, String fault, Received request) {
+    Optional<State> found = ahead(token, reached(token)).stream().filter(explains).findFirst();
+    if (found.isPresent()) {
+      reach(token, Math.max(reached(token), found.get().stage()));
+    } else if (!excused.contains(token)) {
+      wrong += note(fault, request);
+    }
+  }
+
+  /** Returns whether only a replaced revision vouches for the state there. */
+  private boolean reach(String token, long stage) {
+    if (stage > 0) {
+      reachedStages.put(token, stage);
+    }
+    List<State> ahead = ahead(token, stage);
+    long repair = ahead.getFirst().claimedBy();
+    boolean isClaim = repair != 0 && ahead.size() > 1;
+    if (isClaim) {
+      Position position = Objects.requireNonNull(history.find(token)).id.action().position();
+      claims.merge(repair, position, BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
+    return isClaim;
+  }
+
+  private long reached(String token) {
+    return reachedStages.getOrDefault(token, 0L);
+  }
+
+  /** The state at a stage, and the later ones. */
+  private List<State> ahead(String token, long stage) {
+    Course course = history.find(token);
+    return course == null ? List.of(new State(0, null, 0)) : course.from(stage);
   }
 
   private static <P extends Record> boolean takesBack(
@@ -149,14 +194,17 @@ public final class EffectCheck {
       return;
     }
     List<String> tokens = request.amends().stream().map(EffectId::tokenOf).toList();
-    for (Map<String, Run.Effect> stage : stages) {
+    for (long stage : stagesAhead(tokens)) {
       if (says(kind, request, tokens, stage)) {
+        boolean isOvertaken = false;
         for (String token : tokens) {
-          String right = rightFor(request, stage.get(token));
+          String right = rightFor(request, token, stage);
           held.computeIfPresent(
               token,
               (_, old) -> right == null ? null : new Held(old.key(), kind, old.reference(), right));
+          isOvertaken |= reach(token, stage);
         }
+        overtaken += isOvertaken ? 1 : 0;
         return;
       }
     }
@@ -167,12 +215,23 @@ public final class EffectCheck {
     }
   }
 
+  /** The latest stage that any of these has reached, and each later one that changes any. */
+  private List<Long> stagesAhead(List<String> tokens) {
+    long floor = tokens.stream().mapToLong(this::reached).max().orElseThrow();
+    return tokens.stream()
+        .flatMap(token -> ahead(token, floor).stream())
+        .map(state -> Math.max(floor, state.stage()))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   private <P extends Record> boolean says(
-      EffectKind<P> kind, Received request, List<String> tokens, Map<String, Run.Effect> stage) {
+      EffectKind<P> kind, Received request, List<String> tokens, long stage) {
     var changes = new ArrayList<Compensation.Change<P>>();
     for (String token : tokens) {
       Held told = held.get(token);
-      String right = rightFor(request, stage.get(token));
+      String right = rightFor(request, token, stage);
       if (told == null
           || !told.reference().equals(request.reference())
           || (right != null && same(kind, told.payload(), right))) {
@@ -188,7 +247,8 @@ public final class EffectCheck {
         && same(kind, Json.write(correction.compose().apply(changes)), request.payload());
   }
 
-  private static @Nullable String rightFor(Received correction, Run.@Nullable Effect effect) {
+  private @Nullable String rightFor(Received correction, String token, long stage) {
+    Run.Effect effect = ahead(token, stage).getFirst().effect();
     return effect != null
             && effect.kind().equals(correction.kind())
             && effect.reference().equals(correction.reference())
@@ -197,24 +257,28 @@ public final class EffectCheck {
   }
 
   private void compare() {
-    Map<String, Run.Effect> expected = stages.getFirst();
-    expected.forEach(
-        (token, effect) -> {
-          if (!held.containsKey(token) && !excused.contains(token)) {
-            missing += note("An effect should stand and does not", token + " " + effect);
-          }
-        });
+    history
+        .byToken()
+        .forEach(
+            (token, course) -> {
+              Run.Effect effect = course.last().effect();
+              if (effect != null && !held.containsKey(token) && !excused.contains(token)) {
+                missing += note("An effect should stand and does not", token + " " + effect);
+              }
+            });
     held.forEach(
         (token, standing) -> {
-          Run.Effect effect = expected.get(token);
-          if (!excused.contains(token) && (effect == null || !matches(standing, effect))) {
-            wrong += note("An effect stands that should be " + effect, standing);
+          State right = ahead(token, Long.MAX_VALUE).getFirst();
+          if (!excused.contains(token) && !matches(standing, right)) {
+            wrong += note("An effect stands that should be " + right.effect(), standing);
           }
         });
   }
 
-  private static boolean matches(Held standing, Run.Effect effect) {
-    return standing.kind().name().equals(effect.kind())
+  private static boolean matches(Held standing, State state) {
+    Run.Effect effect = state.effect();
+    return effect != null
+        && standing.kind().name().equals(effect.kind())
         && (standing.reference().isEmpty() || standing.reference().equals(effect.reference()))
         && same(standing.kind(), standing.payload(), effect.payload());
   }

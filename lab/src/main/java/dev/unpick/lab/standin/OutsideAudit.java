@@ -54,24 +54,29 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
     }
   }
 
-  private final List<Map<EffectId, Run.Effect>> stages = new ArrayList<>();
+  private final OutsideHistory history = new OutsideHistory();
   private final Set<EffectId> changed = new LinkedHashSet<>();
   private final Set<EffectId> resolved = new HashSet<>();
-  private Map<EffectId, Run.Effect> right = new HashMap<>();
 
   @Override
   public void accept(Oracle.Effect effect) {
-    if (effect.right() != null) {
-      right.put(effect.id(), effect.right());
-    }
+    history.replayed(effect);
     if (!Objects.equals(effect.first(), effect.right())) {
       changed.add(effect.id());
     }
   }
 
-  /** Adds what stood after an earlier repair, for a run that could not be checked then. */
-  public void stoodEarlier(Map<EffectId, Run.Effect> effects) {
-    stages.add(effects);
+  /** Like {@link #accept}, for an effect so old that its listings have expired. */
+  public void acceptExpired(Oracle.Effect effect) {
+    history.replayed(effect);
+  }
+
+  /**
+   * For a run that could not be checked after each repair: takes what stood then from the engine's
+   * revisions. Call it first, and pass the result's claims to {@link Oracle#checkEarlier}.
+   */
+  public void recall(List<? extends Store> stores, List<RepairView> repairs) {
+    history.readRevisions(stores, repairs);
   }
 
   /** Notes that a person has settled an effect, so that its receiver may differ from history. */
@@ -117,11 +122,10 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
         readInside(store, catalog, received);
       }
     }
-    stages.add(right);
-    right = new HashMap<>();
+    history.endReplay();
     // An effect may be reversed in one partition and sent again to another.
     received.subList(outside.size(), received.size()).sort(Received.BY_OPERATION);
-    EffectCheck.Result receivers = EffectCheck.of(catalog, stages, received, excused);
+    EffectCheck.Result receivers = EffectCheck.of(catalog, history, received, excused);
     var examples = new ArrayList<>(receivers.examples());
     changed.stream().limit(MAX_EXAMPLES).forEach(id -> examples.add("Not listed: " + id));
     pending.stream().limit(MAX_EXAMPLES).forEach(view -> examples.add("Still pending: " + view));

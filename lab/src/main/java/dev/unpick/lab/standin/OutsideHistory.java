@@ -1,5 +1,6 @@
 package dev.unpick.lab.standin;
 
+import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
@@ -9,53 +10,122 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The outside effects that stood between one repair and the next, for a run that has many. */
-public final class OutsideHistory {
-  private OutsideHistory() {}
-
+/**
+ * What each outside effect should have been, stage by stage. Stage 0 is as first requested, and
+ * each later one follows a repair. A receiver may skip a stage, and may never go back.
+ */
+final class OutsideHistory {
   /**
-   * The effects of the revised actions as they stood after each repair, oldest first. A running
-   * cluster cannot be replayed, so this is the engine's own record. It only explains the
-   * corrections that were sent on the way: what the providers hold in the end is held against the
-   * oracle.
+   * What was right from one stage until the next state's.
+   *
+   * @param effect null if nothing should stand
+   * @param claimedBy the repair whose revision says so; 0 if it is first requested or replayed so
    */
-  public static List<Map<EffectId, Run.Effect>> stages(
-      List<Store> stores, List<RepairView> repairs) {
-    var changes = new HashMap<Long, Map<ActionId, Run>>();
+  record State(long stage, Run.@Nullable Effect effect, long claimedBy) {}
+
+  /** One effect's states. No two neighbours are equal. */
+  static final class Course {
+    final EffectId id;
+    private final List<State> states = new ArrayList<>(1);
+    private long replayedAt;
+
+    private Course(EffectId id, Run.@Nullable Effect first) {
+      this.id = id;
+      states.add(new State(0, first, 0));
+    }
+
+    State last() {
+      return states.getLast();
+    }
+
+    /** The state at a stage, and all that follow it. */
+    List<State> from(long stage) {
+      int index = states.size() - 1;
+      while (states.get(index).stage() > stage) {
+        index--;
+      }
+      return states.subList(index, states.size());
+    }
+
+    private void add(State state) {
+      if (!Objects.equals(state.effect(), last().effect())) {
+        states.add(state);
+      }
+    }
+  }
+
+  private final Map<String, Course> byToken = new HashMap<>();
+  private long stage = 1;
+
+  /** Takes the stages so far from the engine's revisions. Call it before any replay is noted. */
+  void readRevisions(List<? extends Store> stores, List<RepairView> repairs) {
+    Map<Long, Long> orders =
+        repairs.stream().collect(Collectors.toMap(RepairView::id, RepairView::order));
     for (int partition = 1; partition <= stores.size(); partition++) {
       int number = partition;
       new Archive(stores.get(partition - 1))
-          .forEachRevised(revised -> note(number, revised, changes));
+          .forEachRevised(revised -> noteRevisions(number, revised, orders));
     }
-    var stages = new ArrayList<Map<EffectId, Run.Effect>>();
-    var runs = new HashMap<ActionId, Run>();
-    for (RepairView repair :
-        repairs.stream().sorted(Comparator.comparingLong(RepairView::order)).toList()) {
-      if (changes.containsKey(repair.id())) {
-        runs.putAll(changes.get(repair.id()));
-        var stage = new HashMap<EffectId, Run.Effect>();
-        runs.forEach(
-            (id, run) ->
-                run.effects().forEach(one -> stage.put(new EffectId(id, one.name()), one)));
-        stages.add(stage);
-      }
-    }
-    return stages;
+    stage += orders.values().stream().reduce(0L, Math::max);
   }
 
-  private static void note(int partition, Revised revised, Map<Long, Map<ActionId, Run>> changes) {
-    if (revised.action().run().effects().isEmpty()
-        && revised.revisions().stream().allMatch(one -> one.run().effects().isEmpty())) {
-      return;
+  /** Notes one effect of a replay. */
+  void replayed(Oracle.Effect effect) {
+    Course course = open(effect.id(), effect.first());
+    course.add(new State(stage, effect.right(), 0));
+    course.replayedAt = stage;
+  }
+
+  /** What the replay has not shown should not stand. */
+  void endReplay() {
+    for (Course course : byToken.values()) {
+      if (course.replayedAt != stage) {
+        course.add(new State(stage, null, 0));
+      }
     }
-    var id = new ActionId(partition, revised.action().position());
-    for (Revision revision : revised.revisions()) {
-      changes.computeIfAbsent(revision.repair(), _ -> new HashMap<>()).put(id, revision.run());
+    stage++;
+  }
+
+  @Nullable Course find(String token) {
+    return byToken.get(token);
+  }
+
+  Map<String, Course> byToken() {
+    return Collections.unmodifiableMap(byToken);
+  }
+
+  private void noteRevisions(int partition, Revised revised, Map<Long, Long> orders) {
+    var action = new ActionId(partition, revised.action().position());
+    Run first = revised.action().run();
+    List<String> names =
+        Stream.concat(Stream.of(first), revised.revisions().stream().map(Revision::run))
+            .flatMap(run -> run.effects().stream())
+            .map(Run.Effect::name)
+            .distinct()
+            .toList();
+    for (String name : names) {
+      Course course = open(new EffectId(action, name), named(first, name));
+      for (Revision revision : revised.revisions()) {
+        long order = orders.getOrDefault(revision.repair(), 0L);
+        course.add(new State(order, named(revision.run(), name), revision.repair()));
+      }
     }
+  }
+
+  private Course open(EffectId id, Run.@Nullable Effect first) {
+    return byToken.computeIfAbsent(id.token(), _ -> new Course(id, first));
+  }
+
+  private static Run.@Nullable Effect named(Run run, String name) {
+    return run.effects().stream().filter(one -> one.name().equals(name)).findFirst().orElse(null);
   }
 }

@@ -122,6 +122,21 @@ final class OracleTest {
   }
 
   @Test
+  void aWrongRevisionThatALaterRepairReplaced() {
+    Revision right = latest(billed);
+    unpick.reinstate("bot");
+    Revision back = latest(billed);
+    Oracle oracle = Oracle.of(catalog, List.of(store), unpick.repairs());
+    Map<Long, Position> earlier = Map.of(right.repair(), billed.position());
+    assertThat(oracle.checkEarlier(earlier).examples()).isEmpty();
+
+    revise(billed, right.with(right.run().withWrites(List.of())), back);
+
+    assertThat(oracle.check().examples()).isEmpty();
+    assertThat(oracle.checkEarlier(earlier).wrongRecords()).isEqualTo(1);
+  }
+
+  @Test
   void aWrongCellInTheClosure() {
     setCell("a", total, 2);
 

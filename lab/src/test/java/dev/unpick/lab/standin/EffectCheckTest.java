@@ -1,5 +1,7 @@
 package dev.unpick.lab.standin;
 
+import dev.unpick.lab.oracle.Oracle;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.Catalog;
@@ -60,11 +62,32 @@ class EffectCheckTest {
     return got(Verb.SEND, kind, operation, body, amends);
   }
 
-  /** Duplicates, missing and wrong, when the receiver should hold 10. */
+  /** An effect that was first requested with one body, and had each next after a repair. */
+  private static OutsideHistory history(String kind, String first, String... later) {
+    var history = new OutsideHistory();
+    for (String body : later) {
+      history.replayed(new Oracle.Effect(ID, effect(kind, first), effect(kind, body)));
+      history.endReplay();
+    }
+    return history;
+  }
+
+  private static Run.Effect effect(String kind, String body) {
+    return new Run.Effect("it", kind, "ann", Json.write(mail(body)));
+  }
+
+  /** Duplicates, missing and wrong, when a repair has changed 12 to 10. */
   private static List<Long> errors(Received... log) {
-    var right = new Run.Effect("it", log[0].kind(), "ann", Json.write(mail("10")));
-    var result = EffectCheck.of(CATALOG, List.of(Map.of(ID, right)), List.of(log), Set.of());
+    return errors(history(log[0].kind(), "12", "10"), log);
+  }
+
+  private static List<Long> errors(OutsideHistory history, Received... log) {
+    var result = EffectCheck.of(CATALOG, history, List.of(log), Set.of());
     return List.of(result.duplicates(), result.missing(), result.wrong());
+  }
+
+  private static Received corrected(int operation, String from, @Nullable String to) {
+    return sent("mail", operation, from + " is " + (to == null ? null : mail(to)), 0);
   }
 
   @Test
@@ -103,12 +126,39 @@ class EffectCheckTest {
   }
 
   @Test
+  void aReceiverMaySkipAStageButNotGoBack() {
+    OutsideHistory history = history("mail", "12", "11", "9", "10");
+    Received first = sent("mail", 0, "12");
+    assertThat(errors(history, first, corrected(1, "12", "9"), corrected(2, "9", "10")))
+        .containsExactly(0L, 0L, 0L);
+    assertThat(
+            errors(history, first, corrected(1, "12", "9"), corrected(2, "9", "11"), corrected(3, "11", "10")))
+        .element(2)
+        .isNotEqualTo(0L);
+  }
+
+  @Test
+  void aFalseWithdrawalIsNotMadeGoodByAResend() {
+    assertThat(errors(sent("mail", 0, "12"), corrected(1, "12", null), sent("mail", 2, "10")))
+        .isNotEqualTo(List.of(0L, 0L, 0L));
+    assertThat(
+            errors(history("label", "10", "10"), sent("label", 0, "10"), got(Verb.VOID, "label", 1, "10", 0), sent("label", 2, "10")))
+        .containsExactly(0L, 0L, 1L);
+  }
+
+  @Test
+  void aWrongSendIsNotMadeGoodByAVoid() {
+    assertThat(errors(sent("label", 0, "7"), got(Verb.VOID, "label", 1, "7", 0), sent("label", 2, "10")))
+        .containsExactly(0L, 0L, 1L);
+  }
+
+  @Test
   void anEffectWithAPersonMayBeWrongButNotDoubled() {
     Received wrong = sent("mail", 0, "12");
-    assertThat(EffectCheck.of(CATALOG, List.of(Map.of()), List.of(wrong), Set.of(ID)).isClean())
+    assertThat(EffectCheck.of(CATALOG, new OutsideHistory(), List.of(wrong), Set.of(ID)).isClean())
         .isTrue();
     assertThat(
-            EffectCheck.of(CATALOG, List.of(Map.of()), List.of(wrong, wrong), Set.of(ID))
+            EffectCheck.of(CATALOG, new OutsideHistory(), List.of(wrong, wrong), Set.of(ID))
                 .duplicates())
         .isOne();
   }
