@@ -1,6 +1,5 @@
 package dev.unpick.lab.bench;
 
-import dev.unpick.core.outbox.Cause;
 import dev.unpick.examples.tidewell.Billing;
 import dev.unpick.examples.tidewell.Tidewell;
 import dev.unpick.lab.load.Acknowledgements;
@@ -10,8 +9,8 @@ import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.lab.standin.EffectCheck;
 import dev.unpick.lab.standin.OutsideAudit;
-import dev.unpick.model.Position;
 import dev.unpick.lab.standin.StandIns;
+import dev.unpick.model.Position;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Archive;
@@ -69,12 +68,13 @@ public final class Checker {
             .anyMatch(order -> order.command().equals("decide"));
     OutsideAudit.Report outside = check(acknowledgements, fault, excuses, figures);
     figures.error("wrong_outside_effects", decided ? 0 : outside.receivers().overtaken());
-    figures.error("needless_decisions", excuses.needless(outside.decisions(), bed.hasLostLeaders()));
+    figures.error(
+        "needless_decisions", excuses.needless(outside.decisions(), bed.hasLostLeaders()));
   }
 
   /** For a run with many repairs, which judges the outside effects that await a person itself. */
-  public void checkAllButOutsideDecisions(
-      Acknowledgements acknowledgements, Figures figures) throws IOException {
+  public void checkAllButOutsideDecisions(Acknowledgements acknowledgements, Figures figures)
+      throws IOException {
     var _ = check(acknowledgements, null, new Excuses(), figures);
   }
 

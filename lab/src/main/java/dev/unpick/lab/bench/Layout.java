@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partitions) {
   static final String CLUSTER = "tidewell";
 
-  private static final int REPLICAS = 3;
   private static final int PORTS_PER_PROCESS = 2;
   private static final int STAND_IN_PORTS = 2;
   private static final int LAST_PORT = 32_767;
@@ -66,7 +65,7 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     return new Layout(shape, layout.jars(), counts);
   }
 
-  Layout with(Jar jar, int partitionsEach) {
+  public Layout with(Jar jar, int partitionsEach) {
     var counts = new LinkedHashMap<>(partitions);
     jar.provider().services(jar.settings()).forEach(one -> counts.put(one.name(), partitionsEach));
     return new Layout(shape, Stream.concat(jars.stream(), Stream.of(jar)).toList(), counts);
@@ -90,7 +89,7 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     }
     int groups = 1 + partitions.values().stream().mapToInt(Integer::intValue).sum();
     int portsPerNode = PORTS_PER_PROCESS * (shape.processPerReplica() ? groups : 1);
-    int port = freeRun(site.port, STAND_IN_PORTS + REPLICAS * portsPerNode);
+    int port = freeRun(site.port, STAND_IN_PORTS + site.replicas * portsPerNode);
     var text =
         new StringBuilder("name: " + CLUSTER + "\n" + (site.tls ? "tls: true\n" : "") + "jars:\n");
     for (Jar jar : jars) {
@@ -98,7 +97,7 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
           "  - {path: %s, settings: %s}\n"
               .formatted(Json.write(jar.path().toString()), Json.write(jar.settings())));
     }
-    text.append("services:\n");
+    text.append("replicas: " + site.replicas + "\nservices:\n");
     partitions.forEach(
         (name, count) -> text.append("  - {name: " + name + ", partitions: " + count + "}\n"));
     text.append("nodes:\n").append(nodes(site, port + STAND_IN_PORTS, portsPerNode));
@@ -119,7 +118,7 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
                 Objects.requireNonNullElse(site.memory, shape.heapMegabytes() + "m"),
                 shape.processPerReplica());
     if (!site.isElsewhere()) {
-      return "  - {name: n, count: %s, port: %s, %s".formatted(REPLICAS, port, rest);
+      return "  - {name: n, count: %s, port: %s, %s".formatted(site.replicas, port, rest);
     }
     var text = new StringBuilder();
     for (int index = 0; index < site.hosts.size(); index++) {

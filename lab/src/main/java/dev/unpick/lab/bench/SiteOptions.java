@@ -21,6 +21,12 @@ public final class SiteOptions {
       description = "Use the first free ports from this one up. Default: ${DEFAULT-VALUE}.")
   int port = 7100;
 
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "For each group: 3 or 5. Default: ${DEFAULT-VALUE}.")
+  int replicas = 3;
+
   @Option(names = "--tls", description = "Use TLS, although the cluster is on loopback.")
   boolean tls;
 

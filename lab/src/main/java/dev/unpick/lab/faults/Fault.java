@@ -18,6 +18,12 @@ enum Fault {
   CORRUPT_FILE(3, Reach.REPLICA, Strike::corrupt),
   FULL_DISK(3, Reach.REPLICA, Strike::fillDisk),
   CLOCK_JUMP(2, Reach.REPLICA, Strike::jumpClock),
+  ROLLING_RESTART(1, Reach.EACH_IN_TURN, Strike::restartInTurn),
+  MOVE(2, Reach.PLACEMENT, strike -> new Move(strike).move()),
+  REPLACE(1, Reach.PLACEMENT, strike -> new Move(strike).replace()),
+  RESIZE(1, Reach.PLACEMENT, strike -> new Move(strike).resize()),
+  /** It is never drawn. {@link Nemesis} brings it once, with a rolling restart of every group. */
+  ADD_SERVICE(0, Reach.EACH_IN_TURN, Strike::restartInTurn),
   SERVICE_DOWN(2, Reach.MAJORITY, Strike::takeServiceDown),
   BLACKOUT(2, Reach.MAJORITY, Strike::cutAllPower),
   DELAY_AND_LOSS(2, Reach.WEATHER, Strike::degradeLinks),
@@ -28,6 +34,10 @@ enum Fault {
   enum Reach {
     /** One replica of its groups, which must go on taking writes. */
     REPLICA,
+    /** Every replica of its groups, but only one at a time. */
+    EACH_IN_TURN,
+    /** At most one replica at a time, while the cluster file is changed. */
+    PLACEMENT,
     /** More than that, for a while. No more than one replica ever loses data. */
     MAJORITY,
     /** Only speed or the right time, so it can come on top of any other fault. */

@@ -46,7 +46,16 @@ final class FaultOptions {
       paramLabel = "FAULT",
       split = ",",
       description = "Draw only from these: ${COMPLETION-CANDIDATES}.")
-  List<Fault> faults = List.of(Fault.values());
+  List<Fault> only = List.of(Fault.values());
+
+  @Option(names = "--except", paramLabel = "FAULT", split = ",", description = "Leave these out.")
+  List<Fault> except = List.of();
+
+  @Option(
+      names = "--history",
+      paramLabel = "N",
+      description = "Load about this many actions first. Default: the damage alone.")
+  long history;
 
   @Mixin SiteOptions site = new SiteOptions();
 
@@ -57,7 +66,14 @@ final class FaultOptions {
       throw new CommandFailure("--rate must be from 1 to " + MAX_RATE + ".");
     } else if (!(scale > 0 && scale <= MAX_SCALE)) {
       throw new CommandFailure("--scale must be above 0 and at most " + MAX_SCALE + ".");
+    } else if (history < 0) {
+      throw new CommandFailure("--history cannot be negative.");
     }
+  }
+
+  /** None on separate machines, where the faults come from outside. */
+  List<Fault> faults() {
+    return only.stream().filter(fault -> !except.contains(fault) && !site.isElsewhere()).toList();
   }
 
   Duration length() {

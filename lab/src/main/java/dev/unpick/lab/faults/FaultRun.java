@@ -1,5 +1,7 @@
 package dev.unpick.lab.faults;
 
+import static java.util.function.Predicate.not;
+
 import dev.unpick.lab.bench.Checker;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.NightWorkload;
@@ -11,8 +13,9 @@ import dev.unpick.lab.load.ClientGateway;
 import dev.unpick.lab.load.Latencies;
 import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Schedule;
+import dev.unpick.lab.load.Series;
 import dev.unpick.lab.load.Span;
-import dev.unpick.lab.standin.OutsideAudit;
+import dev.unpick.lab.load.Task;
 import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Deployment;
@@ -20,8 +23,11 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.local.StartCache;
+import dev.unpick.node.replica.GroupsConfig;
+import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
@@ -32,6 +38,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +56,7 @@ final class FaultRun implements AutoCloseable {
   private static final double REINSTATING_SHARE = 0.75;
 
   private static final int WRITES_PER_THREAD = 15_000;
+  private static final int MOST_ESTIMATES = 200;
 
   private final FaultOptions options;
   private final Testbed bed;
@@ -111,14 +119,22 @@ final class FaultRun implements AutoCloseable {
         terminal.warn("Clock faults, slow disks and full disks need Linux and cc: none will run.");
       }
       StartCache.prepare(terminal::progress);
-      for (NodeSpec node : bed.cluster().nodes()) {
+      for (GroupSpec late : bed.cluster().groups().stream().filter(Topology::isLate).toList()) {
+        for (NodeSpec node : late.replicas()) {
+          PathUtils.deleteDirectory(GroupsConfig.replicaFolder(node.data(), late.number()));
+        }
+      }
+      for (NodeSpec node : machines.topology().nodes()) {
         Disks.unlink(node.data());
         machines.start(node);
       }
-      bed.nodes().awaitReady(terminal::progress);
       watching.start(Duration.ofSeconds(1), machines::supervise);
     }
-    health.awaitWhole(bed.cluster().groups());
+    terminal.progress("Waiting for the nodes");
+    if (!health.awaitWhole(
+        bed.cluster().groups().stream().filter(not(Topology::isLate)).toList())) {
+      throw new CommandFailure("The cluster did not start.");
+    }
   }
 
   /** Returns whether the cluster came to rest afterwards. */
@@ -130,7 +146,8 @@ final class FaultRun implements AutoCloseable {
     List<String> services = bed.catalog().services().stream().map(Deployment::name).toList();
     var listings = new Listings(bed.inspector(), services, logbook, random.split());
     var probes = new Probes(bed, api, health, logbook);
-    probes.start(watching, machines != null);
+    Topology topology = machines == null ? null : machines.topology();
+    probes.start(watching, not(Topology::isLate), topology);
     LoadGenerator load = startLoad(witness);
     try {
       Loops.sleep(LEAD_IN);
@@ -138,7 +155,7 @@ final class FaultRun implements AutoCloseable {
       long lastReinstatement = span.fromMicros() + (long) (span.micros() * REINSTATING_SHARE);
       ordering.start(POLL, () -> commander.work(Span.nowMicros() < lastReinstatement));
       watching.start(POLL.multipliedBy(2), () -> listings.poll(board.moving()));
-      strike(board, span, random.split());
+      strike(board, span, random.split(), () -> probes.start(watching, Topology::isLate, topology));
       ordering.stop();
       // Repairs must end under traffic, and again once that has stopped.
       if (logbook.count(Violation.HANGS) > 0 || !settle(commander, board)) {
@@ -171,20 +188,46 @@ final class FaultRun implements AutoCloseable {
     Schedule schedule =
         Schedule.all(
             new Everyday(workload.firm(), "live").live(options.rate, now),
-            workload.onDamage(options.rate, now).onDamage());
+            workload.onDamage(options.rate, now).onDamage(),
+            estimates(now));
     return new LoadGenerator(witness, acknowledgements).start(schedule, now, threads());
   }
 
+  /** The new service's traffic begins as soon as the file lists it, before most nodes know it. */
+  private Schedule estimates(long startMicros) {
+    Schedule all =
+        Series.atRate(options.seed, Math.min(options.rate / 10.0, MOST_ESTIMATES), startMicros)
+            .each(
+                (item, random) ->
+                    Task.invoke(
+                        Firm.agent(random),
+                        Latecomer.ESTIMATE,
+                        new Latecomer.Estimate("enquiry-" + item, "zone-" + random.nextInt(4))));
+    return (from, to, sink) -> {
+      if (machines != null && machines.topology().listsLatecomer()) {
+        all.onDamage().between(from, to, sink);
+      }
+    };
+  }
+
   /** Lets the span pass, with faults unless they come from outside, and waits for the recovery. */
-  private void strike(Board board, Span span, SplittableRandom random) {
+  private void strike(Board board, Span span, SplittableRandom random, Runnable onServiceAdded) {
     Nemesis nemesis =
         machines == null
             ? null
-            : new Nemesis(bed.cluster(), machines, health, board, logbook, span);
+            : new Nemesis(
+                bed.cluster(),
+                machines,
+                health,
+                board,
+                logbook,
+                span,
+                options.faults(),
+                onServiceAdded);
     if (nemesis == null) {
       terminal.say("Cause faults now, for " + options.minutes + " minutes. Then end them all.");
     } else {
-      nemesis.start(striking, options.faults, random);
+      nemesis.start(striking, random);
     }
     while (Span.nowMicros() < span.toMicros()
         && logbook.count(Violation.HANGS) == 0

@@ -12,6 +12,7 @@ import dev.unpick.model.store.Store;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -28,9 +29,14 @@ public final class FaultsCommand extends TerminalCommand {
     terminal.say("Shape " + options.shape + ", seed " + options.seed);
     Firm.Size size = options.scale < 0.5 ? Firm.Size.SMALL : Firm.Size.FULL;
     var firm = new Firm(options.shape.regions(), size, options.seed);
+    BadNight night = BadNight.scaled(firm, options.scale);
     var workload =
-        new NightWorkload(firm, BadNight.scaled(firm, options.scale), 0, Span.nowMicros());
-    try (var bed = new Testbed(Layout.tidewell(options.shape, null), options.site)) {
+        new NightWorkload(firm, night, night.ordinaryActionsIn(options.history), Span.nowMicros());
+    Layout layout = Layout.tidewell(options.shape, null);
+    if (options.faults().contains(Fault.ADD_SERVICE)) {
+      layout = layout.with(new Layout.Jar(new Latecomer(), Map.of()), 1);
+    }
+    try (var bed = new Testbed(layout, options.site)) {
       boolean right = false;
       try {
         Figures figures = run(bed, workload, terminal);

@@ -10,12 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What the replicas say of themselves, and which groups a fault has left without a majority. */
 final class Health {
   private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(3);
+  private static final Duration START_PATIENCE = Duration.ofMinutes(1);
+  private static final Duration MOVE_PAUSE = Duration.ofMillis(200);
 
   private final NodeApi api;
   private final String token;
@@ -36,25 +41,54 @@ final class Health {
         .orElse(group.replicas().getFirst());
   }
 
-  boolean answers(NodeSpec node) {
-    return api.get(node, "/v1/node", token).isOk();
+  void awaitAnswer(NodeSpec node) {
+    Loops.await(() -> api.get(node, "/v1/node", token).isOk(), START_PATIENCE);
   }
 
   /** Waits until each group has a leader and only healthy replicas. If not, that is a hang. */
   boolean awaitWhole(List<GroupSpec> groups) {
+    return awaitEach(groups, this::isWhole, "recovered");
+  }
+
+  /** Orders a move, again and again, until each group has just these replicas. */
+  boolean awaitMoved(List<GroupSpec> groups) {
+    return awaitEach(groups, this::orderMove, "moved");
+  }
+
+  private boolean awaitEach(List<GroupSpec> groups, Predicate<GroupSpec> done, String what) {
     var waiting = new ArrayList<>(groups);
-    BooleanSupplier allWhole =
+    BooleanSupplier allDone =
         () -> {
-          waiting.removeIf(this::isWhole);
+          waiting.removeIf(done);
           return waiting.isEmpty();
         };
-    if (!Loops.await(allWhole, RECOVERY_PATIENCE)) {
+    if (!Loops.await(allDone, RECOVERY_PATIENCE)) {
       waiting.forEach(
           group ->
               logbook.violation(
-                  Violation.HANGS, group.name() + " has not recovered: " + statuses(group)));
+                  Violation.HANGS, group.name() + " has not " + what + ": " + statuses(group)));
     }
     return waiting.isEmpty();
+  }
+
+  /** The answer counts only from a node that has reread the file, so its members are compared. */
+  private boolean orderMove(GroupSpec group) {
+    NodeApi.Answer answer =
+        api.post(
+            leaderOf(group),
+            "/v1/admin/groups/" + group.number() + "/move",
+            token,
+            Json.MAPPER.createObjectNode().put("reason", "A fault run"));
+    Set<String> wanted = Set.copyOf(group.nodeNames());
+    boolean moved =
+        answer.isOk()
+            && replicas(answer)
+                .anyMatch(one -> leads(one) && Set.copyOf(one.members()).equals(wanted));
+    if (!moved) {
+      logbook.note("Not moved yet: " + group.name() + " " + answer.body().path("message"));
+      Loops.sleep(MOVE_PAUSE);
+    }
+    return moved;
   }
 
   void beginOutage(List<GroupSpec> groups) {
@@ -83,13 +117,17 @@ final class Health {
   }
 
   private Optional<ReplicaStatus> status(NodeSpec node, GroupSpec group) {
-    return api.get(node, "/v1/node", token)
+    return replicas(api.get(node, "/v1/node", token))
+        .filter(replica -> replica.group() == group.number())
+        .findFirst();
+  }
+
+  private static Stream<ReplicaStatus> replicas(NodeApi.Answer answer) {
+    return answer
         .body()
         .path("replicas")
         .valueStream()
-        .map(replica -> Json.MAPPER.convertValue(replica, ReplicaStatus.class))
-        .filter(replica -> replica.group() == group.number())
-        .findFirst();
+        .map(replica -> Json.MAPPER.convertValue(replica, ReplicaStatus.class));
   }
 
   private static boolean leads(ReplicaStatus replica) {

@@ -5,9 +5,9 @@ import dev.unpick.lab.load.Span;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -21,11 +21,16 @@ final class Loops {
 
   private static final Duration POLL = Duration.ofMillis(50);
 
-  private final List<CompletableFuture<Void>> running = new ArrayList<>();
+  private final List<CompletableFuture<Void>> running = new CopyOnWriteArrayList<>();
   private volatile boolean stopping;
 
   void start(Duration pause, Step step) {
     running.add(CompletableFuture.runAsync(() -> repeat(pause, step), Thread::startVirtualThread));
+  }
+
+  /** Runs a step once, even if the loops are stopped first. */
+  void once(Step step) {
+    running.add(CompletableFuture.runAsync(() -> run(step), Thread::startVirtualThread));
   }
 
   boolean isStopping() {
@@ -68,11 +73,15 @@ final class Loops {
   }
 
   private void repeat(Duration pause, Step step) {
+    while (!stopping) {
+      run(step);
+      sleep(pause);
+    }
+  }
+
+  private static void run(Step step) {
     try {
-      while (!stopping) {
-        step.run();
-        sleep(pause);
-      }
+      step.run();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

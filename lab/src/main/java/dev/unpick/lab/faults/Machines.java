@@ -11,10 +11,12 @@ import dev.unpick.replication.jraft.JraftReplication;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes' processes on this machine, started behind the proxies and with the shim. */
@@ -24,6 +26,9 @@ final class Machines implements AutoCloseable {
   private final LocalCluster nodes;
   private final Logbook logbook;
   private final Network network;
+  private final Topology topology;
+  private final Map<NodeSpec, LocalNode> spares = new ConcurrentHashMap<>();
+  private final Thread onExit = new Thread(() -> spares.values().forEach(LocalNode::kill));
   private final @Nullable Shim shim;
   private final Set<NodeSpec> running = ConcurrentHashMap.newKeySet();
 
@@ -31,11 +36,17 @@ final class Machines implements AutoCloseable {
     this.nodes = bed.nodes();
     this.logbook = logbook;
     this.network = new Network(bed.cluster());
+    this.topology = new Topology(bed.cluster(), network);
     this.shim = Shim.compile(bed.folder().resolve("shim")).orElse(null);
+    Runtime.getRuntime().addShutdownHook(onExit);
   }
 
   Network network() {
     return network;
+  }
+
+  Topology topology() {
+    return topology;
   }
 
   boolean hasShim() {
@@ -50,9 +61,8 @@ final class Machines implements AutoCloseable {
     process(node)
         .start(
             builder -> {
-              String file = nodes.cluster().file().toString();
               List<String> command = builder.command();
-              command.set(command.lastIndexOf(file), network.clusterFileOf(node).toString());
+              command.set(command.lastIndexOf(node.name()) - 1, topology.fileOf(node).toString());
               if (shim != null) {
                 shim.preload(node, builder);
               }
@@ -85,14 +95,25 @@ final class Machines implements AutoCloseable {
   /** Kills a node, and deletes its memory-backed files. */
   void forget(NodeSpec node) throws IOException {
     kill(node);
-    for (GroupSpec group : nodes.cluster().groupsOn(node)) {
+    for (GroupSpec group : nodes.cluster().groups()) {
       Path raft = GroupsConfig.replicaFolder(node.data(), group.number()).resolve("raft");
       new Mark(JraftReplication.defaultMarks(), raft).erase();
     }
   }
 
   LocalNode process(NodeSpec node) {
-    return nodes.node(node.name());
+    return nodes.cluster().nodes().contains(node)
+        ? nodes.node(node.name())
+        : spares.computeIfAbsent(node, this::enrol);
+  }
+
+  /** Ends a spare that holds no replica any more, and takes it out of the cluster file. */
+  void retire(NodeSpec spare) throws IOException {
+    stop(spare);
+    forget(spare);
+    spares.remove(spare);
+    topology.drop(spare);
+    PathUtils.deleteDirectory(spare.data());
   }
 
   /** Reports each node that has ended by itself, and starts it as a supervisor would. */
@@ -107,10 +128,17 @@ final class Machines implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    for (NodeSpec node : nodes.cluster().nodes()) {
+    for (NodeSpec node : topology.nodes()) {
       forget(node);
     }
     network.close();
+    Runtime.getRuntime().removeShutdownHook(onExit);
+  }
+
+  private LocalNode enrol(NodeSpec spare) {
+    LocalCluster withSpare = LocalCluster.of(topology.fileOf(spare));
+    withSpare.createSecrets();
+    return withSpare.node(spare.name());
   }
 
   private synchronized LocalNode release(NodeSpec node) {

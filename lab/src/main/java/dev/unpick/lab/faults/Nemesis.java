@@ -1,6 +1,7 @@
 package dev.unpick.lab.faults;
 
 import dev.unpick.lab.bench.Figures;
+import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Span;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
@@ -16,21 +17,30 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
  * Draws faults and aims them. Apart from the weather, a group has one fault at a time, and the next
- * only once it is whole again. So the promises always apply.
+ * only once it is whole again. A group of five may have two, each at one replica. So the promises
+ * always apply.
  */
 final class Nemesis {
   private static final Duration AIMING = Duration.ofSeconds(1);
   private static final Duration WEATHER_PAUSE = Duration.ofSeconds(4);
+
+  /** A group that is not free by then has hung, which its own fault reports. */
+  private static final Duration CLAIM_PATIENCE = Duration.ofMinutes(10);
+
   private static final int GROUPS_PER_LANE = 12;
   private static final int BUSIEST = 3;
 
@@ -43,33 +53,57 @@ final class Nemesis {
   private final Board board;
   private final Logbook logbook;
   private final Span span;
+  private final List<Fault> faults;
+  private final Runnable onServiceAdded;
+
+  /** A node that has yet to restart for a new service takes up no new placement. */
+  private final ReadWriteLock layout = new ReentrantReadWriteLock();
+
+  private volatile List<GroupSpec> targets;
   private final Set<GroupSpec> claimed = new HashSet<>();
   private final Map<String, Long> byKind = new ConcurrentSkipListMap<>();
   private final Map<String, Long> byStage = new ConcurrentSkipListMap<>();
 
   Nemesis(
-      Cluster cluster, Machines machines, Health health, Board board, Logbook logbook, Span span) {
+      Cluster cluster,
+      Machines machines,
+      Health health,
+      Board board,
+      Logbook logbook,
+      Span span,
+      List<Fault> faults,
+      Runnable onServiceAdded) {
     this.cluster = cluster;
     this.machines = machines;
     this.health = health;
     this.board = board;
     this.logbook = logbook;
     this.span = span;
+    this.faults = faults;
+    this.onServiceAdded = onServiceAdded;
+    this.targets = machines.topology().groups();
   }
 
-  void start(Loops loops, List<Fault> faults, SplittableRandom random) {
+  void start(Loops loops, SplittableRandom random) {
     boolean groupsShareNodes = cluster.nodes().size() < cluster.groups().size();
     int lanes = groupsShareNodes ? 1 : 1 + Math.ceilDiv(cluster.groups().size(), GROUPS_PER_LANE);
-    List<Fault> blows = weighted(faults, fault -> fault.reach != Fault.Reach.WEATHER);
+    List<Fault> blows = weighted(fault -> fault.reach != Fault.Reach.WEATHER);
     for (int lane = 0; lane < lanes && !blows.isEmpty(); lane++) {
       SplittableRandom own = random.split();
       loops.start(Duration.ofMillis(200), () -> strike(Loops.pick(blows, own), own));
     }
-    List<Fault> weather = weighted(faults, fault -> fault.reach == Fault.Reach.WEATHER);
+    if (faults.contains(Fault.ADD_SERVICE)) {
+      SplittableRandom own = random.split();
+      loops.once(() -> addService(lanes, own));
+    }
+    List<Fault> weather = weighted(fault -> fault.reach == Fault.Reach.WEATHER);
     if (!weather.isEmpty()) {
       loops.start(
           WEATHER_PAUSE,
-          () -> run(Loops.pick(weather, random), Loops.pick(cluster.groups(), random), random));
+          () -> {
+            GroupSpec group = Loops.pick(targets, random);
+            run(Loops.pick(weather, random), group, victim(group, random), random);
+          });
     }
   }
 
@@ -80,40 +114,125 @@ final class Nemesis {
         .put("faults_by_stage", byStage);
   }
 
-  private void strike(Fault fault, RandomGenerator random) throws IOException {
+  private void strike(Fault fault, SplittableRandom random) throws IOException {
     Stage wanted = Loops.pick(List.of(Stage.values()), random);
     Loops.await(() -> wanted == Stage.QUIET || board.anyIn(wanted).isPresent(), AIMING);
     GroupSpec group = aim(board.anyIn(wanted).or(() -> board.open().stream().findFirst()), random);
-    List<GroupSpec> hit = cluster.groupsOn(group.replicas().getFirst());
-    if (!claim(hit)) {
+    boolean moves = fault.reach == Fault.Reach.PLACEMENT;
+    if (moves && !layout.readLock().tryLock()) {
       return;
     }
+    try {
+      if (claim(beside(group))) {
+        strikeClaimed(fault, group, random);
+      }
+    } finally {
+      if (moves) {
+        layout.readLock().unlock();
+      }
+    }
+  }
+
+  private void strikeClaimed(Fault fault, GroupSpec group, SplittableRandom random)
+      throws IOException {
+    List<GroupSpec> hit = beside(group);
     if (fault.reach == Fault.Reach.MAJORITY) {
       health.beginOutage(hit);
     }
-    run(fault, group, random);
+    NodeSpec victim = victim(group, random);
+    var second = new Loops();
+    if (fault.reach == Fault.Reach.REPLICA && group.replicas().size() > 3 && random.nextBoolean()) {
+      SplittableRandom own = random.split();
+      Fault other = Loops.pick(weighted(one -> one.reach == Fault.Reach.REPLICA), own);
+      List<NodeSpec> rest = group.replicas().stream().filter(node -> !node.equals(victim)).toList();
+      second.once(() -> run(other, group, Loops.pick(rest, own), own));
+    }
+    run(fault, group, victim, random);
+    second.stop();
     // A group that hangs stays claimed, so that its state is left for inspection.
-    if (health.awaitWhole(hit)) {
+    if (health.awaitWhole(hit.stream().filter(targets::contains).toList())) {
       logbook.note("Recovered from " + fault + " in " + group.name());
       health.endOutage(hit);
       release(hit);
     }
   }
 
-  private void run(Fault fault, GroupSpec group, RandomGenerator random) throws IOException {
-    NodeSpec victim =
-        random.nextInt(5) > 0 ? health.leaderOf(group) : Loops.pick(group.replicas(), random);
+  /**
+   * Early in the run, with a repair under way, lists the new service and restarts every node. Other
+   * faults go on meanwhile.
+   */
+  private void addService(int lanes, SplittableRandom random) throws IOException {
+    LoadGenerator.parkUntil(span.fromMicros() + random.nextLong(1 + span.micros() / 3));
+    layout.writeLock().lock();
+    try {
+      List<List<GroupSpec>> units = targets.stream().map(this::beside).distinct().toList();
+      var waiting = new ConcurrentLinkedQueue<>(units);
+      // Nodes that hold every group would be hit by another fault with the new group half begun.
+      boolean together = units.size() == 1;
+      if (together && !Loops.await(() -> claim(units.getFirst()), CLAIM_PATIENCE)) {
+        return;
+      }
+      Stage wanted = random.nextBoolean() ? Stage.DRAFTING : Stage.PUBLISHING;
+      Loops.await(() -> board.anyIn(wanted).isPresent(), AIMING.multipliedBy(5));
+      count(Fault.ADD_SERVICE, Fault.ADD_SERVICE + " " + Latecomer.NAME);
+      machines.topology().addLatecomer();
+      cluster.groups().getLast().replicas().stream()
+          .filter(_ -> !together)
+          .forEach(machines::start);
+      var restarts = new Loops();
+      for (int lane = 0; lane < lanes; lane++) {
+        SplittableRandom own = random.split();
+        restarts.once(() -> restartEach(waiting, together, own));
+      }
+      restarts.stop();
+      if (health.awaitWhole(List.of(cluster.groups().getLast()))) {
+        logbook.note("Every node knows " + Latecomer.NAME);
+        targets = cluster.groups();
+        onServiceAdded.run();
+      }
+    } finally {
+      layout.writeLock().unlock();
+    }
+  }
+
+  private void restartEach(
+      Queue<List<GroupSpec>> waiting, boolean isClaimed, SplittableRandom random)
+      throws IOException {
+    for (var next = waiting.poll(); next != null; next = waiting.poll()) {
+      List<GroupSpec> unit = next;
+      if (isClaimed || Loops.await(() -> claim(unit), CLAIM_PATIENCE)) {
+        strikeClaimed(Fault.ROLLING_RESTART, unit.getFirst(), random);
+      }
+    }
+  }
+
+  /** The groups that share its nodes, itself included. */
+  private List<GroupSpec> beside(GroupSpec group) {
+    return cluster.groupsOn(group.replicas().getFirst());
+  }
+
+  private NodeSpec victim(GroupSpec group, RandomGenerator random) {
+    return random.nextInt(5) > 0 ? health.leaderOf(group) : Loops.pick(group.replicas(), random);
+  }
+
+  private void run(Fault fault, GroupSpec group, NodeSpec victim, RandomGenerator random)
+      throws IOException {
     Duration length = length(fault, random);
+    count(
+        fault,
+        "%s at %s of %s for %s ms"
+            .formatted(fault, victim.name(), group.name(), length.toMillis()));
+    fault.course.run(new Strike(machines, health, logbook, random, group, victim, length));
+  }
+
+  private void count(Fault fault, String description) {
     var stages = new TreeSet<>(board.open().stream().map(Stage::of).toList());
     if (stages.isEmpty()) {
       stages.add(Stage.QUIET);
     }
-    logbook.note(
-        "FAULT %s at %s of %s for %s ms, while %s"
-            .formatted(fault, victim.name(), group.name(), length.toMillis(), stages));
+    logbook.note("FAULT " + description + ", while " + stages);
     byKind.merge(fault.toString(), 1L, Long::sum);
     stages.forEach(stage -> byStage.merge(stage.toString(), 1L, Long::sum));
-    fault.course.run(new Strike(machines, health, logbook, random, group, victim, length));
   }
 
   /** The coordinator, any group, or one with the most of a repair's actions or compensations. */
@@ -122,12 +241,13 @@ final class Nemesis {
     if (dice == 0) {
       return cluster.groups().get(Catalog.COORDINATOR);
     } else if (dice == 1 || repair.isEmpty() || repair.get().partitions().isEmpty()) {
-      return Loops.pick(cluster.groups(), random);
+      return Loops.pick(targets, random);
     }
     ToLongFunction<Tally> work =
         Stage.of(repair.get()) == Stage.COMPENSATING ? Tally::outsideCount : Tally::actionCount;
     List<RepairView.Share> busiest =
         repair.get().partitions().stream()
+            .filter(share -> share.partition() < targets.size())
             .sorted(Comparator.comparingLong(share -> -work.applyAsLong(share.tally())))
             .limit(Math.max(BUSIEST, cluster.groups().size() / 3))
             .toList();
@@ -153,7 +273,7 @@ final class Nemesis {
     groups.forEach(claimed::remove);
   }
 
-  private List<Fault> weighted(List<Fault> faults, Predicate<Fault> wanted) {
+  private List<Fault> weighted(Predicate<Fault> wanted) {
     return faults.stream()
         .filter(wanted)
         .filter(fault -> machines.hasShim() || !fault.needsShim())

@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Register} in each partition, written without pause and read through every replica. */
 final class Probes {
@@ -53,12 +55,15 @@ final class Probes {
             .toList();
   }
 
-  /** Stalls can be judged only by a run that knows its own outages. */
-  void start(Loops loops, boolean judgesStalls) {
+  /** Stalls can be judged only by a run that knows its own outages and moves. */
+  void start(Loops loops, Predicate<GroupSpec> wanted, @Nullable Topology topology) {
     Duration pause = PAUSE_PER_PARTITION.multipliedBy(probes.size());
     for (Probe probe : probes) {
-      loops.start(pause, () -> write(probe, loops, judgesStalls));
-      probe.group().replicas().forEach(node -> loops.start(pause, () -> read(probe, node)));
+      if (wanted.test(probe.group())) {
+        loops.start(pause, () -> write(probe, loops, topology));
+        // A node that has lost its replica to a move is still asked.
+        probe.group().replicas().forEach(node -> loops.start(pause, () -> read(probe, node)));
+      }
     }
   }
 
@@ -69,14 +74,15 @@ final class Probes {
   }
 
   /** Tries the replicas in turn under one key, until one acknowledges. */
-  private void write(Probe probe, Loops loops, boolean judgesStalls) {
+  private void write(Probe probe, Loops loops, @Nullable Topology topology) {
     long value = probe.register().beginWrite();
     ObjectNode body = probe.request().put("idempotencyKey", probe.key() + "." + value);
     body.putObject("fields").put(probe.field().name(), Long.toString(value));
-    List<NodeSpec> replicas = probe.group().replicas();
     long start = Span.nowMicros();
     boolean stalled = false;
     for (long turn = value; !loops.isStopping(); turn++) {
+      List<NodeSpec> replicas =
+          topology == null ? probe.group().replicas() : topology.replicasOf(probe.group());
       NodeSpec node = replicas.get((int) (turn % replicas.size()));
       NodeApi.Answer answer = api.post(node, value == 1 ? "/v1/insert" : "/v1/set", token, body);
       Span owed = Span.since(Math.max(start, health.availableSinceMicros(probe.group())));
@@ -87,7 +93,7 @@ final class Probes {
       } else if (answer.isFinalRefusal()) {
         logbook.violation(
             Violation.WRONG_REFUSALS, node.name() + " gave " + answer + " to " + body);
-      } else if (judgesStalls && !stalled && owed.seconds() > STALL_LIMIT.toSeconds()) {
+      } else if (topology != null && !stalled && owed.seconds() > STALL_LIMIT.toSeconds()) {
         stalled = true;
         logbook.violation(Violation.STALLED_WRITES, probe.group().name() + " gave " + answer);
       }

@@ -27,7 +27,6 @@ record Strike(
   /** Long enough for an election, and for writes to be acknowledged after it. */
   private static final Duration ELECTION = Duration.ofSeconds(3);
 
-  private static final Duration START_PATIENCE = Duration.ofMinutes(1);
   private static final Wire.Quality TERRIBLE = new Wire.Quality(Duration.ofMillis(50), 30);
   private static final int REFILL_MILLIS = 1500;
   private static final List<Duration> JUMPS =
@@ -49,6 +48,23 @@ record Strike(
   void restart() {
     machines.stop(victim);
     machines.start(victim);
+  }
+
+  /** One replica after another, each once the group is whole again. */
+  void restartInTurn() {
+    List<GroupSpec> hit =
+        machines.topology().groups().stream()
+            .filter(one -> one.replicas().contains(victim))
+            .toList();
+    for (NodeSpec node : group.replicas()) {
+      machines.stop(node);
+      machines.start(node);
+      // A group that is being added cannot begin until the last of its nodes knows of it.
+      if (!health.awaitWhole(
+          hit.stream().filter(one -> one.equals(group) || !Topology.isLate(one)).toList())) {
+        return;
+      }
+    }
   }
 
   void cutPower() throws IOException {
@@ -94,22 +110,26 @@ record Strike(
   }
 
   /**
-   * The worst moment for an old disk. Writes reach only the victim and one other replica. The
-   * victim then forgets them, and wakes to find only the replica that never had them. If those two
+   * The worst moment for an old disk. Writes reach only a bare majority, with the victim in it. The
+   * victim then forgets them, and wakes to find only the replicas that never had them. If those
    * elect a leader, the writes are lost.
    */
   void rollBack() throws IOException {
-    NodeSpec behind = others().getFirst();
-    NodeSpec keeper = others().getLast();
+    int half = others().size() / 2;
+    List<NodeSpec> behind = others().subList(0, half);
+    List<NodeSpec> keepers = others().subList(half, others().size());
     machines.kill(victim);
     Path old = Disks.copy(victim.data());
     machines.start(victim);
     health.awaitWhole(List.of(group));
-    List<Wire> toBehind = wiresBetween(behind, List.of(victim, keeper));
+    List<Wire> toBehind =
+        Stream.concat(Stream.of(victim), keepers.stream())
+            .flatMap(node -> wiresBetween(node, behind).stream())
+            .toList();
     toBehind.forEach(wire -> wire.setCut(true));
     Loops.sleep(ELECTION);
-    machines.kill(keeper);
-    machines.kill(behind);
+    keepers.forEach(machines::kill);
+    behind.forEach(machines::kill);
     if (random.nextBoolean()) {
       machines.kill(victim);
     } else {
@@ -117,11 +137,12 @@ record Strike(
     }
     Disks.restore(victim.data(), old);
     toBehind.forEach(wire -> wire.setCut(false));
-    machines.start(behind);
+    behind.forEach(machines::start);
     machines.start(victim);
-    Loops.await(() -> health.answers(victim) && health.answers(behind), START_PATIENCE);
+    behind.forEach(health::awaitAnswer);
+    health.awaitAnswer(victim);
     Loops.sleep(ELECTION);
-    machines.start(keeper);
+    keepers.forEach(machines::start);
   }
 
   /**
@@ -188,7 +209,7 @@ record Strike(
     machines.kill(victim);
     PathUtils.deleteDirectory(victim.data());
     machines.start(victim);
-    Loops.await(() -> health.answers(victim), START_PATIENCE);
+    health.awaitAnswer(victim);
     Loops.sleep(Duration.ofMillis(random.nextInt(REFILL_MILLIS)));
   }
 
@@ -205,7 +226,7 @@ record Strike(
     wires.forEach(wire -> wire.setCut(false));
   }
 
-  private List<NodeSpec> others() {
+  List<NodeSpec> others() {
     return group.replicas().stream().filter(node -> !node.equals(victim)).toList();
   }
 

@@ -96,7 +96,8 @@ final class EarlierRepairs {
     var judge = new Judge(world, rulings, presence, false);
     var audit = new Audit(world, rulings, presence, findings);
     Predicate<Revised> published =
-        entry -> !entry.revisions().isEmpty() && entry.revisions().getLast().repair() == repair.id();
+        entry ->
+            !entry.revisions().isEmpty() && entry.revisions().getLast().repair() == repair.id();
     new Replay(world, calls, judge, audit, published, _ -> {})
         .run(
             IntStream.range(0, stores.size())

@@ -1,8 +1,7 @@
 package dev.unpick.lab.oracle;
 
-import dev.unpick.model.Position;
-import java.util.Map;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Run;
@@ -10,6 +9,7 @@ import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;

@@ -1,7 +1,5 @@
 package dev.unpick.lab.oracle;
 
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Action;
@@ -13,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The serial order: merges the partitions' records with the calls that the replay creates. */
 final class Replay {
@@ -39,7 +39,13 @@ final class Replay {
   private final Consumer<Oracle.Effect> effects;
   private final PriorityQueue<Head> heads = new PriorityQueue<>();
 
-  Replay(World world, Calls calls, Judge judge, Audit audit, Predicate<Revised> audited, Consumer<Oracle.Effect> effects) {
+  Replay(
+      World world,
+      Calls calls,
+      Judge judge,
+      Audit audit,
+      Predicate<Revised> audited,
+      Consumer<Oracle.Effect> effects) {
     this.world = world;
     this.calls = calls;
     this.judge = judge;

@@ -1,14 +1,10 @@
 package dev.unpick.lab.standin;
 
-import dev.unpick.model.Position;
-import dev.unpick.lab.standin.OutsideHistory.State;
 import dev.unpick.lab.standin.OutsideHistory.Course;
-import java.util.Optional;
-import java.util.Comparator;
-import java.util.function.Predicate;
-import java.util.function.BinaryOperator;
+import dev.unpick.lab.standin.OutsideHistory.State;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
@@ -16,12 +12,16 @@ import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Mail;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,8 @@
 package dev.unpick.lab.standin;
 
-import dev.unpick.lab.oracle.Oracle;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt.Verb;
@@ -14,8 +13,8 @@ import dev.unpick.sdk.Mail;
 import dev.unpick.sdk.Service;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Each way to go wrong is planted once, to show that the check notices. */
@@ -132,7 +131,12 @@ class EffectCheckTest {
     assertThat(errors(history, first, corrected(1, "12", "9"), corrected(2, "9", "10")))
         .containsExactly(0L, 0L, 0L);
     assertThat(
-            errors(history, first, corrected(1, "12", "9"), corrected(2, "9", "11"), corrected(3, "11", "10")))
+            errors(
+                history,
+                first,
+                corrected(1, "12", "9"),
+                corrected(2, "9", "11"),
+                corrected(3, "11", "10")))
         .element(2)
         .isNotEqualTo(0L);
   }
@@ -142,13 +146,19 @@ class EffectCheckTest {
     assertThat(errors(sent("mail", 0, "12"), corrected(1, "12", null), sent("mail", 2, "10")))
         .isNotEqualTo(List.of(0L, 0L, 0L));
     assertThat(
-            errors(history("label", "10", "10"), sent("label", 0, "10"), got(Verb.VOID, "label", 1, "10", 0), sent("label", 2, "10")))
+            errors(
+                history("label", "10", "10"),
+                sent("label", 0, "10"),
+                got(Verb.VOID, "label", 1, "10", 0),
+                sent("label", 2, "10")))
         .containsExactly(0L, 0L, 1L);
   }
 
   @Test
   void aWrongSendIsNotMadeGoodByAVoid() {
-    assertThat(errors(sent("label", 0, "7"), got(Verb.VOID, "label", 1, "7", 0), sent("label", 2, "10")))
+    assertThat(
+            errors(
+                sent("label", 0, "7"), got(Verb.VOID, "label", 1, "7", 0), sent("label", 2, "10")))
         .containsExactly(0L, 0L, 1L);
   }
 

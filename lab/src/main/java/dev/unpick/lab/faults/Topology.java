@@ -1,0 +1,148 @@
+package dev.unpick.lab.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What the cluster file says at present. Each site gets its own copy, in which the other sites'
+ * peer ports are proxies. Every change is taken back before the run ends, so the stores are then
+ * where the testbed expects them.
+ */
+final class Topology {
+  private final Cluster cluster;
+  private final Network network;
+  private final List<GroupSpec> placed;
+  private final List<NodeSpec> spares = new ArrayList<>();
+  private int sparesMade;
+  private int nextPort;
+  private volatile boolean listsLatecomer;
+
+  Topology(Cluster cluster, Network network) throws IOException {
+    this.cluster = cluster;
+    this.network = network;
+    placed = new ArrayList<>(cluster.groups());
+    nextPort = 1 + cluster.nodes().stream().mapToInt(NodeSpec::peerPort).max().orElseThrow();
+    writeFiles();
+  }
+
+  static boolean isLate(GroupSpec group) {
+    return group.name().startsWith(Latecomer.NAME + "/");
+  }
+
+  Path fileOf(NodeSpec node) {
+    return fileOf(Network.site(node));
+  }
+
+  /** The groups that the file lists, each on its present nodes. */
+  synchronized List<GroupSpec> groups() {
+    return placed.stream().filter(group -> listsLatecomer || !isLate(group)).toList();
+  }
+
+  synchronized List<NodeSpec> nodes() {
+    Stream<NodeSpec> regular =
+        cluster.nodes().stream()
+            .filter(
+                node ->
+                    listsLatecomer || !cluster.groupsOn(node).stream().allMatch(Topology::isLate));
+    return Stream.concat(regular, spares.stream()).toList();
+  }
+
+  synchronized List<NodeSpec> replicasOf(GroupSpec group) {
+    return placed.get(group.number()).replicas();
+  }
+
+  boolean listsLatecomer() {
+    return listsLatecomer;
+  }
+
+  synchronized void addLatecomer() throws IOException {
+    listsLatecomer = true;
+    writeFiles();
+  }
+
+  /** A node like another, with a new name. It enters the file when a group is placed on it. */
+  synchronized NodeSpec newSpare(NodeSpec like) {
+    String name = "spare" + ++sparesMade;
+    Path data = like.data().resolveSibling(name);
+    return new NodeSpec(
+        name, like.host(), like.listen(), freePort(), freePort(), data, like.memoryMegabytes());
+  }
+
+  synchronized void place(List<GroupSpec> groups) throws IOException {
+    for (GroupSpec group : groups) {
+      placed.set(group.number(), group);
+      group.replicas().stream()
+          .filter(node -> !cluster.nodes().contains(node) && !spares.contains(node))
+          .forEach(spares::add);
+    }
+    writeFiles();
+  }
+
+  synchronized void drop(NodeSpec spare) throws IOException {
+    spares.remove(spare);
+    writeFiles();
+  }
+
+  private Path fileOf(String site) {
+    return cluster.file().resolveSibling("cluster-" + site + ".yaml");
+  }
+
+  private void writeFiles() throws IOException {
+    for (String site : nodes().stream().map(Network::site).distinct().toList()) {
+      writeFile(site);
+    }
+  }
+
+  private void writeFile(String site) throws IOException {
+    var yaml = new YAMLMapper();
+    var file = (ObjectNode) yaml.readTree(cluster.file().toFile());
+    ArrayNode nodes = file.putArray("nodes");
+    for (NodeSpec node : nodes()) {
+      nodes
+          .addObject()
+          .put("name", node.name())
+          .put("port", node.port())
+          .put("peerPort", network.portOf(node, site))
+          .put("memory", node.memoryMegabytes() + "m")
+          .put("data", node.data().toString());
+    }
+    var services = (ArrayNode) file.required("services");
+    services.removeIf(one -> !listsLatecomer && one.path("name").asText().equals(Latecomer.NAME));
+    Iterator<GroupSpec> groups = placed.iterator();
+    file.putObject("coordinator").putPOJO("placement", groups.next().nodeNames());
+    for (JsonNode service : services) {
+      ArrayNode placement = ((ObjectNode) service).putArray("placement");
+      for (int shard = 0; shard < service.required("partitions").asInt(); shard++) {
+        placement.addPOJO(groups.next().nodeNames());
+      }
+    }
+    Path draft = fileOf("draft");
+    yaml.writeValue(draft.toFile(), file);
+    Files.move(draft, fileOf(site), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private int freePort() {
+    while (true) {
+      try (var socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException _) {
+        // It is taken.
+      }
+    }
+  }
+}
