@@ -189,18 +189,21 @@ final class FaultRun implements AutoCloseable {
         Schedule.all(
             new Everyday(workload.firm(), "live").live(options.rate, now),
             workload.onDamage(options.rate, now).onDamage(),
-            estimates(now));
+            estimates(witness, now));
     return new LoadGenerator(witness, acknowledgements).start(schedule, now, threads());
   }
 
-  /** The new service's traffic begins as soon as the file lists it, before most nodes know it. */
-  private Schedule estimates(long startMicros) {
+  /**
+   * The new service's traffic begins as soon as the file lists it, before most nodes know it. A
+   * third comes from an agent that was revoked before.
+   */
+  private Schedule estimates(Witness witness, long startMicros) {
     Schedule all =
         Series.atRate(options.seed, Math.min(options.rate / 10.0, MOST_ESTIMATES), startMicros)
             .each(
                 (item, random) ->
                     Task.invoke(
-                        Firm.agent(random),
+                        item % 3 == 0 ? witness.lastBlocked() : Firm.agent(random),
                         Latecomer.ESTIMATE,
                         new Latecomer.Estimate("enquiry-" + item, "zone-" + random.nextInt(4))));
     return (from, to, sink) -> {

@@ -79,11 +79,8 @@ final class Health {
             "/v1/admin/groups/" + group.number() + "/move",
             token,
             Json.MAPPER.createObjectNode().put("reason", "A fault run"));
-    Set<String> wanted = Set.copyOf(group.nodeNames());
     boolean moved =
-        answer.isOk()
-            && replicas(answer)
-                .anyMatch(one -> leads(one) && Set.copyOf(one.members()).equals(wanted));
+        answer.isOk() && replicas(answer).anyMatch(one -> leads(one) && hasMembers(one, group));
     if (!moved) {
       logbook.note("Not moved yet: " + group.name() + " " + answer.body().path("message"));
       Loops.sleep(MOVE_PAUSE);
@@ -109,7 +106,12 @@ final class Health {
     List<ReplicaStatus> replicas = statuses(group);
     return replicas.size() == group.replicas().size()
         && replicas.stream().allMatch(replica -> replica.healthy() && replica.leader() != null)
+        && replicas.stream().allMatch(replica -> hasMembers(replica, group))
         && replicas.stream().anyMatch(Health::leads);
+  }
+
+  private static boolean hasMembers(ReplicaStatus replica, GroupSpec group) {
+    return Set.copyOf(replica.members()).equals(Set.copyOf(group.nodeNames()));
   }
 
   private List<ReplicaStatus> statuses(GroupSpec group) {

@@ -2,6 +2,7 @@ package dev.unpick.lab.faults;
 
 import dev.unpick.lab.load.Gateway;
 import dev.unpick.lab.load.Task;
+import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -26,6 +27,7 @@ final class Witness implements Gateway {
   private final Logbook logbook;
   private final Set<String> blocked = ConcurrentHashMap.newKeySet();
   private final Map<String, Problem> refusedKeys = new ConcurrentHashMap<>();
+  private volatile String lastBlocked = Firm.PRICING_AGENT;
 
   Witness(Gateway gateway, Logbook logbook) {
     this.gateway = gateway;
@@ -35,6 +37,12 @@ final class Witness implements Gateway {
   /** Every partition has confirmed that it refuses these, and they are never reinstated. */
   void noteBlocked(List<String> principals) {
     blocked.addAll(principals);
+    lastBlocked = principals.getFirst();
+  }
+
+  /** The pricing agent, until another has been blocked for good. */
+  String lastBlocked() {
+    return lastBlocked;
   }
 
   @Override
