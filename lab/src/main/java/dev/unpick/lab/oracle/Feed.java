@@ -69,7 +69,14 @@ final class Feed implements Replay.Source {
     return page.get(index++);
   }
 
+  /** A store takes one reader at a time, and several replays may share it. */
   private List<Revised> readPage() {
+    synchronized (store) {
+      return mergePage();
+    }
+  }
+
+  private List<Revised> mergePage() {
     List<Action> actions = new Archive(store).actions(lastClock, PAGE);
     var merged = new ArrayList<Revised>(actions.size());
     for (Action action : actions) {
