@@ -521,6 +521,8 @@ paths:
       operationId: node
       summary: This node and its replicas
       x-roles: [operator, auditor]
+      parameters:
+        - {name: hears, in: query, description: Also list the nodes that it has just heard from, schema: {type: boolean}}
       responses:
         "200":
           description: OK
@@ -567,6 +569,32 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/audit:
+    get:
+      operationId: audit
+      summary: Tokens made, and orders to move or resume replicas, newest first
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/before"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/audit/tokens:
+    post:
+      operationId: noteToken
+      summary: Record that a token was made with the cluster's keys
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NoteToken"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditEntry"}}}
         default: {$ref: "#/components/responses/Refused"}
   /mcp:
     post:
@@ -795,5 +823,8 @@ components:
     Replicas: {x-record: dev.unpick.node.http.AdminRoutes$Replicas}
     Move: {x-record: dev.unpick.client.wire.Orders$Move}
     Resume: {x-record: dev.unpick.client.wire.Orders$Resume}
+    NoteToken: {x-record: dev.unpick.client.wire.Orders$NoteToken}
+    Audit: {x-record: dev.unpick.client.wire.Orders$Audit}
+    AuditEntry: {x-record: dev.unpick.model.api.AuditEntry}
     Probe: {x-record: dev.unpick.client.wire.Topology$Probe}
     Problem: {x-record: dev.unpick.client.wire.ProblemDetails}

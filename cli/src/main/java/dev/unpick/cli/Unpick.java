@@ -2,6 +2,7 @@ package dev.unpick.cli;
 
 import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.cli.access.Times;
+import dev.unpick.cli.cluster.AuditCommand;
 import dev.unpick.cli.cluster.DownCommand;
 import dev.unpick.cli.cluster.NodeCommand;
 import dev.unpick.cli.cluster.ReplicaCommand;
@@ -65,6 +66,7 @@ import picocli.CommandLine.TypeConversionException;
       RestartCommand.class,
       ReplicaCommand.class,
       TokenCommand.class,
+      AuditCommand.class,
       SecretsCommand.class,
       LabCommand.class
     })

@@ -2,6 +2,7 @@ package dev.unpick.client;
 
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,24 @@ public final class Operator {
             null,
             Orders.Listing.class)
         .thenApply(Orders.Listing::repairs);
+  }
+
+  /** Tokens made, and orders about replicas, with numbers below {@code before}, newest first. */
+  public CompletableFuture<List<AuditEntry>> audit(long before, int limit) {
+    return client
+        .call(
+            token,
+            "GET",
+            "/v1/audit?before=" + before + "&limit=" + limit,
+            null,
+            Orders.Audit.class)
+        .thenApply(Orders.Audit::entries);
+  }
+
+  /** Records that a token was made. The record holds its claims, and not the token. */
+  public CompletableFuture<AuditEntry> noteToken(String made, String reason) {
+    return client.call(
+        token, "POST", "/v1/audit/tokens", new Orders.NoteToken(made, reason), AuditEntry.class);
   }
 
   public CompletableFuture<ClusterStatus> status() {

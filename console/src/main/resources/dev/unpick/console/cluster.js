@@ -48,12 +48,12 @@ function groupTable(groups, down) {
 }
 
 function nodeTable({ nodes, groups }) {
-  const row = ({ name, url, up, traffic }) =>
+  const row = ({ name, url, up, slow, traffic }) =>
     h(
       "tr",
       {},
       h("td", { title: url }, name),
-      h("td", {}, badge(up ? "up" : "down")),
+      h("td", {}, badge(slow ? "slow" : up ? "up" : "down")),
       h("td.number", {}, count(groups.filter((group) => group.leader === name).length)),
       h("td.number", {}, traffic && count(traffic.writesPerSecond)),
       h("td.number", {}, traffic?.writesPerSecond > 0 && millis(traffic.p99Millis)),

@@ -15,6 +15,7 @@ import dev.unpick.core.query.Queries;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
@@ -65,7 +66,8 @@ final class Partition implements Machine, Outbox.Host {
               ticket,
               () -> Reply.refuse(Problem.REVOKED, order.author().principal() + " is revoked"));
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
-      case Control _ ->
+      case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(liaison::isBlocked));
+      case Control _, AuditCommand _ ->
           parts
               .post()
               .respond(

@@ -183,6 +183,7 @@ class ContractTest {
         "discard",
         call(operator, "reinstate", "", "{'principal':'rogue','reason':'r'}").path("id").asText(),
         "{'reason':'r'}");
+    call(operator, "noteToken", "", "{'token':'%s','reason':'r'}".formatted(rogue));
     call(operator, "move", "1", "{'reason':'r'}");
 
     // A healthy group must not be resumed, so that one is seen only as a refusal.

@@ -95,7 +95,7 @@ public final class StatusCommand extends ConnectedCommand {
     for (ClusterStatus.Node node : status.nodes()) {
       ClusterStatus.Traffic traffic = node.traffic();
       if (traffic == null) {
-        table.add(node.name(), node.url(), "DOWN");
+        table.add(node.name(), node.url(), node.up() ? "slow" : "DOWN");
       } else if (listed++ < HEALTHY_NODES_LISTED) {
         List<String> leads =
             status.groups().stream()
@@ -105,7 +105,7 @@ public final class StatusCommand extends ConnectedCommand {
         table.add(
             node.name(),
             node.url(),
-            "up",
+            node.slow() == null ? "up" : "slow",
             traffic.writesPerSecond(),
             Math.round(traffic.p99Millis()),
             Words.some(leads));

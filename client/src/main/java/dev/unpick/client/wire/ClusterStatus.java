@@ -6,8 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster's health, as gathered from all its nodes by one of them. */
 public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups) {
-  /** The traffic is null if the node is down. */
-  public record Node(String name, URI url, boolean up, @Nullable Traffic traffic) {}
+  /**
+   * One node.
+   *
+   * @param slow true if it is up, but gave its status late or not at all; otherwise null
+   * @param traffic null if it gave no status
+   */
+  public record Node(
+      String name, URI url, boolean up, @Nullable Boolean slow, @Nullable Traffic traffic) {}
 
   /** The clients' writes that a node answered in the last whole second. */
   public record Traffic(long writesPerSecond, double p50Millis, double p99Millis) {}

@@ -1,5 +1,6 @@
 package dev.unpick.client.wire;
 
+import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,5 +35,10 @@ public final class Orders {
   /** Resumes a group without replicas that are gone for good, and without what only they held. */
   public record Resume(List<String> gone, String reason) {}
 
+  /** Puts a token that was made with the cluster's keys on record. */
+  public record NoteToken(String token, String reason) {}
+
   public record Listing(List<RepairView> repairs) {}
+
+  public record Audit(List<AuditEntry> entries) {}
 }

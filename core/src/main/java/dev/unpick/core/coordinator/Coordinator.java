@@ -10,6 +10,7 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -39,6 +40,7 @@ public final class Coordinator implements Machine {
   private final Orders orders;
   private final Upkeep upkeep;
   private final Director director;
+  private final AuditTrail trail;
 
   /** By epoch. */
   private final Map<Long, Course> courses = new TreeMap<>();
@@ -50,6 +52,7 @@ public final class Coordinator implements Machine {
     this.catalog = catalog;
     staging = new Staging(store, term, settings.cacheEntries());
     docket = new Docket(staging);
+    trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
     orders =
         new Orders(
@@ -68,9 +71,12 @@ public final class Coordinator implements Machine {
     Reply reply;
     try {
       reply =
-          command instanceof Control control
-              ? execute(control, now)
-              : Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
+          switch (command) {
+            case Control control -> execute(control, now);
+            case AuditCommand audit -> trail.submit(audit, now);
+            case Command.Vouch vouch -> vouch.answer(docket.books().blocked::containsKey);
+            default -> Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
+          };
     } catch (Refusal e) {
       reply = e.refusal();
     }

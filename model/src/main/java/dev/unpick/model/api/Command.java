@@ -3,13 +3,15 @@ package dev.unpick.model.api;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.history.EditInput;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A request to one group. The node has checked the caller's rights and the receipts' signatures.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface Command permits Command.Write, Command.Get, Control, Query, OutboxCommand {
+public sealed interface Command
+    permits Command.Write, Command.Get, Command.Vouch, Control, AuditCommand, Query, OutboxCommand {
   /** Makes an action. Answered with {@link Reply.Done}. */
   sealed interface Write extends Command {
     Caller caller();
@@ -38,6 +40,15 @@ public sealed interface Command permits Command.Write, Command.Get, Control, Que
       implements Command {
     public Get(String table, String key, List<String> fields) {
       this(table, key, fields, null);
+    }
+  }
+
+  /** Asks any group whether a caller is in good standing. Answered with {@link Reply.Accepted}. */
+  record Vouch(Caller caller) implements Command {
+    public Reply answer(Predicate<String> isBlocked) {
+      return caller.isAmong(isBlocked)
+          ? Reply.refuse(Problem.REVOKED, caller.principal() + " is revoked")
+          : new Reply.Accepted();
     }
   }
 }

@@ -9,7 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** The answer to a {@link Command}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Reply
-    permits Reply.Done, Reply.Read, Reply.Refused, Reply.Repairs, Reply.Accepted, Query.Answer {
+    permits Reply.Done,
+        Reply.Read,
+        Reply.Refused,
+        Reply.Repairs,
+        Reply.Audit,
+        Reply.Accepted,
+        Query.Answer {
   /**
    * A saved action.
    *
@@ -25,6 +31,8 @@ public sealed interface Reply
   record Refused(Problem problem, String detail, @Nullable ActionId action) implements Reply {}
 
   record Repairs(List<RepairView> repairs) implements Reply {}
+
+  record Audit(List<AuditEntry> entries) implements Reply {}
 
   /** A command with nothing to tell has been saved. */
   record Accepted() implements Reply {}

@@ -45,6 +45,8 @@ public final class Tokens {
             .audience(cluster)
             .subject(identity.principal())
             .expirationTime(Date.from(identity.expires()))
+            // Only operators need it, and every byte of the others travels with each write.
+            .issueTime(identity.role() == Role.OPERATOR ? new Date() : null)
             .claim("role", identity.role().toString())
             .claim(
                 "scope",
@@ -79,6 +81,16 @@ public final class Tokens {
       throw refuse("expired at " + identity.expires());
     }
     return identity;
+  }
+
+  /** When a token that has been verified was made, or the distant past if it does not say. */
+  public Instant madeAt(String token) {
+    try {
+      Date made = SignedJWT.parse(token).getJWTClaimsSet().getIssueTime();
+      return made == null ? Instant.EPOCH : made.toInstant();
+    } catch (ParseException e) {
+      throw refuse("is malformed: " + e.getMessage());
+    }
   }
 
   private synchronized void remember(String token, Identity identity) {

@@ -2,7 +2,6 @@ package dev.unpick.node.http;
 
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Orders;
-import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.config.Cluster;
@@ -14,19 +13,20 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Changes to which nodes hold a group. Each answers with how the group's replicas then stand. */
 final class AdminRoutes {
-  private static final Logger LOG = LoggerFactory.getLogger(AdminRoutes.class);
+
+  private static final int MAX_NAMES_CHARS = 1024;
 
   private final Supplier<Cluster> cluster;
   private final Groups groups;
+  private final AuditRoutes audit;
 
   record Replicas(List<ReplicaStatus> replicas) {}
 
-  AdminRoutes(Supplier<Cluster> cluster, Groups groups) {
+  AdminRoutes(Supplier<Cluster> cluster, Groups groups, AuditRoutes audit) {
+    this.audit = audit;
     this.cluster = cluster;
     this.groups = groups;
   }
@@ -40,9 +40,9 @@ final class AdminRoutes {
   /** The cluster file says where to, so that it and the group cannot be left to disagree. */
   private Replicas move(Exchange exchange) {
     GroupSpec group = group(exchange);
-    Control.Author author = exchange.author(exchange.body(Orders.Move.class).reason());
+    String reason = exchange.body(Orders.Move.class).reason();
     List<String> nodes = group.nodeNames();
-    LOG.warn("{} moves {} to {}: {}", author.principal(), group.name(), nodes, author.reason());
+    audit.admit(exchange, reason, "move", group.name() + " to " + String.join(", ", nodes));
     await(groups.changeReplicas(group.number(), nodes));
     return survey(group);
   }
@@ -50,14 +50,11 @@ final class AdminRoutes {
   private Replicas resume(Exchange exchange) {
     GroupSpec group = group(exchange);
     Orders.Resume order = exchange.body(Orders.Resume.class);
-    Control.Author author = exchange.author(order.reason());
+
     order.gone().forEach(node -> Envelope.required("a node's name", node));
-    LOG.warn(
-        "{} resumes {} without {}: {}",
-        author.principal(),
-        group.name(),
-        order.gone(),
-        author.reason());
+    String gone = String.join(", ", order.gone());
+    Admission.checkLength("gone", gone.length(), MAX_NAMES_CHARS);
+    audit.admit(exchange, order.reason(), "resume", group.name() + " without " + gone);
     await(groups.resumeWithout(group.number(), Set.copyOf(order.gone())));
     return survey(group);
   }

@@ -29,6 +29,7 @@ public final class HttpApi implements AutoCloseable {
   private final HttpServerOptions options;
   private final Routes routes;
   private final DataRoutes data;
+  private final AuditRoutes audit;
 
   /** The cluster is asked for each time, since its file may be read again. */
   public HttpApi(
@@ -55,7 +56,9 @@ public final class HttpApi implements AutoCloseable {
     data.mount(routes);
     new DiscoveryRoutes(cluster, catalog, groups, credentials).mount(routes);
     new RepairRoutes(groups).mount(routes);
-    new AdminRoutes(cluster, groups).mount(routes);
+    audit = new AuditRoutes(catalog, groups, credentials);
+    audit.mount(routes);
+    new AdminRoutes(cluster, groups, audit).mount(routes);
     new StatusRoutes(
             self.name(),
             cluster,
@@ -129,6 +132,7 @@ public final class HttpApi implements AutoCloseable {
 
   @Override
   public void close() {
+    audit.close();
     vertx.close().await();
   }
 }

@@ -43,7 +43,7 @@ final class RepairRoutes {
     routes.get(
         "/v1/repairs/:id",
         Permission.INSPECT,
-        exchange -> one(new Control.Show(exchange.pathNumber("id"))));
+        exchange -> read(exchange, new Control.Show(exchange.pathNumber("id"))).getFirst());
     routes.get("/v1/repairs", Permission.INSPECT, this::list);
   }
 
@@ -111,15 +111,22 @@ final class RepairRoutes {
       throw new IllegalArgumentException("limit must be from 1 to " + MAX_LISTED);
     }
     return new Orders.Listing(
-        ask(new Control.ListRepairs(exchange.queryNumber("before", Long.MAX_VALUE), (int) limit)));
+        read(
+            exchange,
+            new Control.ListRepairs(exchange.queryNumber("before", Long.MAX_VALUE), (int) limit)));
   }
 
   private RepairView one(Control command) {
-    return ask(command).getFirst();
+    return repairsOrThrow(groups.execute(Catalog.COORDINATOR, List.of(command)).join().getFirst())
+        .getFirst();
   }
 
-  private List<RepairView> ask(Control command) {
-    Reply reply = groups.execute(Catalog.COORDINATOR, List.of(command)).join().getFirst();
+  private List<RepairView> read(Exchange exchange, Control question) {
+    return repairsOrThrow(
+        Vouched.ask(groups, Catalog.COORDINATOR, exchange.identity(), question).join());
+  }
+
+  private static List<RepairView> repairsOrThrow(Reply reply) {
     if (reply instanceof Reply.Refused refusal) {
       throw new RefusedException(refusal);
     }

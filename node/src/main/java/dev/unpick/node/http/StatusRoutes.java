@@ -10,26 +10,29 @@ import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
+import io.netty.channel.ConnectTimeoutException;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Health checks, metrics, and the status of this node and of the whole cluster. */
 final class StatusRoutes {
-  private static final long PEER_MILLIS = 1500;
 
   private final String self;
   private final Supplier<Cluster> cluster;
@@ -38,7 +41,12 @@ final class StatusRoutes {
   private final Metrics metrics;
   private final HttpClient peers;
 
-  record NodeStatus(String name, ClusterStatus.Traffic traffic, List<ReplicaStatus> replicas) {}
+  /** The nodes that it hears from are listed only if they were asked for. */
+  record NodeStatus(
+      String name,
+      ClusterStatus.Traffic traffic,
+      List<ReplicaStatus> replicas,
+      @Nullable List<String> hears) {}
 
   StatusRoutes(
       String self,
@@ -67,7 +75,10 @@ final class StatusRoutes {
                     groups.localStatus().stream()
                         .allMatch(it -> it.healthy() && it.leader() != null)));
     routes.router().get("/health/groups/:group").handler(this::standing);
-    routes.get("/v1/node", Permission.INSPECT, _ -> own());
+    routes.get(
+        "/v1/node",
+        Permission.INSPECT,
+        exchange -> own(exchange.query("hears").filter("true"::equals).isPresent()));
     routes.get("/v1/status", Permission.INSPECT, this::gather);
     routes.get("/metrics", Permission.INSPECT, this::scrape);
   }
@@ -108,27 +119,35 @@ final class StatusRoutes {
     return null;
   }
 
-  private NodeStatus own() {
-    return new NodeStatus(self, metrics.lastSecond(), groups.localStatus());
+  private NodeStatus own(boolean withPeers) {
+    return new NodeStatus(
+        self, metrics.lastSecond(), groups.localStatus(), withPeers ? groups.heardLately() : null);
   }
 
   private ClusterStatus gather(Exchange exchange) {
     Cluster layout = cluster.get();
-    List<CompletableFuture<Optional<NodeStatus>>> answers =
-        layout.nodes().stream().map(node -> ask(layout, node, exchange)).toList();
+    var answers = new LinkedHashMap<String, CompletableFuture<RollCall.Answer>>();
+    layout.nodes().forEach(node -> answers.put(node.name(), ask(layout, node, exchange)));
     var nodes = new ArrayList<ClusterStatus.Node>();
     var replicas = new ArrayList<ReplicaStatus>();
-    for (int i = 0; i < answers.size(); i++) {
-      NodeSpec node = layout.nodes().get(i);
-      Optional<NodeStatus> answer = answers.get(i).join();
-      nodes.add(
-          new ClusterStatus.Node(
-              node.name(),
-              layout.url(node),
-              answer.isPresent(),
-              answer.map(NodeStatus::traffic).orElse(null)));
-      answer.ifPresent(status -> replicas.addAll(status.replicas()));
-    }
+    var tooSlow = new HashSet<String>();
+    RollCall.take(answers, RollCall.PROMPT, RollCall.LIMIT)
+        .forEach(
+            (name, found) -> {
+              NodeStatus status = found.status();
+              nodes.add(
+                  new ClusterStatus.Node(
+                      name,
+                      layout.url(layout.nodeOrThrow(name)),
+                      found.up(),
+                      found.slow() ? true : null,
+                      status == null ? null : status.traffic()));
+              if (status != null) {
+                replicas.addAll(status.replicas());
+              } else if (found.up()) {
+                tooSlow.add(name);
+              }
+            });
     return new ClusterStatus(
         layout.name(),
         nodes,
@@ -137,18 +156,20 @@ final class StatusRoutes {
                 group ->
                     summarise(
                         group,
-                        replicas.stream().filter(it -> it.group() == group.number()).toList()))
+                        replicas.stream().filter(it -> it.group() == group.number()).toList(),
+                        tooSlow))
             .toList());
   }
 
   /** Asks with the caller's own token, so that a node needs no rights of its own here. */
-  private CompletableFuture<Optional<NodeStatus>> ask(
-      Cluster layout, NodeSpec node, Exchange exchange) {
+  private CompletableFuture<RollCall.Answer> ask(Cluster layout, NodeSpec node, Exchange exchange) {
     if (node.name().equals(self)) {
-      return CompletableFuture.completedFuture(Optional.of(own()));
+      return CompletableFuture.completedFuture(new RollCall.Told(own(true)));
     }
     var options =
-        new RequestOptions().setAbsoluteURI(layout.url(node) + "/v1/node").setTimeout(PEER_MILLIS);
+        new RequestOptions()
+            .setAbsoluteURI(layout.url(node) + "/v1/node?hears=true")
+            .setTimeout(RollCall.LIMIT.toMillis());
     for (String header : List.of("Authorization", "traceparent", "tracestate")) {
       exchange
           .request()
@@ -158,23 +179,32 @@ final class StatusRoutes {
     }
     return peers
         .request(options)
-        .compose(
-            request ->
-                request
-                    .send()
-                    .expecting(HttpResponseExpectation.SC_OK)
-                    .compose(HttpClientResponse::body))
-        .map(body -> Optional.of(Json.read(body.toString(), NodeStatus.class)))
-        .otherwise(Optional.empty())
+        .compose(request -> request.send().compose(StatusRoutes::read))
+        .otherwise(
+            failure ->
+                failure instanceof TimeoutException || failure instanceof ConnectTimeoutException
+                    ? RollCall.Untold.SILENT
+                    : RollCall.Untold.ABSENT)
         .toCompletionStage()
-        .toCompletableFuture()
-        .completeOnTimeout(Optional.empty(), PEER_MILLIS, TimeUnit.MILLISECONDS);
+        .toCompletableFuture();
   }
 
-  private static ClusterStatus.Group summarise(GroupSpec group, List<ReplicaStatus> reports) {
+  private static Future<RollCall.Answer> read(HttpClientResponse response) {
+    return response
+        .body()
+        .map(
+            body ->
+                response.statusCode() == 200
+                    ? new RollCall.Told(Json.read(body.toString(), NodeStatus.class))
+                    : RollCall.Untold.REFUSED);
+  }
+
+  private static ClusterStatus.Group summarise(
+      GroupSpec group, List<ReplicaStatus> reports, Set<String> tooSlow) {
+    // A leader that is too slow to speak for itself is known by those who follow it.
     Optional<ReplicaStatus> leader =
         reports.stream()
-            .filter(it -> it.state() == ReplicaStatus.State.LEADER)
+            .filter(it -> it.state() == ReplicaStatus.State.LEADER || tooSlow.contains(it.leader()))
             .max(Comparator.comparingLong(ReplicaStatus::term));
     List<String> members =
         leader
@@ -186,7 +216,11 @@ final class StatusRoutes {
       ReplicaStatus report =
           reports.stream().filter(it -> it.node().equals(member)).findFirst().orElse(null);
       if (report == null) {
-        troubles.add(member + ": unreachable");
+        troubles.add(
+            member
+                + (tooSlow.contains(member)
+                    ? ": running, but too slow to give its state"
+                    : ": unreachable"));
       } else if (!report.healthy() || report.problem() != null) {
         String state = report.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
         troubles.add(
@@ -199,7 +233,9 @@ final class StatusRoutes {
     return new ClusterStatus.Group(
         group.number(),
         group.name(),
-        leader.map(ReplicaStatus::node).orElse(null),
+        leader
+            .map(it -> it.state() == ReplicaStatus.State.LEADER ? it.node() : it.leader())
+            .orElse(null),
         members,
         troubles);
   }

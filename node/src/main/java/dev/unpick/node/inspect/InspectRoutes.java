@@ -11,9 +11,10 @@ import dev.unpick.model.Catalog;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.http.Routes;
+import dev.unpick.node.http.Vouched;
 import dev.unpick.node.replica.Groups;
-import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /** Offers an {@link Inspection} over HTTP. */
@@ -47,9 +48,9 @@ public final class InspectRoutes {
         asks -> {
           var answers =
               asks.stream()
-                  .map(ask -> groups.execute(ask.group(), List.of(ask.command())))
+                  .map(ask -> Vouched.ask(groups, ask.group(), identity, ask.command()))
                   .toList();
-          return answers.stream().map(answer -> answer.join().getFirst()).toList();
+          return answers.stream().map(CompletableFuture::join).toList();
         },
         new Viewer(
             identity.caller(), !seesAll, service -> seesAll || identity.may(DECIDE_OWN, service)));

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Questions and operators' orders for a replica on any node. */
 final class Admin implements Links.Service {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A link gives up on a silent peer after three seconds, so only a slow one uses all of this. */
+  private static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(6);
+
   private static final Duration CHANGE_TIMEOUT = Duration.ofHours(12);
 
   enum Verb {
@@ -53,16 +57,26 @@ final class Admin implements Links.Service {
     this.workers = workers;
   }
 
-  /** Asks the nodes in the cluster file, and then any other members that their logs name. */
+  /** For upkeep, which asks again in a second anyway. */
   CompletableFuture<List<ReplicaStatus>> survey(int group) {
+    return survey(group, STATUS_TIMEOUT);
+  }
+
+  /** For an operator, who must not be told that a busy node is gone. */
+  CompletableFuture<List<ReplicaStatus>> surveyPatiently(int group) {
+    return survey(group, PATIENT_TIMEOUT);
+  }
+
+  /** Asks the nodes in the cluster file, and then any other members that their logs name. */
+  private CompletableFuture<List<ReplicaStatus>> survey(int group, Duration timeout) {
     List<String> placed = placement.get().nodesOf(group);
-    return survey(group, placed)
+    return survey(group, placed, timeout)
         .thenCompose(
             first -> {
               Set<String> others = new LinkedHashSet<>();
               first.forEach(status -> others.addAll(status.members()));
               placed.forEach(others::remove);
-              return survey(group, List.copyOf(others))
+              return survey(group, List.copyOf(others), timeout)
                   .thenApply(
                       second -> {
                         List<ReplicaStatus> all = new ArrayList<>(first);
@@ -73,13 +87,14 @@ final class Admin implements Links.Service {
   }
 
   CompletableFuture<?> changeReplicas(int group, List<String> nodes) {
-    return survey(group)
+    return surveyPatiently(group)
         .thenCompose(
             all -> {
               Placement.check(nodes);
               for (ReplicaStatus status : all) {
                 if (status.state() == State.LEADER) {
-                  return order(status.node(), new Order(Verb.CHANGE_REPLICAS, group, nodes));
+                  return order(
+                      status.node(), new Order(Verb.CHANGE_REPLICAS, group, nodes), CHANGE_TIMEOUT);
                 }
               }
               throw new IllegalStateException("The group has no leader to change its replicas");
@@ -88,7 +103,7 @@ final class Admin implements Links.Service {
 
   CompletableFuture<?> resumeWithout(int group, Set<String> gone) {
     var order = new Order(Verb.RESUME_WITHOUT, group, List.copyOf(gone));
-    return survey(group)
+    return surveyPatiently(group)
         .thenCompose(
             all -> {
               all.forEach(status -> checkResumable(status, gone));
@@ -99,7 +114,7 @@ final class Admin implements Links.Service {
               return CompletableFuture.allOf(
                   nodes.stream()
                       .filter(node -> !gone.contains(node))
-                      .map(node -> order(node, order))
+                      .map(node -> order(node, order, CHANGE_TIMEOUT))
                       .toArray(CompletableFuture<?>[]::new));
             });
   }
@@ -127,22 +142,23 @@ final class Admin implements Links.Service {
     }
   }
 
-  private CompletableFuture<List<ReplicaStatus>> survey(int group, List<String> nodes) {
+  private CompletableFuture<List<ReplicaStatus>> survey(
+      int group, List<String> nodes, Duration timeout) {
     List<CompletableFuture<ReplicaStatus>> answers = new ArrayList<>();
     for (String node : nodes) {
       answers.add(
-          order(node, new Order(Verb.STATUS, group, List.of()))
+          order(node, new Order(Verb.STATUS, group, List.of()), timeout)
               .exceptionally(e -> ReplicaStatus.idle(group, node, State.UNREACHABLE, describe(e))));
     }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
   }
 
-  private CompletableFuture<ReplicaStatus> order(String node, Order order) {
+  private CompletableFuture<ReplicaStatus> order(String node, Order order, Duration timeout) {
     if (node.equals(links.self())) {
       return completedFuture(order).thenComposeAsync(this::obey, workers);
     }
-    Duration timeout = order.verb() == Verb.STATUS ? STATUS_TIMEOUT : CHANGE_TIMEOUT;
+
     return links
         .request(node, Lane.ADMIN, Json.write(order).getBytes(UTF_8), timeout)
         .thenApplyAsync(

@@ -52,7 +52,10 @@ public interface Groups extends AutoCloseable {
   /** The replicas on this node. */
   List<ReplicaStatus> localStatus();
 
-  /** Asks each replica of a group, for up to a second. Silent ones are listed as unreachable. */
+  /** The nodes that this one has just heard from, and that therefore run. */
+  List<String> heardLately();
+
+  /** Asks each replica of a group, and waits for slow ones. Silent ones are unreachable. */
   CompletableFuture<List<ReplicaStatus>> status(int group);
 
   /**

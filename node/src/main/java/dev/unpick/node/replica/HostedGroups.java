@@ -111,6 +111,11 @@ final class HostedGroups implements Groups {
   }
 
   @Override
+  public List<String> heardLately() {
+    return links.heardLately();
+  }
+
+  @Override
   public List<ReplicaStatus> localStatus() {
     return replicas.values().stream().map(Replica::status).toList();
   }
@@ -118,7 +123,7 @@ final class HostedGroups implements Groups {
   @Override
   public CompletableFuture<List<ReplicaStatus>> status(int group) {
     return admin
-        .survey(group)
+        .surveyPatiently(group)
         .thenApply(
             all -> {
               all.stream()

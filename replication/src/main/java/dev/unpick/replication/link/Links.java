@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +39,7 @@ public final class Links implements AutoCloseable {
   public static final int MAX_BODY_BYTES = 96 << 20;
 
   private static final int SWEEP_MILLIS = 250;
+  private static final int HEARD_SWEEPS = 8;
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
   /** The receiving end of a lane. */
@@ -59,6 +61,8 @@ public final class Links implements AutoCloseable {
   private final Listener listener;
   private final AtomicLong requestIds = new AtomicLong();
   private final Map<Destination, Outbound> outbound = new HashMap<>();
+  private final Map<String, Long> heardInSweep = new ConcurrentHashMap<>();
+  private long sweeps;
   private volatile Map<String, Address> addresses;
   private volatile @Nullable Thread eventLoop;
   private volatile boolean closed;
@@ -107,6 +111,11 @@ public final class Links implements AutoCloseable {
 
   public void serve(Lane lane, Service service) {
     listener.serve(lane, service);
+  }
+
+  /** The peers from which anything has arrived in the last two seconds. */
+  public List<String> heardLately() {
+    return heardInSweep.keySet().stream().sorted().toList();
   }
 
   /** Replaces the address book. Open connections stay. */
@@ -179,8 +188,11 @@ public final class Links implements AutoCloseable {
   }
 
   private void sweep() {
-    listener.sweep();
-    List.copyOf(outbound.values()).forEach(Outbound::sweep);
+    long sweep = ++sweeps;
+    Consumer<String> heard = peer -> heardInSweep.put(peer, sweep);
+    listener.sweep(heard);
+    List.copyOf(outbound.values()).forEach(route -> route.sweep(heard));
+    heardInSweep.values().removeIf(last -> sweep - last >= HEARD_SWEEPS);
   }
 
   private Outbound route(String peer, Lane lane) {

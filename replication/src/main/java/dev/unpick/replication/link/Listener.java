@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +52,13 @@ final class Listener {
     handshake.listen(inbound.connection, inbound::admit);
   }
 
-  void sweep() {
+  void sweep(Consumer<String> heard) {
+    admitted.forEach(
+        (origin, inbound) -> {
+          if (inbound.connection.takeHeard()) {
+            heard.accept(origin.peer());
+          }
+        });
     warnedThisSweep = false;
     for (Inbound stranger : List.copyOf(strangers)) {
       if (++stranger.sweeps > HANDSHAKE_SWEEPS) {

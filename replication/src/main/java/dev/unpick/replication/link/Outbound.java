@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,12 +68,15 @@ final class Outbound {
     }
   }
 
-  void sweep() {
+  void sweep(Consumer<String> heard) {
     expireRequests();
     if (connection == null) {
       return;
     }
     if (connection.takeHeard()) {
+      if (proved) {
+        heard.accept(peer);
+      }
       owedAnswer = false;
       silentSweeps = 0;
     } else if (owedAnswer || !proved || !pending.isEmpty()) {

@@ -1,0 +1,69 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.AuditEntry;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+
+/** What operators did outside any repair. Like repairs, its entries are kept for ever. */
+final class AuditTrail {
+  private static final int MAX_LISTED = 1000;
+
+  private final Register<Long> count;
+  private final Shelf<Long, AuditEntry> entries;
+  private final Shelf<Long, Long> numbersByOrder;
+
+  AuditTrail(Staging staging) {
+    count = staging.register(Spaces.META, 'A', Codec.NUMBER, 0L);
+    entries = staging.shelf(Spaces.CONTROL, 'A', AuditTrail::key, Codec.json(AuditEntry.class));
+    numbersByOrder = staging.shelf(Spaces.CONTROL, 'O', AuditTrail::key, Codec.NUMBER);
+  }
+
+  Reply submit(AuditCommand command, long now) {
+    return new Reply.Audit(
+        switch (command) {
+          case AuditCommand.Note note -> List.of(add(note, now));
+          case AuditCommand.ListEntries(long before, int limit) ->
+              LongStream.iterate(Math.clamp(before, 1, count.get() + 1) - 1, n -> n > 0, n -> n - 1)
+                  .limit(Math.clamp(limit, 0, MAX_LISTED))
+                  .mapToObj(this::entry)
+                  .toList();
+        });
+  }
+
+  private AuditEntry add(AuditCommand.Note note, long now) {
+    Control.Author author = note.author();
+    long order = Hashes.of(0, Json.write(note));
+    Long earlier = author.idempotencyKey().isEmpty() ? null : numbersByOrder.get(order);
+    if (earlier != null) {
+      return entry(earlier);
+    }
+    long number = count.get() + 1;
+    count.set(number);
+    numbersByOrder.put(order, number);
+    entries.put(
+        number,
+        new AuditEntry(
+            number, now, author.principal(), note.action(), note.detail(), author.reason()));
+    return entry(number);
+  }
+
+  private AuditEntry entry(long number) {
+    return Objects.requireNonNull(entries.get(number));
+  }
+
+  private static byte[] key(long number) {
+    return Keys.of(number);
+  }
+}

@@ -1,0 +1,10 @@
+package dev.unpick.model.api;
+
+/** A command for the coordinator's list of {@link AuditEntry}s. */
+public sealed interface AuditCommand extends Command {
+  /** Adds an entry, unless the author's key has added the same one. Answered with that entry. */
+  record Note(Control.Author author, String action, String detail) implements AuditCommand {}
+
+  /** Newest first. */
+  record ListEntries(long beforeNumber, int limit) implements AuditCommand {}
+}

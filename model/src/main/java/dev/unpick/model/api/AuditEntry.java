@@ -1,0 +1,11 @@
+package dev.unpick.model.api;
+
+/**
+ * Something that an operator did outside any repair.
+ *
+ * @param number from 1, in the order of recording
+ * @param micros when it was recorded
+ * @param action {@code token}, {@code move} or {@code resume}
+ */
+public record AuditEntry(
+    long number, long micros, String principal, String action, String detail, String reason) {}

@@ -1,0 +1,169 @@
+package dev.unpick.node.http;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.AuditEntry;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.node.auth.Credentials;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.node.replica.Groups;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits and records what operators do outside any repair, and lists that record. */
+final class AuditRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditRoutes.class);
+  private static final int MAX_LISTED = 1000;
+  private static final int MAX_UNRECORDED = 1024;
+  private static final Duration FRESH_TOKEN = Duration.ofMinutes(5);
+
+  private final Catalog catalog;
+  private final Groups groups;
+  private final Credentials credentials;
+  private final Semaphore unrecorded = new Semaphore(MAX_UNRECORDED);
+  private volatile boolean closed;
+
+  AuditRoutes(Catalog catalog, Groups groups, Credentials credentials) {
+    this.catalog = catalog;
+    this.groups = groups;
+    this.credentials = credentials;
+  }
+
+  void mount(Routes routes) {
+    routes.get("/v1/audit", Permission.INSPECT, this::list);
+    routes.post("/v1/audit/tokens", Permission.OPERATE, this::noteToken);
+  }
+
+  /**
+   * Throws unless the sender may give an order that has to work while the coordinator is halted.
+   * The order is recorded before this returns or, if it cannot be, once the coordinator is back.
+   */
+  void admit(Exchange exchange, String reason, String action, String detail) {
+    Control.Author given = exchange.author(reason);
+    String key =
+        given.idempotencyKey().isEmpty() ? UUID.randomUUID().toString() : given.idempotencyKey();
+    var note =
+        new AuditCommand.Note(new Control.Author(given.principal(), reason, key), action, detail);
+    boolean coordinatorAnswers = requireUnrevoked(exchange);
+    LOG.warn("{} orders: {} {}: {}", given.principal(), action, detail, reason);
+    if (coordinatorAnswers && ask(Catalog.COORDINATOR, note).join() instanceof Reply.Audit) {
+      return;
+    }
+    if (!unrecorded.tryAcquire()) {
+      throw new RefusedException(Problem.OVERLOADED, "Too many orders wait for the coordinator");
+    }
+    keepTrying(note);
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  /** Returns whether the coordinator answered. Every partition knows who is revoked, too. */
+  private boolean requireUnrevoked(Exchange exchange) {
+    var question = new Command.Vouch(exchange.identity().caller());
+    if (vouches(ask(Catalog.COORDINATOR, question).join())) {
+      return true;
+    }
+    List<CompletableFuture<Reply>> answers =
+        IntStream.rangeClosed(1, catalog.partitionCount())
+            .mapToObj(partition -> ask(partition, question))
+            .toList();
+    if (answers.stream().filter(answer -> vouches(answer.join())).toList().isEmpty()) {
+      requireFreshToken(exchange);
+    }
+    return false;
+  }
+
+  private static boolean vouches(Reply reply) {
+    if (reply instanceof Reply.Refused refusal && refusal.problem() == Problem.REVOKED) {
+      throw new RefusedException(refusal);
+    }
+    return reply instanceof Reply.Accepted;
+  }
+
+  /** Nobody can say who is revoked, but whoever has just made a token holds the keys. */
+  private void requireFreshToken(Exchange exchange) {
+    Instant made =
+        credentials.tokens().madeAt(Objects.requireNonNull(Routes.token(exchange.request())));
+    if (made.plus(FRESH_TOKEN).isBefore(groups.clock().instant())) {
+      throw new RefusedException(
+          Problem.FORBIDDEN,
+          "No group has a leader to say whether %s is revoked. Use a token that was made in the last %d minutes"
+              .formatted(exchange.identity().principal(), FRESH_TOKEN.toMinutes()));
+    }
+  }
+
+  private void keepTrying(AuditCommand.Note note) {
+    var _ =
+        ask(Catalog.COORDINATOR, note)
+            .thenAccept(
+                reply -> {
+                  if (reply instanceof Reply.Audit || closed) {
+                    unrecorded.release();
+                  } else {
+                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+                        .execute(() -> keepTrying(note));
+                  }
+                });
+  }
+
+  /** The token shows that it exists. Only its claims are kept. */
+  private AuditEntry noteToken(Exchange exchange) {
+    Orders.NoteToken order = exchange.body(Orders.NoteToken.class);
+    Control.Author author = exchange.author(order.reason());
+    Identity made;
+    try {
+      made = credentials.authenticate(order.token(), groups.clock().instant());
+    } catch (RefusedException e) {
+      throw new IllegalArgumentException("token: " + e.getMessage(), e);
+    }
+    String detail =
+        "%s as %s, with %s, until %s"
+            .formatted(made.principal(), made.role(), made.scope(), made.expires());
+    var question = new Command.Vouch(exchange.identity().caller());
+    if (ask(Catalog.COORDINATOR, question).join() instanceof Reply.Refused refusal) {
+      throw new RefusedException(refusal);
+    }
+    var note = new AuditCommand.Note(author, "token", detail);
+    return entriesOrThrow(ask(Catalog.COORDINATOR, note).join()).getFirst();
+  }
+
+  private Orders.Audit list(Exchange exchange) {
+    long limit = exchange.queryNumber("limit", 50);
+    if (limit < 1 || limit > MAX_LISTED) {
+      throw new IllegalArgumentException("limit must be from 1 to " + MAX_LISTED);
+    }
+    var listing =
+        new AuditCommand.ListEntries(exchange.queryNumber("before", Long.MAX_VALUE), (int) limit);
+    return new Orders.Audit(
+        entriesOrThrow(
+            Vouched.ask(groups, Catalog.COORDINATOR, exchange.identity(), listing).join()));
+  }
+
+  private CompletableFuture<Reply> ask(int group, Command command) {
+    return groups.execute(group, List.of(command)).thenApply(List::getFirst);
+  }
+
+  private static List<AuditEntry> entriesOrThrow(Reply reply) {
+    if (reply instanceof Reply.Refused refusal) {
+      throw new RefusedException(refusal);
+    }
+    return ((Reply.Audit) reply).entries();
+  }
+}
