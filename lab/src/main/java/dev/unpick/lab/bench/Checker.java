@@ -94,7 +94,8 @@ public final class Checker {
       var outside = new OutsideAudit();
       outside.recall(stores, repairs);
       Oracle oracle = Oracle.of(bed.catalog(), stores, repairs);
-      Report report = oracle.onEffect(outside.andThen(excuses)).check();
+      Report report =
+          oracle.onEffect(outside.andThen(excuses)).onFirstErrors(this::warnOfErrors).check();
       terminal.progress("Checking acknowledgements, outside effects and the ledger");
       Acknowledgements.Audit writes = acknowledgements.audit(stores);
       report(report, writes, figures);
@@ -119,6 +120,11 @@ public final class Checker {
           .error("wrong_records", earlier.errors())
           .put("earlier_repairs_replayed", claims.size());
     }
+  }
+
+  private void warnOfErrors(List<String> examples) {
+    terminal.warn("The run looks wrong, so it is replayed again in serial order. The first sign:");
+    terminal.warn(examples.getFirst());
   }
 
   private void report(Report report, Acknowledgements.Audit writes, Figures figures) {

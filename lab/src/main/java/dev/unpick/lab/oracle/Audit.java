@@ -4,13 +4,10 @@ import static dev.unpick.lab.oracle.Findings.Kind.CHANGED_OUTSIDE_CLOSURE;
 import static dev.unpick.lab.oracle.Findings.Kind.MISSING_DECISION;
 import static dev.unpick.lab.oracle.Findings.Kind.NEEDLESS_DECISION;
 import static dev.unpick.lab.oracle.Findings.Kind.UNLISTED_EFFECT;
-import static dev.unpick.lab.oracle.Findings.Kind.WRONG_CELL;
 import static dev.unpick.lab.oracle.Findings.Kind.WRONG_RECORD;
 import static dev.unpick.lab.oracle.Findings.Kind.WRONG_STATUS;
 
 import dev.unpick.lab.oracle.Oracle.Presence;
-import dev.unpick.model.Cells;
-import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
@@ -19,28 +16,18 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 
 /** Compares what the engine holds about each action with what the replay made of it. */
 final class Audit {
-  /** Sixty-four numbers of one sequence. */
-  private record SerialBlock(String service, String sequence, long block) {}
-
-  private record Place(int partition, RowRef row) {}
-
   private final World world;
   private final Rulings rulings;
   private final BiFunction<Handler<?>, Long, Presence> presence;
+  private final Predicate<Revised> audited;
   private final Findings findings;
-  private final Map<SerialBlock, Long> issuedSerials = new HashMap<>();
-  private final Map<List<Object>, Long> replayedSerials = new HashMap<>();
-  private final Map<Place, Long> closureCells = new HashMap<>();
   private long actions;
   private long changedActions;
   private long decisions;
@@ -49,19 +36,28 @@ final class Audit {
       World world,
       Rulings rulings,
       BiFunction<Handler<?>, Long, Presence> presence,
+      Predicate<Revised> audited,
       Findings findings) {
+    this.audited = audited;
     this.world = world;
     this.rulings = rulings;
     this.presence = presence;
     this.findings = findings;
   }
 
-  Report report() {
-    return findings.report(actions, changedActions, decisions);
+  /** What audits of different actions found together. */
+  static Report report(Findings findings, List<Audit> audits) {
+    return findings.report(
+        audits.stream().mapToLong(audit -> audit.actions).sum(),
+        audits.stream().mapToLong(audit -> audit.changedActions).sum(),
+        audits.stream().mapToLong(audit -> audit.decisions).sum());
   }
 
   /** Call it before the action's writes are applied. */
   void check(Subject subject, Judgement right) {
+    if (!audited.test(subject.recorded())) {
+      return;
+    }
     Revision latest = subject.recorded().latest();
     Run held = subject.recorded().current();
     boolean resultsRight = Runs.sameResults(held, right.run());
@@ -83,12 +79,8 @@ final class Audit {
       findings.add(UNLISTED_EFFECT, 1 + outside, () -> describe("never revised", subject, right));
       checkTrue(!right.awaitsDecision(), MISSING_DECISION, "never revised", subject, right);
     }
-    if (latest != null || !resultsRight) {
-      addToClosure(subject, right);
-    }
     checkTrue(beforeImagesAreRight(subject, held), WRONG_RECORD, "before-image", subject, right);
     checkTrue(readsComeFirst(subject), WRONG_RECORD, "it read the future", subject, right);
-    checkTrue(claimSerials(subject), WRONG_RECORD, "serial issued twice", subject, right);
   }
 
   private boolean needsNoListing(Subject subject, Judgement right) {
@@ -174,32 +166,18 @@ final class Audit {
     return true;
   }
 
-  /** Whether each name has had one number, which no other name or action has. */
-  private boolean claimSerials(Subject subject) {
-    List<Run.Serial> serials = subject.serials();
-    boolean unique =
-        serials.size() < 2
-            || serials.stream().map(s -> List.of(s.sequence(), s.name())).distinct().count()
-                == serials.size();
-    for (Run.Serial serial : serials) {
-      String service = world.catalog().ofPartition(subject.partition()).name();
-      var block = new SerialBlock(service, serial.sequence(), serial.number() / Long.SIZE);
-      long bit = 1L << (serial.number() % Long.SIZE);
-      long issued = issuedSerials.getOrDefault(block, 0L);
-      // A replay-only call that moves among its siblings is a new action with the old numbers.
-      Action action = subject.action();
-      Long holder =
-          action.position().isLive()
-              ? null
-              : replayedSerials.put(List.of(service, serial), action.random(""));
-      unique &= (issued & bit) == 0 || Objects.equals(holder, action.random(""));
-      issuedSerials.put(block, issued | bit);
+  /** Call it in serial order. */
+  void checkSerials(Subject subject, Judgement right, Serials issued) {
+    if (audited.test(subject.recorded())) {
+      checkTrue(issued.claim(subject), WRONG_RECORD, "serial issued twice", subject, right);
     }
-    return unique;
   }
 
   /** Checks the engine's record of a call that exists only in the replay. */
   void checkCreated(Calls.Created created, int partition, Revised recorded) {
+    if (!audited.test(recorded)) {
+      return;
+    }
     Action right = created.action();
     Action held = recorded.action();
     boolean same =
@@ -219,34 +197,6 @@ final class Audit {
         .filter(handler -> handler.endpoint().name().equals(action.handler()))
         .filter(handler -> handler.version() > action.version())
         .noneMatch(handler -> presence.apply(handler, repair) == Presence.LOADED);
-  }
-
-  private void addToClosure(Subject subject, Judgement right) {
-    var writes = new ArrayList<>(subject.action().run().writes());
-    writes.addAll(right.run().writes());
-    subject.earlier().revisions().forEach(revision -> writes.addAll(revision.run().writes()));
-    for (Write write : writes) {
-      closureCells.merge(
-          new Place(subject.partition(), write.row()),
-          write.setMask() | write.addMask(),
-          (one, other) -> one | other);
-    }
-  }
-
-  /** Any thread may call it, once the replay has ended. */
-  void wrongRow(int partition, RowRef row, Cells stored, Cells right) {
-    long wrong = stored.differences(right);
-    long outside = wrong & ~closureCells.getOrDefault(new Place(partition, row), 0L);
-    Supplier<String> example =
-        () ->
-            "%s %s holds %s, not %s"
-                .formatted(
-                    world.catalog().ofPartition(partition).table(row.table()),
-                    row.key(),
-                    stored,
-                    right);
-    findings.add(WRONG_CELL, Long.bitCount(wrong), example);
-    findings.add(CHANGED_OUTSIDE_CLOSURE, Long.bitCount(outside), example);
   }
 
   private void checkTrue(

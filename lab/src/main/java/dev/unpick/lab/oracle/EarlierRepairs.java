@@ -72,7 +72,7 @@ final class EarlierRepairs {
   Report check(Map<Long, Position> lastPositions) {
     try (var readers = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
         var replays = Executors.newFixedThreadPool(MAX_AT_ONCE)) {
-      Watched watched = Watched.in(stores, readers);
+      Watched watched = Watched.in(stores, Oracle.WINDOW_ACTIONS, readers);
       repairs.stream()
           .filter(repair -> lastPositions.containsKey(repair.id()))
           .map(
@@ -90,19 +90,20 @@ final class EarlierRepairs {
   private void check(RepairView repair, Position last, Watched watched, Executor readers) {
     var rulings =
         new Rulings(repairs.stream().filter(one -> one.order() <= repair.order()).toList());
-    var world = new World(catalog, watched);
+    var world = new World(catalog, watched.afresh());
     // The replay of all the rulings has judged the live calls.
     var calls = new Calls(catalog, new Findings());
     var judge = new Judge(world, rulings, presence, false);
-    var audit = new Audit(world, rulings, presence, findings);
     Predicate<Revised> published =
         entry ->
             !entry.revisions().isEmpty() && entry.revisions().getLast().repair() == repair.id();
-    new Replay(world, calls, judge, audit, published, _ -> {})
+    var audit = new Audit(world, rulings, presence, published, findings);
+    new Replay(catalog, calls, audit, _ -> {})
         .run(
             IntStream.range(0, stores.size())
                 .mapToObj(index -> new Feed(index + 1, stores.get(index), readers))
                 .map(feed -> new AsOf(feed, rulings, last))
-                .toList());
+                .toList(),
+            new Player(world, judge, audit)::play);
   }
 }

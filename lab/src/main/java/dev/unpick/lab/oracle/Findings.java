@@ -26,13 +26,21 @@ final class Findings {
   private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
   private final List<String> examples = new ArrayList<>();
 
-  synchronized void add(Kind kind, long count, Supplier<String> example) {
+  void add(Kind kind, long count, Supplier<String> example) {
     if (count > 0) {
-      counts.merge(kind, count, Long::sum);
-      if (examples.size() < MAX_EXAMPLES) {
-        examples.add(kind.name().toLowerCase(Locale.ROOT) + ": " + example.get());
-      }
+      record(kind, count, example);
     }
+  }
+
+  private synchronized void record(Kind kind, long count, Supplier<String> example) {
+    counts.merge(kind, count, Long::sum);
+    if (examples.size() < MAX_EXAMPLES) {
+      examples.add(kind.name().toLowerCase(Locale.ROOT) + ": " + example.get());
+    }
+  }
+
+  synchronized boolean isEmpty() {
+    return counts.isEmpty();
   }
 
   synchronized Report report(long actions, long changedActions, long decisions) {

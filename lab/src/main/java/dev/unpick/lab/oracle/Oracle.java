@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * takes only what cannot be computed: the run that a doubt keeps, the reads that a decider saw, and
  * newly issued serial numbers. So a run after each repair checks every revision, and a run after
  * the last one checks all that now counts.
+ *
+ * <p>A {@link ParallelReplay} goes first, and the serial one runs only if that finds anything.
  */
 public final class Oracle {
   /**
@@ -42,12 +44,16 @@ public final class Oracle {
     EITHER
   }
 
+  /** Enough to keep the threads busy between meetings, and few enough to hold in memory. */
+  static final int WINDOW_ACTIONS = 200_000;
+
   private final Catalog catalog;
   private final List<Store> stores;
   private final List<RepairView> repairs;
   private final Rulings rulings;
   private Consumer<Effect> effects = _ -> {};
   private BiFunction<Handler<?>, Long, Presence> presence = (_, _) -> Presence.LOADED;
+  private Consumer<List<String>> firstErrors = _ -> {};
   private boolean thorough;
   private boolean callsInFlight;
 
@@ -100,12 +106,26 @@ public final class Oracle {
     return this;
   }
 
+  /** Hears the first errors as soon as they are seen, since counting them all takes much longer. */
+  public Oracle onFirstErrors(Consumer<List<String>> listener) {
+    firstErrors = listener;
+    return this;
+  }
+
   public Report check() {
     if (thorough) {
-      return check(Runnable::run);
+      return checkSerially(Runnable::run);
     }
-    try (var readers = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      return check(readers);
+    try (var threads = Executors.newFixedThreadPool(stores.size())) {
+      var seen = new ArrayList<Effect>();
+      Report report = checkInParallel(WINDOW_ACTIONS, seen::add, threads);
+      if (report.isClean()) {
+        seen.forEach(effects);
+        return report;
+      }
+      seen.clear();
+      firstErrors.accept(report.examples());
+      return checkSerially(threads);
     }
   }
 
@@ -118,20 +138,39 @@ public final class Oracle {
     return new EarlierRepairs(catalog, stores, repairs, presence).check(lastPositions);
   }
 
-  private Report check(Executor readers) {
+  /** Only a clean report is exact. */
+  Report checkInParallel(int windowActions, Consumer<Effect> visitor, Executor threads) {
     var findings = new Findings();
-    var world = new World(catalog, Watched.in(stores, readers));
-    var calls = new Calls(catalog, findings);
-    var judge = new Judge(world, rulings, presence, thorough);
-    var audit = new Audit(world, rulings, presence, findings);
+    var world = new World(catalog, Watched.in(stores, windowActions, threads));
+    return new ParallelReplay(stores, world, view -> player(view, findings), findings, threads)
+        .check(visitor, callsInFlight);
+  }
+
+  Report checkSerially(Executor readers) {
+    var findings = new Findings();
+    var world = new World(catalog, Watched.in(stores, WINDOW_ACTIONS, readers));
+    Player player = player(world, findings);
+    var closure = new Closure(catalog, findings);
     var feeds = new ArrayList<Feed>();
     stores.forEach(store -> feeds.add(new Feed(feeds.size() + 1, store, readers)));
-    new Replay(world, calls, judge, audit, _ -> true, effects).run(feeds);
+    var calls = new Calls(catalog, findings);
+    var replay = new Replay(catalog, calls, player.audit(), effects);
+    replay.run(
+        feeds,
+        subject -> {
+          Judgement right = player.play(subject);
+          closure.addIfAffected(subject, right);
+          return right;
+        });
     calls.checkAllRan(callsInFlight);
-    Feed.onEach(
-        stores,
-        readers,
-        (partition, store) -> world.rows(partition).compareWith(store, partition, audit::wrongRow));
-    return audit.report();
+    world.compareWith(stores, readers, closure::wrongRow);
+    return Audit.report(findings, List.of(player.audit()));
+  }
+
+  private Player player(World world, Findings findings) {
+    return new Player(
+        world,
+        new Judge(world, rulings, presence, thorough),
+        new Audit(world, rulings, presence, _ -> true, findings));
   }
 }

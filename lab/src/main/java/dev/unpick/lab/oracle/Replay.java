@@ -1,5 +1,6 @@
 package dev.unpick.lab.oracle;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Action;
@@ -11,12 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The serial order: merges the partitions' records with the calls that the replay creates. */
 final class Replay {
-  /** One partition's actions, in position order. */
+  /** Actions of one partition, in position order. */
   interface Source {
     int partition();
 
@@ -24,47 +25,53 @@ final class Replay {
     @Nullable Revised next();
   }
 
-  private record Head(Position position, Revised entry, Source feed) implements Comparable<Head> {
+  private record Head(Position position, Revised entry, Source source) implements Comparable<Head> {
     @Override
     public int compareTo(Head other) {
       return position.compareTo(other.position);
     }
   }
 
-  private final World world;
   private final Calls calls;
-  private final Judge judge;
+  private final Serials serials;
   private final Audit audit;
-  private final Predicate<Revised> audited;
   private final Consumer<Oracle.Effect> effects;
   private final PriorityQueue<Head> heads = new PriorityQueue<>();
 
-  Replay(
-      World world,
-      Calls calls,
-      Judge judge,
-      Audit audit,
-      Predicate<Revised> audited,
-      Consumer<Oracle.Effect> effects) {
-    this.world = world;
+  Replay(Catalog catalog, Calls calls, Audit audit, Consumer<Oracle.Effect> effects) {
     this.calls = calls;
-    this.judge = judge;
+    this.serials = new Serials(catalog);
     this.audit = audit;
-    this.audited = audited;
     this.effects = effects;
   }
 
-  void run(List<? extends Source> feeds) {
-    feeds.forEach(this::advance);
+  /** Whether it has any use for an action. Its sources may leave out the others. */
+  static boolean concerns(Subject subject, Run right) {
+    Action action = subject.action();
+    return action.origin() instanceof Origin.Called
+        || !action.position().isLive()
+        || reachesOut(action.run())
+        || reachesOut(right)
+        || !subject.serials().isEmpty();
+  }
+
+  private static boolean reachesOut(Run run) {
+    return !run.calls().isEmpty() || !run.effects().isEmpty();
+  }
+
+  /** Plays the sources to their ends. It can then go on with later ones. */
+  void run(List<? extends Source> sources, Function<Subject, Judgement> player) {
+    sources.forEach(this::advance);
     while (!heads.isEmpty() || calls.nextCreated() != null) {
-      play(next());
+      Subject subject = next();
+      passOn(subject, player.apply(subject));
     }
   }
 
-  private void advance(Source feed) {
-    Revised entry = feed.next();
+  private void advance(Source source) {
+    Revised entry = source.next();
     if (entry != null) {
-      heads.add(new Head(entry.action().position(), entry, feed));
+      heads.add(new Head(entry.action().position(), entry, source));
     }
   }
 
@@ -75,14 +82,11 @@ final class Replay {
       Calls.Created unknown = calls.takeCreated();
       return new Subject(unknown.partition(), Revised.never(unknown.action()), unknown.input());
     }
-    advance(heads.remove().feed);
-    int partition = head.feed.partition();
+    advance(heads.remove().source);
+    int partition = head.source.partition();
     Action action = head.entry.action();
     if (created != null && created.action().position().equals(head.position)) {
-      calls.takeCreated();
-      if (audited.test(head.entry)) {
-        audit.checkCreated(created, partition, head.entry);
-      }
+      audit.checkCreated(calls.takeCreated(), partition, head.entry);
       return new Subject(partition, head.entry, created.input());
     }
     String offered = action.run().input();
@@ -92,12 +96,8 @@ final class Replay {
     return new Subject(partition, head.entry, offered);
   }
 
-  private void play(Subject subject) {
-    Judgement right = judge.judge(subject);
-    if (audited.test(subject.recorded())) {
-      audit.check(subject, right);
-    }
-    world.apply(subject.partition(), subject.action().position(), right.run());
+  private void passOn(Subject subject, Judgement right) {
+    audit.checkSerials(subject, right, serials);
     calls.send(subject.partition(), subject.action(), right.run().calls());
     if (!subject.action().run().effects().isEmpty() || !right.run().effects().isEmpty()) {
       pair(subject, subject.action().run(), right.run()).forEach(effects);

@@ -8,27 +8,53 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
-import java.util.ArrayList;
-import java.util.HashMap;
+import dev.unpick.model.store.Store;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** Every partition's state as far as the replay has come, and the past of the watched rows. */
 final class World {
-  private record Version(Position written, Cells cells) {}
+  /** How an action sees rows at an earlier point, which may be another partition's. */
+  interface Lookback {
+    /** A row after all the writes before a point. */
+    Cells at(int partition, RowRef row, Position point);
+
+    default boolean stillShows(Reads.Remote read) {
+      return agree(at(read.partition(), read.row(), read.point()), read.values(), read.mask());
+    }
+  }
 
   private final Catalog catalog;
   private final Watched watched;
-  private final List<Rows> rows = new ArrayList<>();
-  private final List<Map<RowRef, List<Version>>> pasts = new ArrayList<>();
+  private final List<Rows> rows;
+  private final Lookback lookback;
 
+  /** For a replay in serial order, where a row that is not watched is always read as it is now. */
   World(Catalog catalog, Watched watched) {
     this.catalog = catalog;
     this.watched = watched;
-    for (int partition = 1; partition <= catalog.partitionCount(); partition++) {
-      rows.add(new Rows(catalog.ofPartition(partition)));
-      pasts.add(new HashMap<>());
-    }
+    this.rows =
+        IntStream.rangeClosed(1, catalog.partitionCount())
+            .mapToObj(partition -> new Rows(catalog.ofPartition(partition)))
+            .toList();
+    this.lookback =
+        (partition, row, point) -> {
+          Cells past = watched.at(partition, row, point);
+          return past == null ? rows(partition).get(row) : past;
+        };
+  }
+
+  /** The same world, with another way to look back. */
+  World(World shared, Lookback lookback) {
+    this.catalog = shared.catalog;
+    this.watched = shared.watched;
+    this.rows = shared.rows;
+    this.lookback = lookback;
+  }
+
+  Watched watched() {
+    return watched;
   }
 
   Catalog catalog() {
@@ -39,23 +65,8 @@ final class World {
     return rows.get(partition - 1);
   }
 
-  /** A row after all the writes before a point. For a row that is not watched, that is now. */
   Cells at(int partition, RowRef row, Position point) {
-    List<Version> versions = pasts.get(partition - 1).get(row);
-    if (versions == null) {
-      return rows(partition).get(row);
-    }
-    int low = 0;
-    int high = versions.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (versions.get(middle).written.isBefore(point)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low == 0 ? Cells.EMPTY : versions.get(low - 1).cells;
+    return lookback.at(partition, row, point);
   }
 
   /** Whether all that a run saw is so now, leaving its citations aside. */
@@ -77,7 +88,7 @@ final class World {
       }
     }
     for (Reads.Remote remote : reads.remotes()) {
-      if (!remote.cited() && !stillShows(remote)) {
+      if (!remote.cited() && !lookback.stillShows(remote)) {
         return false;
       }
     }
@@ -86,15 +97,11 @@ final class World {
 
   boolean stillShows(List<Reads.Remote> citations) {
     for (Reads.Remote citation : citations) {
-      if (!stillShows(citation)) {
+      if (!lookback.stillShows(citation)) {
         return false;
       }
     }
     return true;
-  }
-
-  private boolean stillShows(Reads.Remote read) {
-    return agree(at(read.partition(), read.row(), read.point()), read.values(), read.mask());
   }
 
   static boolean agree(Cells one, Cells other, long mask) {
@@ -112,18 +119,18 @@ final class World {
       if (!write.dormant()) {
         Cells cells = after(own.get(write.row()), write);
         own.put(write.row(), cells);
-        if (watched.hasRow(partition, write.row())) {
-          remember(partition, write.row(), new Version(position, cells));
-        }
+        watched.written(partition, write.row(), position, cells);
       }
     }
-    if (watched.hasAnswer(position)) {
-      remember(partition, RowRef.answerOf(position), new Version(position, run.answerCells()));
-    }
+    watched.answered(partition, position, run);
   }
 
-  private void remember(int partition, RowRef row, Version version) {
-    pasts.get(partition - 1).computeIfAbsent(row, _ -> new ArrayList<>(2)).add(version);
+  /** Compares every row with the stored one. This world is of no further use afterwards. */
+  void compareWith(List<Store> stores, Executor readers, Rows.Mismatch mismatch) {
+    Feed.onEach(
+        stores,
+        readers,
+        (partition, store) -> rows(partition).compareWith(store, partition, mismatch));
   }
 
   private static Cells after(Cells old, Write write) {

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,10 +117,14 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
               }
             });
       }
-      if (receivesEffects(catalog, catalog.ofPartition(partition))) {
-        readInside(store, catalog, received);
-      }
     }
+    received.addAll(
+        IntStream.rangeClosed(1, stores.size())
+            .parallel()
+            .filter(partition -> receivesEffects(catalog, catalog.ofPartition(partition)))
+            .mapToObj(partition -> readInside(stores.get(partition - 1), catalog))
+            .flatMap(List::stream)
+            .toList());
     history.endReplay();
     // An effect may be reversed in one partition and sent again to another.
     received.subList(outside.size(), received.size()).sort(Received.BY_OPERATION);
@@ -148,12 +153,14 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
                     && inside.endpoint().service().equals(receiver.name()));
   }
 
-  private static void readInside(Store store, Catalog catalog, List<Received> received) {
+  private static List<Received> readInside(Store store, Catalog catalog) {
+    var received = new ArrayList<Received>();
     var archive = new Archive(store);
     List<Action> page = archive.actions(0, PAGE);
     while (!page.isEmpty()) {
       page.forEach(action -> Received.of(action, catalog).ifPresent(received::add));
       page = archive.actions(page.getLast().position().clock(), PAGE);
     }
+    return received;
   }
 }
