@@ -1,5 +1,6 @@
 package dev.unpick.lab.faults;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.Operator;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.UnpickClient;
@@ -9,6 +10,7 @@ import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
@@ -34,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An operator who never lets the cluster rest. They revoke and reinstate the pricing agent, revoke
- * handfuls of other agents, approve, limit and discard plans, and decide, with several repairs
- * open.
+ * handfuls of other agents, approve, limit and discard plans, decide and take decisions back, with
+ * several repairs open.
  */
 final class Commander {
   private static final int MOST_UNFINISHED = 3;
@@ -54,6 +56,7 @@ final class Commander {
   private final Map<String, Long> acknowledged = new HashMap<>();
   private final Map<Long, List<String>> blocking = new HashMap<>();
   private long pricingRepair;
+  private long lastDecided;
   private boolean pricingIsRevoked;
   private long nextOrderMicros;
   private int orders;
@@ -148,6 +151,11 @@ final class Commander {
       blocking.put(revoke("Revoke other agents", targets), agents);
     } else if (dice < 8) {
       decide(null);
+    } else if (dice == 8 && board.find(lastDecided).filter(Board::hasEnded).isPresent()) {
+      long decided = lastDecided;
+      lastDecided = 0;
+      String reason = announce("Reopen " + decided);
+      note(reason, inspector.reopen(decided, reason));
     }
   }
 
@@ -184,17 +192,33 @@ final class Commander {
     }
     DecisionGroup group = Loops.pick(groups, random);
     Paging some = Paging.first(1 + random.nextInt(MOST_DECISIONS_AT_ONCE));
-    List<String> ids =
-        inspector.decisions(new DecisionFilter(plan, group.id(), null), some).items().stream()
-            .map(Decision::id)
-            .toList();
-    if (!ids.isEmpty()) {
-      String choice = group.outside() ? "send" : random.nextBoolean() ? "keep" : "undo";
-      String reason = announce(choice + " " + ids.size() + " of " + group.id());
-      Long repair = inspector.decide(DecisionOrder.of(choice, reason, ids).onPlan(plan)).repair();
-      if (repair != null) {
-        acknowledged.put(reason, repair);
+    List<Decision> open =
+        inspector.decisions(new DecisionFilter(plan, group.id(), null), some).items();
+    if (!open.isEmpty()) {
+      DecisionOrder order = choose(group, open).onPlan(plan);
+      Decided decided = inspector.decide(order);
+      note(order.reason(), decided);
+      if (plan == null && decided.repair() != null) {
+        lastDecided = decided.repair();
       }
+    }
+  }
+
+  /** A replacement vouches for one action's input as it is, and so drops its citations. */
+  private DecisionOrder choose(DecisionGroup group, List<Decision> open) {
+    Decision first = open.getFirst();
+    if (first.input() instanceof ObjectNode input && !group.outside() && random.nextInt(4) == 0) {
+      return DecisionOrder.of("replace", announce("replace " + first.id()), List.of(first.id()))
+          .withInput(input);
+    }
+    String choice = group.outside() ? "send" : random.nextBoolean() ? "keep" : "undo";
+    String reason = announce(choice + " " + open.size() + " of " + group.id());
+    return DecisionOrder.of(choice, reason, open.stream().map(Decision::id).toList());
+  }
+
+  private void note(String reason, Decided decided) {
+    if (decided.repair() != null) {
+      acknowledged.put(reason, decided.repair());
     }
   }
 

@@ -26,6 +26,7 @@ enum Fault {
   ADD_SERVICE(0, Reach.EACH_IN_TURN, Strike::restartInTurn),
   SERVICE_DOWN(2, Reach.MAJORITY, Strike::takeServiceDown),
   BLACKOUT(2, Reach.MAJORITY, Strike::cutAllPower),
+  GONE_FOR_GOOD(1, Reach.MAJORITY, Strike::resumeWithout),
   DELAY_AND_LOSS(2, Reach.WEATHER, Strike::degradeLinks),
   SLOW_DISK(2, Reach.WEATHER, Strike::slowDisk),
   CLOCK_SKEW(1, Reach.WEATHER, Strike::skewClock);

@@ -35,6 +35,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -57,6 +58,7 @@ final class FaultRun implements AutoCloseable {
 
   private static final int WRITES_PER_THREAD = 15_000;
   private static final int MOST_ESTIMATES = 200;
+  private static final int REPEATERS = 4;
 
   private final FaultOptions options;
   private final Testbed bed;
@@ -155,6 +157,10 @@ final class FaultRun implements AutoCloseable {
       long lastReinstatement = span.fromMicros() + (long) (span.micros() * REINSTATING_SHARE);
       ordering.start(POLL, () -> commander.work(Span.nowMicros() < lastReinstatement));
       watching.start(POLL.multipliedBy(2), () -> listings.poll(board.moving()));
+      for (int repeater = 0; repeater < REPEATERS; repeater++) {
+        SplittableRandom own = random.split();
+        watching.start(POLL, () -> witness.repeatOne(own));
+      }
       strike(board, span, random.split(), () -> probes.start(watching, Topology::isLate, topology));
       ordering.stop();
       // Repairs must end under traffic, and again once that has stopped.
@@ -168,11 +174,12 @@ final class FaultRun implements AutoCloseable {
     }
     watching.stop();
     Loops.sleep(CALM);
-    if (!settle(commander, board)) {
+    if (!health.awaitBalanced(bed.cluster().groups()) || !settle(commander, board)) {
       return false;
     }
     terminal.progress("Reading the listings");
     probes.report(figures);
+    figures.put("repeated_writes", witness.repeats());
     listings.finish(figures);
     List<RepairView> repairs = bed.repairs();
     commander.audit(repairs);
@@ -200,17 +207,22 @@ final class FaultRun implements AutoCloseable {
   private Schedule estimates(Witness witness, long startMicros) {
     Schedule all =
         Series.atRate(options.seed, Math.min(options.rate / 10.0, MOST_ESTIMATES), startMicros)
-            .each(
-                (item, random) ->
-                    Task.invoke(
-                        item % 3 == 0 ? witness.lastBlocked() : Firm.agent(random),
-                        Latecomer.ESTIMATE,
-                        new Latecomer.Estimate("enquiry-" + item, "zone-" + random.nextInt(4))));
+            .each((item, random) -> enquiry("enquiry-" + item, witness, random));
     return (from, to, sink) -> {
       if (machines != null && machines.topology().listsLatecomer()) {
         all.onDamage().between(from, to, sink);
       }
     };
+  }
+
+  /** The revoked agent's write looks nothing up, so it need not wait for any other node. */
+  private static Task enquiry(String key, Witness witness, SplittableRandom random) {
+    return random.nextInt(3) == 0
+        ? Task.insert(witness.lastBlocked(), Latecomer.ENQUIRIES, key, Map.of())
+        : Task.invoke(
+            Firm.agent(random),
+            Latecomer.ESTIMATE,
+            new Latecomer.Estimate(key, "zone-" + random.nextInt(4)));
   }
 
   /** Lets the span pass, with faults unless they come from outside, and waits for the recovery. */

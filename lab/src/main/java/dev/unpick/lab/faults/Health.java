@@ -1,5 +1,7 @@
 package dev.unpick.lab.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.wire.Orders;
 import dev.unpick.lab.load.Span;
 import dev.unpick.model.Json;
 import dev.unpick.node.config.GroupSpec;
@@ -21,6 +23,8 @@ final class Health {
   private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(3);
   private static final Duration START_PATIENCE = Duration.ofMinutes(1);
   private static final Duration MOVE_PAUSE = Duration.ofMillis(200);
+
+  private static final String REASON = "A fault run";
 
   private final NodeApi api;
   private final String token;
@@ -55,6 +59,33 @@ final class Health {
     return awaitEach(groups, this::orderMove, "moved");
   }
 
+  /** Waits until each group is led by its first node. */
+  boolean awaitBalanced(List<GroupSpec> groups) {
+    return awaitEach(
+        groups,
+        group -> status(group.replicas().getFirst(), group).filter(Health::leads).isPresent(),
+        "gone back to its first node");
+  }
+
+  /** Orders each group to go on without a node, again and again, until it has a leader. */
+  boolean awaitResumed(List<GroupSpec> groups, NodeSpec gone) {
+    return awaitEach(groups, group -> orderResume(group, gone), "resumed");
+  }
+
+  private boolean orderResume(GroupSpec group, NodeSpec gone) {
+    NodeSpec asked =
+        group.replicas().stream().filter(node -> !node.equals(gone)).findFirst().orElseThrow();
+    var order = Json.MAPPER.<JsonNode>valueToTree(new Orders.Resume(List.of(gone.name()), REASON));
+    BooleanSupplier isLed = () -> statuses(group).stream().anyMatch(Health::leads);
+    return isLed.getAsBoolean()
+        || (api.post(asked, adminPath(group, "resume"), token, order).isOk()
+            && Loops.await(isLed, RECOVERY_PATIENCE));
+  }
+
+  private static String adminPath(GroupSpec group, String verb) {
+    return "/v1/admin/groups/" + group.number() + "/" + verb;
+  }
+
   private boolean awaitEach(List<GroupSpec> groups, Predicate<GroupSpec> done, String what) {
     var waiting = new ArrayList<>(groups);
     BooleanSupplier allDone =
@@ -76,9 +107,9 @@ final class Health {
     NodeApi.Answer answer =
         api.post(
             leaderOf(group),
-            "/v1/admin/groups/" + group.number() + "/move",
+            adminPath(group, "move"),
             token,
-            Json.MAPPER.createObjectNode().put("reason", "A fault run"));
+            Json.MAPPER.valueToTree(new Orders.Move(REASON)));
     boolean moved =
         answer.isOk() && replicas(answer).anyMatch(one -> leads(one) && hasMembers(one, group));
     if (!moved) {

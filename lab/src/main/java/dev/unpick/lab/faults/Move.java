@@ -27,7 +27,7 @@ final class Move {
     machines = strike.machines();
     topology = machines.topology();
     victim = strike.victim();
-    home = topology.groups().stream().filter(group -> group.replicas().contains(victim)).toList();
+    home = strike.victimsGroups();
   }
 
   /** To a new node. Each way, half the time, the leader or the newcomer is killed meanwhile. */

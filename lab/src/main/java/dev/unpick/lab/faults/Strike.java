@@ -52,10 +52,7 @@ record Strike(
 
   /** One replica after another, each once the group is whole again. */
   void restartInTurn() {
-    List<GroupSpec> hit =
-        machines.topology().groups().stream()
-            .filter(one -> one.replicas().contains(victim))
-            .toList();
+    List<GroupSpec> hit = victimsGroups();
     for (NodeSpec node : group.replicas()) {
       machines.stop(node);
       machines.start(node);
@@ -194,6 +191,17 @@ record Strike(
     group.replicas().forEach(machines::start);
   }
 
+  /** After a blackout the victim stays away, so the rest wait until an operator says it is gone. */
+  void resumeWithout() throws IOException {
+    machines.cutPower(group.replicas(), random);
+    PathUtils.deleteDirectory(victim.data());
+    others().forEach(machines::start);
+    if (health.awaitResumed(victimsGroups(), victim)) {
+      Loops.sleep(length);
+      machines.start(victim);
+    }
+  }
+
   void degradeLinks() {
     var quality = new Wire.Quality(Duration.ofMillis(random.nextInt(80)), random.nextInt(10));
     degrade(wiresBetween(victim, others()), quality, length);
@@ -224,6 +232,12 @@ record Strike(
     wires.forEach(wire -> wire.setCut(true));
     Loops.sleep(length);
     wires.forEach(wire -> wire.setCut(false));
+  }
+
+  List<GroupSpec> victimsGroups() {
+    return machines.topology().groups().stream()
+        .filter(one -> one.replicas().contains(victim))
+        .toList();
   }
 
   List<NodeSpec> others() {

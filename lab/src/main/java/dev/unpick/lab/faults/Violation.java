@@ -12,6 +12,8 @@ enum Violation {
   WRONG_REFUSALS,
   /** A write that was acknowledged although every partition had confirmed its author's block. */
   WRITES_WHILE_BLOCKED,
+  /** A saved write that was repeated under its key, and got another answer. */
+  CHANGED_ANSWERS,
   STATUS_REGRESSIONS,
   NEEDLESS_DECISIONS,
   /** A write that was kept waiting although its partition had a working majority. */

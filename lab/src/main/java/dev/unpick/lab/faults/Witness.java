@@ -14,19 +14,29 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Stands between the load and the cluster, and judges the refusals and the blocks. */
+/** Stands between the load and the cluster, and judges refusals, blocks and retries. */
 final class Witness implements Gateway {
   private static final int PAGE = 4096;
+  private static final int REMEMBERED = 2048;
 
   /** What Tidewell's traffic can rightly get, given that repairs take rows and agents away. */
   private static final Set<Problem> RIGHTFUL =
       EnumSet.of(Problem.REVOKED, Problem.REJECTED, Problem.NOT_FOUND, Problem.CONFLICT);
 
+  private record Answered(Task task, String key, Result result) {}
+
   private final Gateway gateway;
   private final Logbook logbook;
   private final Set<String> blocked = ConcurrentHashMap.newKeySet();
   private final Map<String, Problem> refusedKeys = new ConcurrentHashMap<>();
+  private final AtomicReferenceArray<@Nullable Answered> answered =
+      new AtomicReferenceArray<>(REMEMBERED);
+  private final LongAdder repeats = new LongAdder();
   private volatile String lastBlocked = Firm.PRICING_AGENT;
 
   Witness(Gateway gateway, Logbook logbook) {
@@ -57,8 +67,39 @@ final class Witness implements Gateway {
               } else if (wasBlocked) {
                 logbook.violation(Violation.WRITES_WHILE_BLOCKED, task + " got " + result);
               }
+              if (result instanceof Gateway.Saved && task.basis() == null) {
+                remember(new Answered(task, idempotencyKey, result));
+              }
               return result;
             });
+  }
+
+  /** Repeats a saved write, which repairs, revocations and new leaders have since overtaken. */
+  void repeatOne(RandomGenerator random) {
+    int slot = random.nextInt(REMEMBERED);
+    Answered first = answered.getAndSet(slot, null);
+    if (first != null) {
+      Result again = gateway.perform(first.task(), first.key()).join();
+      repeats.increment();
+      boolean gaveUp = again instanceof Gateway.Refused refusal && refusal.problem().retryable();
+      if (!gaveUp && !again.equals(first.result())) {
+        logbook.violation(Violation.CHANGED_ANSWERS, first + " got " + again);
+      }
+    }
+  }
+
+  long repeats() {
+    return repeats.sum();
+  }
+
+  /** Half the slots are for writes to damaged rows. Each keeps its write until that is repeated. */
+  private void remember(Answered write) {
+    int slot =
+        2 * Math.floorMod(write.key().hashCode(), REMEMBERED / 2)
+            + (write.task().nearDamage() ? 1 : 0);
+    if (answered.get(slot) == null) {
+      answered.set(slot, write);
+    }
   }
 
   /** Finds the writes that a client was told had not happened. */

@@ -10,6 +10,7 @@ import dev.unpick.sdk.Table;
 import java.io.Writer;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,21 @@ class WitnessTest {
     witness.noteBlocked(List.of("agent"));
     witness.perform(task, "after").join();
     assertThat(logbook.count(Violation.WRITES_WHILE_BLOCKED)).isOne();
+  }
+
+  @Test
+  void aRepeatedWriteMustGetItsFirstAnswer() {
+    var random = new SplittableRandom(1);
+    for (var again : List.of(SAVED, new Gateway.Saved(ActionId.parse("1-2")))) {
+      assertThat(logbook.count(Violation.CHANGED_ANSWERS)).isZero();
+      answer = SAVED;
+      witness.perform(task, "key").join();
+      answer = again;
+      for (long before = witness.repeats(); witness.repeats() == before; ) {
+        witness.repeatOne(random);
+      }
+    }
+    assertThat(logbook.count(Violation.CHANGED_ANSWERS)).isOne();
   }
 
   @Test
