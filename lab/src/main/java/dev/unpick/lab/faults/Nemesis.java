@@ -11,6 +11,7 @@ import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -165,7 +166,8 @@ final class Nemesis {
     LoadGenerator.parkUntil(span.fromMicros() + random.nextLong(1 + span.micros() / 3));
     layout.writeLock().lock();
     try {
-      List<List<GroupSpec>> units = targets.stream().map(this::beside).distinct().toList();
+      var units = new ArrayList<>(targets.stream().map(this::beside).distinct().toList());
+      Collections.shuffle(units, random);
       var waiting = new ConcurrentLinkedQueue<>(units);
       // Nodes that hold every group would be hit by another fault with the new group half begun.
       boolean together = units.size() == 1;
@@ -176,16 +178,18 @@ final class Nemesis {
       Loops.await(() -> board.anyIn(wanted).isPresent(), AIMING.multipliedBy(5));
       count(Fault.ADD_SERVICE, Fault.ADD_SERVICE + " " + Latecomer.NAME);
       machines.topology().addLatecomer();
-      cluster.groups().getLast().replicas().stream()
-          .filter(_ -> !together)
-          .forEach(machines::start);
+      GroupSpec late = cluster.groups().getLast();
+      if (!together) {
+        late.replicas().forEach(machines::start);
+        health.awaitWhole(List.of(late));
+      }
       var restarts = new Loops();
       for (int lane = 0; lane < lanes; lane++) {
         SplittableRandom own = random.split();
         restarts.once(() -> restartEach(waiting, together, own));
       }
       restarts.stop();
-      if (health.awaitWhole(List.of(cluster.groups().getLast()))) {
+      if (health.awaitWhole(List.of(late))) {
         logbook.note("Every node knows " + Latecomer.NAME);
         targets = cluster.groups();
         onServiceAdded.run();
