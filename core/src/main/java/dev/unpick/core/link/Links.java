@@ -7,6 +7,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -46,6 +47,7 @@ public final class Links<M> {
     int window = WINDOW_PACKETS;
     boolean owedAck;
     long arrived;
+    final Map<Long, Frame.Packet> early = new HashMap<>();
   }
 
   private record Arrival(int from, Frame.Packet packet) {}
@@ -78,15 +80,20 @@ public final class Links<M> {
     return number;
   }
 
-  /** Keeps a packet if it is the next one. The sender's window bounds how many are kept. */
+  /**
+   * Keeps a new packet, also one that has overtaken another, as a relayed or retried message can.
+   * The sender's window bounds how many are kept.
+   */
   public void receive(int from, Frame.Packet packet) {
     Peer peer = peer(from);
     peer.arrived = Math.max(peer.arrived, peer.received);
-    if (packet.number() == peer.arrived + 1) {
-      peer.arrived++;
-      arrivals.add(new Arrival(from, packet));
-    } else {
+    if (packet.number() <= peer.arrived || packet.number() > peer.arrived + WINDOW_PACKETS) {
       peer.owedAck = true;
+      return;
+    }
+    peer.early.put(packet.number(), packet);
+    for (Frame.Packet next; (next = peer.early.remove(peer.arrived + 1)) != null; peer.arrived++) {
+      arrivals.add(new Arrival(from, next));
     }
   }
 

@@ -58,7 +58,7 @@ public final class Inbox {
   public void receive(int from, Frame.Packet packet, long now) {
     if (!parts.waiting().isFull()) {
       parts.calls().receive(from, packet);
-      if (parts.calls().hasArrivals()) {
+      while (parts.calls().hasArrivals()) {
         parts.calls().take((delivery, _) -> arrive(delivery, now));
         repairs.callsArrived();
       }

@@ -30,7 +30,7 @@ enum Feature {
   /** Traffic goes on until the repairs are done, and they must still end. */
   ENDLESS_TRAFFIC(12),
   /** Rows whose taint never dies out feed each other, so that only a fence can end a repair. */
-  HOT_ROWS(2),
+  HOT_ROWS(6),
   TINY_CACHES(50),
   SLOW_LINKS(60),
   LOSS(50),

@@ -40,9 +40,7 @@ final class Weather implements Conditions {
     healed = false;
   }
 
-  /**
-   * Delays go on, but a link loses nothing more and keeps its order, as a sound connection does.
-   */
+  /** Delays and reordering go on, but a link loses nothing more. */
   void heal() {
     healed = true;
   }
@@ -50,7 +48,7 @@ final class Weather implements Conditions {
   @Override
   public long[] messageDelays(int from, int to) {
     long delay = dice.around(linkMicros[from][to]);
-    if (healed || !reorders) {
+    if (!reorders) {
       delay = Math.max(delay, lastArrivals[from][to] - timeline.now());
       lastArrivals[from][to] = timeline.now() + delay;
     }
