@@ -133,7 +133,10 @@ public final class MemoryCluster {
     return replies.getFirst();
   }
 
-  /** Runs until no action has been recorded and no effect attempted for a second. */
+  /**
+   * Runs until no action has been recorded and no effect sent for a second. Looking one up does not
+   * count, since that may rightly go on for an hour, unless it is found.
+   */
   public void settle() {
     lastActivity = timeline.now();
     if (!timeline.runUntil(() -> timeline.now() - lastActivity > QUIET_MICROS, PATIENCE)
@@ -150,11 +153,17 @@ public final class MemoryCluster {
   }
 
   void dispatch(int group, Attempt attempt, Consumer<OutboxCommand.Attempted> answer) {
-    lastActivity = timeline.now();
+    if (attempt.verb() != Attempt.Verb.LOOK_UP) {
+      lastActivity = timeline.now();
+    }
     Consumer<Outcome> back =
-        outcome ->
-            timeline.after(
-                conditions.receiverDelay(group), () -> answer.accept(attempt.ended(outcome)));
+        outcome -> {
+          if (outcome.kind() == Outcome.Kind.DONE) {
+            lastActivity = timeline.now();
+          }
+          timeline.after(
+              conditions.receiverDelay(group), () -> answer.accept(attempt.ended(outcome)));
+        };
     timeline.after(conditions.receiverDelay(group), () -> carryOut(group, attempt, back));
   }
 

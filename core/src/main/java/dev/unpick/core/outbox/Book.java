@@ -10,8 +10,10 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,15 +170,18 @@ final class Book {
     return parked.get();
   }
 
-  Position oldestOpen(int lanes) {
-    Position oldest = Position.END;
+  /** The oldest effect in each queue of some stages. */
+  List<EffectId> heads(int lanes, Predicate<Stage> wanted) {
+    var heads = new ArrayList<EffectId>();
     for (Stage stage : Stage.values()) {
-      for (int lane = 0; lane < (stage.isInLane() ? lanes : 1); lane++) {
+      for (int lane = 0; wanted.test(stage) && lane < (stage.isInLane() ? lanes : 1); lane++) {
         EffectId first = first(stage, lane);
-        oldest = first == null ? oldest : Position.min(oldest, first.action().position());
+        if (first != null) {
+          heads.add(first);
+        }
       }
     }
-    return oldest;
+    return heads;
   }
 
   long expiredBefore() {

@@ -226,9 +226,16 @@ public final class Outbox {
     return book.unanswered();
   }
 
+  /** The first effect of each queue that needs no person. With none, nothing more will be sent. */
+  public List<EffectId> onTheirWay() {
+    return book.heads(lanes.count(), stage -> stage != Stage.PARKED);
+  }
+
   /** The oldest action whose history an open effect still needs, or {@link Position#END}. */
   public Position pin() {
-    return book.oldestOpen(lanes.count());
+    return book.heads(lanes.count(), _ -> true).stream()
+        .map(id -> id.action().position())
+        .reduce(Position.END, Position::min);
   }
 
   /** No repair will touch actions before this clock value again. */

@@ -5,15 +5,19 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.testkit.FakeReceivers;
 import dev.unpick.testkit.Receiver;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
 /** Receivers that are busy now and then, and whose answers get lost. */
 final class FlakyReceivers implements Receiver {
+  /** Waits that grow by an eighth reach a person within 70 attempts. */
+  private static final int MAX_ATTEMPTS = 100;
+
+  private final Map<String, Integer> attempts = new HashMap<>();
   private final Dice dice;
   private final FakeReceivers receivers;
   private int troublePercent;
-  private int attempts;
 
   FlakyReceivers(Dice dice, Set<Feature> features, Application application, FakeReceivers real) {
     this.dice = dice;
@@ -28,13 +32,11 @@ final class FlakyReceivers implements Receiver {
     troublePercent = 0;
   }
 
-  int attempts() {
-    return attempts;
-  }
-
   @Override
   public Outcome attempt(Attempt attempt) {
-    attempts++;
+    if (attempts.merge(attempt.key(), 1, Integer::sum) > MAX_ATTEMPTS) {
+      throw new Violation(EverythingEnds.class, "Attempts do not back off: " + attempt);
+    }
     if (!dice.percent(troublePercent)) {
       return receivers.attempt(attempt);
     }

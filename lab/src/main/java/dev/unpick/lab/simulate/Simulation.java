@@ -5,7 +5,7 @@ import dev.unpick.core.link.Envelope;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
@@ -153,11 +153,14 @@ final class Simulation {
       operator.giveAnyOrder();
       comeToRest();
     }
-    int attempts = -1;
-    for (int i = 0; i < RETRY_ROUNDS && attempts < receivers.attempts() && hasOpenEffects(); i++) {
-      attempts = receivers.attempts();
+    for (int i = 0; i < RETRY_ROUNDS && !effectsOnTheirWay().isEmpty(); i++) {
       cluster.timeline().jump(RETRY_PAUSE);
       comeToRest();
+    }
+    if (!effectsOnTheirWay().isEmpty()) {
+      throw new Violation(
+          EverythingEnds.class,
+          "Neither settled nor with a person: " + effectsOnTheirWay() + repairs);
     }
     checkers.forEach(Checker::ended);
     Report report = replay.report();
@@ -169,10 +172,11 @@ final class Simulation {
         faults.count());
   }
 
-  private boolean hasOpenEffects() {
+  private List<EffectId> effectsOnTheirWay() {
     return cluster.partitions().stream()
         .map(group -> Outbox.reading(group.store(), cluster.catalog(), group.number()))
-        .anyMatch(outbox -> !outbox.pin().equals(Position.END));
+        .flatMap(outbox -> outbox.onTheirWay().stream())
+        .toList();
   }
 
   private void storm(long micros) {
