@@ -1,0 +1,135 @@
+package dev.unpick.core.live;
+
+import dev.unpick.core.exec.Edits;
+import dev.unpick.core.exec.Program;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Origin;
+import dev.unpick.sdk.Handler;
+import java.util.Comparator;
+
+/** Turns a client's write into a task, if it is within the limits and fits its service. */
+final class Intake {
+  private static final long RECEIPT_LIFETIME_MICROS = Limits.RECEIPT_LIFETIME.toNanos() / 1000;
+
+  private final Parts parts;
+
+  /** A write, with the handler and the input that its action would record. */
+  record Arrival(Command.Write write, String handler, String input) {
+    static Arrival of(Command.Write write) {
+      return switch (write) {
+        case Command.Invoke invoke -> new Arrival(write, invoke.handler(), invoke.input());
+        case Command.Edit edit -> new Arrival(write, Action.EDIT, Json.write(edit.edit()));
+      };
+    }
+
+    Origin.Request origin() {
+      String key = write.idempotencyKey();
+      int fingerprint = key.isEmpty() ? 0 : (int) Hashes.of(Hashes.of(0, handler), input);
+      return new Origin.Request(write.caller().principal(), write.caller().via(), key, fingerprint);
+    }
+  }
+
+  Intake(Parts parts) {
+    this.parts = parts;
+  }
+
+  /** Throws a {@link Refusal} if the write cannot run. */
+  Runner.Task prepare(Origin origin, Arrival arrival, long now) {
+    checkLimits(arrival.write(), arrival.input(), now);
+    try {
+      return switch (arrival.write()) {
+        case Command.Invoke invoke -> prepare(origin, invoke);
+        case Command.Edit edit -> prepare(origin, edit, arrival.input());
+      };
+    } catch (IllegalArgumentException e) {
+      throw new Refusal(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void checkLimits(Command.Write write, String input, long now) {
+    if (input.length() > Limits.INPUT_CHARS
+        || write.idempotencyKey().length() > Limits.KEY_CHARS
+        || write.receipts().size() > Limits.RECEIPTS) {
+      throw new Refusal(
+          Problem.TOO_LARGE,
+          "A request has at most %d characters of input, %d of idempotency key, and %d receipts"
+              .formatted(Limits.INPUT_CHARS, Limits.KEY_CHARS, Limits.RECEIPTS));
+    }
+    for (Receipt receipt : write.receipts()) {
+      if (Math.max(now, parts.clock().read()) - receipt.clock() > RECEIPT_LIFETIME_MICROS) {
+        throw new Refusal(
+            Problem.STALE_RECEIPT,
+            "A receipt lasts " + Limits.RECEIPT_LIFETIME.toHours() + " hours. Read again");
+      }
+      if (!parts.catalog().hasTable(receipt.partition(), receipt.row().table())) {
+        throw new Refusal(
+            Problem.UNAVAILABLE, "A receipt is for a table that this node has not loaded yet");
+      }
+    }
+  }
+
+  private Runner.Task prepare(Origin origin, Command.Invoke invoke) {
+    Handler<?> handler = parts.service().latest(invoke.handler());
+    if (handler == null) {
+      throw new Refusal(
+          Problem.NOT_FOUND, parts.service().name() + " has no handler " + invoke.handler());
+    }
+    if (handler.isInternal() && !invoke.caller().equals(Caller.EFFECTS)) {
+      throw new Refusal(
+          Problem.FORBIDDEN, handler.endpoint() + " is only for other services to call");
+    }
+    Program.Handled<?> program = parts.executor().bind(handler, invoke.input());
+    String key = parts.requireOwn(parts.executor().keyOf(program));
+    return new Runner.Task(
+        origin,
+        key,
+        invoke.handler(),
+        handler.version(),
+        invoke.input(),
+        program,
+        invoke.receipts(),
+        false);
+  }
+
+  private Runner.Task prepare(Origin origin, Command.Edit command, String input) {
+    Program.Edit edit = Edits.compile(parts.service(), command.edit());
+    String key = RowRef.partitionKey(parts.requireOwn(edit.key()));
+    if (edit.kind() != EditInput.Kind.SAVE) {
+      return new Runner.Task(origin, key, Action.EDIT, 1, input, edit, command.receipts(), false);
+    }
+    var row = new RowRef(parts.service().tableNumberOrThrow(edit.table().name()), edit.key());
+    Receipt read =
+        command.receipts().stream()
+            .filter(
+                receipt ->
+                    receipt.partition() == parts.id()
+                        && receipt.row().equals(row)
+                        && receipt.values().exists())
+            .max(Comparator.comparingLong(Receipt::clock))
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "Saving a whole row needs the receipt from reading it"));
+    EditInput narrowed = Edits.narrow(edit, read);
+    return new Runner.Task(
+        origin,
+        key,
+        Action.EDIT,
+        1,
+        Json.write(narrowed),
+        Edits.compile(parts.service(), narrowed),
+        command.receipts(),
+        false);
+  }
+}
