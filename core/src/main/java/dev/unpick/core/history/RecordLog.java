@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The store's append-only records and their index, with the leader's uncommitted ones on top. */
 final class RecordLog {
-  private static final int CACHE_SLOTS = 16_384;
+  private static final int CACHE_SLOTS = 2048;
 
   /** Larger records are not cached, which bounds the cache in bytes too. */
   private static final int CACHED_BYTES = 1024;

@@ -79,17 +79,27 @@ public final class NodeCommandLine {
   /**
    * A repair runs code that the JIT has not seen. By default that code waits for the optimising
    * compiler in a slow form that gathers profiles. These flags keep it in the quick form, with no
-   * profiling, for as long as that compiler has a queue.
+   * profiling, for as long as that compiler has a queue. With less inlining, it needs under half
+   * the CPU, makes code that is as quick, and loses less when one of its guesses turns out wrong.
    */
   private static List<String> compilerFlags(Cluster cluster, NodeSpec node) {
     int cores = Runtime.getRuntime().availableProcessors();
     return neighbours(cluster, node) > (long) CROWDED_NODES_PER_CORE * cores
         ? List.of("-XX:TieredStopAtLevel=1")
-        : List.of("-XX:Tier3DelayOn=1", "-XX:Tier3DelayOff=0");
+        : List.of(
+            "-XX:Tier3DelayOn=1",
+            "-XX:Tier3DelayOff=0",
+            "-XX:MaxInlineLevel=6",
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=800");
   }
 
+  /**
+   * What outlives two collections is a store's buffer or a cache, and copying it again is waste.
+   */
   private static List<String> collectorFlags(int heapMegabytes, int replicas) {
-    var flags = new ArrayList<>(List.of("-Xms" + heapMegabytes + "m"));
+    var flags =
+        new ArrayList<>(List.of("-Xms" + heapMegabytes + "m", "-XX:MaxTenuringThreshold=1"));
     if (heapMegabytes <= SMALL_HEAP_MEGABYTES) {
       flags.addAll(List.of("-XX:+UseSerialGC", "-Xmn" + heapMegabytes / 5 + "m"));
     } else if (heapMegabytes <= MEDIUM_HEAP_MEGABYTES && replicas == 1) {
@@ -98,7 +108,7 @@ public final class NodeCommandLine {
               "-XX:+UseParallelGC",
               "-XX:ParallelGCThreads=4",
               "-XX:-UseAdaptiveSizePolicy",
-              "-Xmn" + heapMegabytes * 3 / 5 + "m"));
+              "-Xmn" + heapMegabytes / 4 + "m"));
       if (System.getProperty("os.name").equals("Linux")) {
         flags.add("-XX:+UseTransparentHugePages");
       }
