@@ -13,6 +13,7 @@ import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TlsFiles;
+import dev.unpick.node.drill.DrillThread;
 import dev.unpick.node.http.HttpApi;
 import dev.unpick.node.http.Routes;
 import dev.unpick.node.inspect.InspectRoutes;
@@ -20,6 +21,7 @@ import dev.unpick.node.mcp.McpRoutes;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.node.replica.Placement;
+import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
 import dev.unpick.sdk.Service;
@@ -49,6 +51,7 @@ public final class Node implements AutoCloseable {
           Thread.ofPlatform().name("file-watcher").daemon().factory());
   private volatile Cluster cluster;
   private @Nullable FileTime fileSeen;
+  private volatile @Nullable DrillThread drill;
 
   private Node(
       Cluster cluster, NodeSpec self, Catalog catalog, Credentials credentials, Groups groups) {
@@ -78,14 +81,6 @@ public final class Node implements AutoCloseable {
     Connectors.check(catalog, cluster.connectors());
     var credentials = new Credentials(cluster.name(), cluster.secrets());
     LayoutRecord.verify(cluster, self);
-    Settings usual = Settings.defaults(cluster.name());
-    var settings =
-        new Settings(
-            cluster.name(),
-            cluster.retention(),
-            usual.cacheEntries(),
-            usual.sliceSteps(),
-            beforeHandler);
     Groups groups =
         Groups.open(
             GroupsConfig.of(
@@ -93,7 +88,7 @@ public final class Node implements AutoCloseable {
                 self.data(),
                 placement(cluster),
                 catalog,
-                settings,
+                settings(cluster, beforeHandler),
                 cluster.connectors()));
     var node = new Node(cluster, self, catalog, credentials, groups);
     try {
@@ -113,6 +108,29 @@ public final class Node implements AutoCloseable {
       LOG.warn("TLS is off, so tokens and data cross the network in the clear");
     }
     return node;
+  }
+
+  /** Has this process practise a repair once it leads. One node of a process is enough. */
+  void startDrill(Runnable beforeHandler) {
+    drill =
+        new DrillThread(
+            settings(cluster, beforeHandler),
+            self.data().resolve("drill"),
+            () -> groups.localStatus().stream().anyMatch(Node::leadsPartition));
+  }
+
+  private static boolean leadsPartition(ReplicaStatus replica) {
+    return replica.state() == ReplicaStatus.State.LEADER && replica.group() != Catalog.COORDINATOR;
+  }
+
+  private static Settings settings(Cluster cluster, Runnable beforeHandler) {
+    Settings usual = Settings.defaults(cluster.name());
+    return new Settings(
+        cluster.name(),
+        cluster.retention(),
+        usual.cacheEntries(),
+        usual.sliceSteps(),
+        beforeHandler);
   }
 
   private static LinkConfig links(Cluster cluster, NodeSpec self) {
@@ -188,6 +206,10 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     watcher.shutdown();
+    DrillThread practising = drill;
+    if (practising != null) {
+      practising.close();
+    }
     groups.close();
     api.close();
   }

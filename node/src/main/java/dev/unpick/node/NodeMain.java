@@ -32,6 +32,7 @@ public final class NodeMain {
               .flatMap(jar -> ServiceJar.load(jar.path(), jar.settings()).stream())
               .toList();
       Node node = Node.start(cluster, arguments[1], services, Fuel::refill);
+      node.startDrill(Fuel::refill);
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "planned-stop"));
     } catch (IOException | IllegalArgumentException e) {
       System.err.println(e.getMessage());

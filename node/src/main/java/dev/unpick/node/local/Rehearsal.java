@@ -7,6 +7,7 @@ import dev.unpick.client.Operator;
 import dev.unpick.client.Request;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.core.Settings;
 import dev.unpick.model.Json;
 import dev.unpick.node.Clients;
 import dev.unpick.node.Node;
@@ -17,6 +18,7 @@ import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.drill.Drill;
 import dev.unpick.node.services.Fuel;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
@@ -50,6 +52,7 @@ import org.slf4j.LoggerFactory;
 final class Rehearsal {
   private static final int ORDERS = 20_000;
   private static final int ORDERS_IN_FLIGHT = 1000;
+  private static final int DRILL_ROUNDS = 4;
   private static final int ITEMS = 20;
   private static final int CUSTOMERS = 2000;
   private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -78,6 +81,10 @@ final class Rehearsal {
     int exitCode = 1;
     try {
       run(folder);
+      try (var drill =
+          new Drill(Settings.defaults("rehearsal"), folder.resolve("drill"), () -> {})) {
+        IntStream.range(0, DRILL_ROUNDS).forEach(_ -> drill.round());
+      }
       exitCode = 0;
     } catch (IOException | RuntimeException e) {
       LoggerFactory.getLogger(Rehearsal.class).error("The rehearsal failed", e);

@@ -1,0 +1,108 @@
+package dev.unpick.node.drill;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.unpick.core.Settings;
+import dev.unpick.storage.file.Folders;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link Drill} once in a node's life, after it has begun to lead. Repairs are rare, so
+ * without it each would run on code that is still being loaded and compiled. It stands still while
+ * the machine is busy, and ends once a round gives the compiler little to do.
+ */
+public final class DrillThread implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DrillThread.class);
+  private static final Duration LEADER_POLL = Duration.ofSeconds(2);
+  private static final Duration LOAD_POLL = Duration.ofMillis(250);
+  private static final double BUSY_LOAD = 0.9;
+  private static final int MIN_ROUNDS = 3;
+  private static final int MAX_ROUNDS = 10;
+  private static final long LITTLE_COMPILING_MILLIS = 200;
+
+  private final Settings settings;
+  private final Path folder;
+  private final BooleanSupplier leads;
+  private final CountDownLatch closing = new CountDownLatch(1);
+  private final Thread thread;
+  private long loadSeenNanos = System.nanoTime();
+
+  /** The folder is the drill's alone, and is deleted. */
+  public DrillThread(Settings settings, Path folder, BooleanSupplier leads) {
+    this.settings = settings;
+    this.folder = folder;
+    this.leads = leads;
+    thread = Thread.ofPlatform().name("drill").daemon().start(this::run);
+  }
+
+  @Override
+  public void close() {
+    closing.countDown();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void run() {
+    try {
+      Folders.delete(folder);
+      do {
+        pause(LEADER_POLL);
+      } while (!leads.getAsBoolean());
+      try (var drill = new Drill(settings, folder, this::giveWay)) {
+        LOG.info("Ready for repairs, after {} rounds of a drill", practise(drill));
+      } finally {
+        Folders.delete(folder);
+      }
+    } catch (CancellationException _) {
+      // The node is stopping.
+    } catch (RuntimeException e) {
+      LOG.warn("The drill failed, so this node's first repair will be slower", e);
+    }
+  }
+
+  private int practise(Drill drill) {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    for (int round = 1; ; round++) {
+      long before = compiler.getTotalCompilationTime();
+      drill.round();
+      pause(LOAD_POLL);
+      boolean compiled = compiler.getTotalCompilationTime() - before < LITTLE_COMPILING_MILLIS;
+      if (round == MAX_ROUNDS || (compiled && round >= MIN_ROUNDS)) {
+        return round;
+      }
+    }
+  }
+
+  private void giveWay() {
+    pause(Duration.ZERO);
+    if (System.nanoTime() - loadSeenNanos > LOAD_POLL.toNanos()) {
+      var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+      while (system.getCpuLoad() > BUSY_LOAD) {
+        pause(LOAD_POLL);
+      }
+      loadSeenNanos = System.nanoTime();
+    }
+  }
+
+  private void pause(Duration time) {
+    try {
+      if (!closing.await(time.toNanos(), TimeUnit.NANOSECONDS)) {
+        return;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw new CancellationException("The node is stopping");
+  }
+}

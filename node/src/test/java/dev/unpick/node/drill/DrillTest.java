@@ -1,0 +1,53 @@
+package dev.unpick.node.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.api.RepairView;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DrillTest {
+  private static final Settings SETTINGS = Settings.defaults("drill");
+
+  @TempDir Path folder;
+
+  @Test
+  void eachRoundReachesEveryKindOfActionAndEffect() {
+    try (var drill = new Drill(SETTINGS, folder, () -> {})) {
+      for (int round = 0; round < 3; round++) {
+        RepairView repair = drill.round();
+
+        assertThat(repair.settled()).isTrue();
+        assertThat(repair.partitions())
+            .flatMap(share -> share.tally().actions().keySet())
+            .contains("$edit", "checkOut", "bill", "credit", "quote", "rent");
+        assertThat(repair.partitions())
+            .flatMap(share -> share.tally().outside().keySet())
+            .contains("booking", "mail", "posting");
+      }
+    }
+  }
+
+  @Test
+  void aFollowerOnlyRemovesWhatACrashLeft() throws Exception {
+    Path own = Files.createDirectories(folder.resolve("drill/group-0")).getParent();
+    var asked = new CountDownLatch(1);
+
+    try (var _ =
+        new DrillThread(
+            SETTINGS,
+            own,
+            () -> {
+              asked.countDown();
+              return false;
+            })) {
+      asked.await();
+    }
+
+    assertThat(own).doesNotExist();
+  }
+}
