@@ -35,7 +35,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -150,6 +149,7 @@ final class FaultRun implements AutoCloseable {
     var probes = new Probes(bed, api, health, logbook);
     Topology topology = machines == null ? null : machines.topology();
     probes.start(watching, not(Topology::isLate), topology);
+    probes.tryBlocks(watching, () -> witness.lastBlocked().map(bed::token));
     LoadGenerator load = startLoad(witness);
     try {
       Loops.sleep(LEAD_IN);
@@ -196,33 +196,25 @@ final class FaultRun implements AutoCloseable {
         Schedule.all(
             new Everyday(workload.firm(), "live").live(options.rate, now),
             workload.onDamage(options.rate, now).onDamage(),
-            estimates(witness, now));
+            estimates(now));
     return new LoadGenerator(witness, acknowledgements).start(schedule, now, threads());
   }
 
-  /**
-   * The new service's traffic begins as soon as the file lists it, before most nodes know it. A
-   * third comes from an agent that was revoked before.
-   */
-  private Schedule estimates(Witness witness, long startMicros) {
+  /** The new service's traffic begins as soon as the file lists it, before most nodes know it. */
+  private Schedule estimates(long startMicros) {
     Schedule all =
         Series.atRate(options.seed, Math.min(options.rate / 10.0, MOST_ESTIMATES), startMicros)
-            .each((item, random) -> enquiry("enquiry-" + item, witness, random));
+            .each(
+                (item, random) ->
+                    Task.invoke(
+                        Firm.agent(random),
+                        Latecomer.ESTIMATE,
+                        new Latecomer.Estimate("enquiry-" + item, "zone-" + random.nextInt(4))));
     return (from, to, sink) -> {
       if (machines != null && machines.topology().listsLatecomer()) {
         all.onDamage().between(from, to, sink);
       }
     };
-  }
-
-  /** The revoked agent's write looks nothing up, so it need not wait for any other node. */
-  private static Task enquiry(String key, Witness witness, SplittableRandom random) {
-    return random.nextInt(3) == 0
-        ? Task.insert(witness.lastBlocked(), Latecomer.ENQUIRIES, key, Map.of())
-        : Task.invoke(
-            Firm.agent(random),
-            Latecomer.ESTIMATE,
-            new Latecomer.Estimate(key, "zone-" + random.nextInt(4)));
   }
 
   /** Lets the span pass, with faults unless they come from outside, and waits for the recovery. */

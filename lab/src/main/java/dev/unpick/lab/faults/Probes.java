@@ -11,15 +11,19 @@ import dev.unpick.node.config.NodeSpec;
 import dev.unpick.sdk.Field;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Register} in each partition, written without pause and read through every replica. */
 final class Probes {
   private static final Duration PAUSE_PER_PARTITION = Duration.ofMillis(10);
+  private static final long BLOCK_PAUSES = 5;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
   /** Several elections, and a time-out at each replica that does not answer. */
@@ -40,6 +44,7 @@ final class Probes {
   private final Logbook logbook;
   private final String token;
   private final List<Probe> probes;
+  private final LongAdder blockedWrites = new LongAdder();
   private final LongAdder reads = new LongAdder();
   private final LongAccumulator longestWaitMicros = new LongAccumulator(Math::max, 0);
 
@@ -67,9 +72,18 @@ final class Probes {
     }
   }
 
+  /** Has a revoked agent write to each partition, a new one too, through each of its nodes. */
+  void tryBlocks(Loops loops, Supplier<Optional<String>> blockedToken) {
+    Duration pause = PAUSE_PER_PARTITION.multipliedBy(BLOCK_PAUSES * probes.size());
+    for (Probe probe : probes) {
+      loops.start(pause, () -> blockedToken.get().ifPresent(blocked -> tryBlock(probe, blocked)));
+    }
+  }
+
   void report(Figures figures) {
     figures
         .put("checked_reads", reads.sum())
+        .put("checked_blocks", blockedWrites.sum())
         .put("longest_write_wait_ms", longestWaitMicros.get() / 1000);
   }
 
@@ -98,6 +112,19 @@ final class Probes {
         logbook.violation(Violation.STALLED_WRITES, probe.group().name() + " gave " + answer);
       }
       Loops.sleep(RETRY_PAUSE);
+    }
+  }
+
+  private void tryBlock(Probe probe, String blocked) {
+    for (NodeSpec node : probe.group().replicas()) {
+      ObjectNode body = probe.request().put("key", probe.key() + "/" + UUID.randomUUID());
+      body.putObject("fields");
+      NodeApi.Answer answer = api.post(node, "/v1/insert", blocked, body);
+      if (answer.isOk()) {
+        logbook.violation(Violation.WRITES_WHILE_BLOCKED, node.name() + " saved " + body);
+      } else if (answer.body().path("error").asText().equals("revoked")) {
+        blockedWrites.increment();
+      }
     }
   }
 

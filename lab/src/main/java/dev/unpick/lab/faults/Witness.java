@@ -2,7 +2,6 @@ package dev.unpick.lab.faults;
 
 import dev.unpick.lab.load.Gateway;
 import dev.unpick.lab.load.Task;
-import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -11,6 +10,7 @@ import dev.unpick.model.store.Store;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +37,7 @@ final class Witness implements Gateway {
   private final AtomicReferenceArray<@Nullable Answered> answered =
       new AtomicReferenceArray<>(REMEMBERED);
   private final LongAdder repeats = new LongAdder();
-  private volatile String lastBlocked = Firm.PRICING_AGENT;
+  private volatile @Nullable String lastBlocked;
 
   Witness(Gateway gateway, Logbook logbook) {
     this.gateway = gateway;
@@ -50,9 +50,8 @@ final class Witness implements Gateway {
     lastBlocked = principals.getFirst();
   }
 
-  /** The pricing agent, until another has been blocked for good. */
-  String lastBlocked() {
-    return lastBlocked;
+  Optional<String> lastBlocked() {
+    return Optional.ofNullable(lastBlocked);
   }
 
   @Override
