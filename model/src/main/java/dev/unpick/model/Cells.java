@@ -24,7 +24,7 @@ public final class Cells {
   /** Takes ownership of the array. */
   public static Cells of(Value... values) {
     int width = values.length;
-    while (width > 0 && values[width - 1].equals(ABSENT)) {
+    while (width > 0 && values[width - 1] == ABSENT) {
       width--;
     }
     return width == 0

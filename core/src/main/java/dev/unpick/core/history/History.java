@@ -1,8 +1,8 @@
 package dev.unpick.core.history;
 
+import dev.unpick.core.state.PackedShelf;
 import dev.unpick.core.state.Presence;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Position;
@@ -38,7 +38,7 @@ public final class History {
   private final Presence replayTerms;
   private final Staging staging;
   private final RecordLog log;
-  private final Shelf<Position, Revised> revised;
+  private final PackedShelf<Position, Revised> revised;
   private final Timelines<Long, Boolean> replayPostings;
   private final Register<Long> firstClock;
 
@@ -48,7 +48,7 @@ public final class History {
     log = new RecordLog(staging);
     revisedPositions = new Presence(staging, Spaces.POSTINGS, 'a');
     replayTerms = new Presence(staging, Spaces.POSTINGS, 't');
-    revised = staging.shelf(Spaces.REVISED, Keys::of, HistoryCodec.REVISED);
+    revised = staging.packedShelf(Spaces.REVISED, Keys::of, HistoryCodec.REVISED);
     replayPostings =
         new Timelines<>(staging, Spaces.POSTINGS, 'p', Encoder::fixed, Timelines.NO_VALUE);
     firstClock = staging.register(Spaces.META, 'f', Codec.NUMBER, Long.MAX_VALUE);
@@ -74,6 +74,9 @@ public final class History {
    * @param counter the value that a guard of the replay was checked against
    */
   public void index(Action action, Run replay, Function<Reads.Guard, Value> counter) {
+    if (Postings.covers(action.run(), replay)) {
+      return;
+    }
     Postings recorded = Postings.of(action.run());
     long[] pairs = Postings.ofReplay(replay, action.run(), counter).toPairs();
     for (int i = 0; i < pairs.length; i += 2) {

@@ -9,7 +9,9 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,47 @@ final class Postings {
       case Origin.Result _ -> {}
     }
     return postings;
+  }
+
+  /**
+   * A quick test, which may say no wrongly: whether a replay's terms are all among its first run's.
+   */
+  static boolean covers(Run first, Run replay) {
+    Reads had = first.reads();
+    Reads has = replay.reads();
+    return covers(
+            had.rows(),
+            has.rows(),
+            (one, other) -> one.mask() == other.mask() && one.row().equals(other.row()))
+        && covers(
+            had.remotes(),
+            has.remotes(),
+            (one, other) ->
+                one.mask() == other.mask()
+                    && one.cited() == other.cited()
+                    && one.partition() == other.partition()
+                    && one.row().equals(other.row()))
+        && covers(
+            had.scans(),
+            has.scans(),
+            (one, other) -> one.table() == other.table() && one.from().equals(other.from()))
+        && covers(had.guards(), has.guards(), Reads.Guard::equals)
+        && covers(
+            first.writes(),
+            replay.writes(),
+            (one, other) ->
+                one.setMask() == other.setMask()
+                    && one.addMask() == other.addMask()
+                    && one.row().equals(other.row()));
+  }
+
+  private static <T> boolean covers(List<T> first, List<T> replay, BiPredicate<T, T> sameTerms) {
+    for (int i = 0; i < replay.size(); i++) {
+      if (i == first.size() || !sameTerms.test(first.get(i), replay.get(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** What a replay touches, with the guards that its first run did not have. */

@@ -19,6 +19,7 @@ import java.util.function.BiFunction;
  */
 public final class Schema {
   private final List<Layout> tables;
+  private final long[] counters;
 
   record Layout(String name, boolean scannable, List<Column> fields) {}
 
@@ -38,6 +39,7 @@ public final class Schema {
     }
     List<Layout> loaded = service.service().tables().stream().map(Schema::layout).toList();
     tables = longer(register.get().tables, loaded, (stored, own) -> merge(service, stored, own));
+    counters = tables.stream().mapToLong(Schema::countersOf).toArray();
     if (staging.store().lastBatch() == 0 || !tables.equals(register.get().tables)) {
       register.set(new Stored(place, tables));
     }
@@ -89,14 +91,18 @@ public final class Schema {
   }
 
   public boolean isCounter(int table, int cell) {
-    return cell > 0 && tables.get(table).fields.get(cell - 1).type == Field.Type.COUNTER;
+    return Cells.has(counters[table], cell);
   }
 
   /** The mask of a table's counters. */
   public long counters(int table) {
+    return counters[table];
+  }
+
+  private static long countersOf(Layout table) {
     long mask = 0;
-    for (int cell = tables.get(table).fields.size(); cell > 0; cell--) {
-      mask |= isCounter(table, cell) ? Cells.bit(cell) : 0;
+    for (int field = 0; field < table.fields.size(); field++) {
+      mask |= table.fields.get(field).type == Field.Type.COUNTER ? Cells.bit(field + 1) : 0;
     }
     return mask;
   }

@@ -57,15 +57,28 @@ final class Differences {
 
   /** Visits at least the rows that the two write differently. A dormant write is no write. */
   static void forEachRow(Run before, Run after, RowVisitor visitor) {
-    forEach(
-        before.writes(),
-        after.writes(),
-        Write::row,
-        (old, write) ->
-            visitor.visit(
-                Objects.requireNonNull(old == null ? write : old).row(),
-                effective(old),
-                effective(write)));
+    List<Write> olds = before.writes();
+    List<Write> writes = after.writes();
+    int paired = 0;
+    // Nearly always the same rows in the same order, which needs no map.
+    for (;
+        paired < Math.min(olds.size(), writes.size())
+            && olds.get(paired).row().equals(writes.get(paired).row());
+        paired++) {
+      visitor.visit(
+          olds.get(paired).row(), effective(olds.get(paired)), effective(writes.get(paired)));
+    }
+    if (paired < Math.max(olds.size(), writes.size())) {
+      forEach(
+          olds.subList(paired, olds.size()),
+          writes.subList(paired, writes.size()),
+          Write::row,
+          (old, write) ->
+              visitor.visit(
+                  Objects.requireNonNull(old == null ? write : old).row(),
+                  effective(old),
+                  effective(write)));
+    }
   }
 
   private static @Nullable Write effective(@Nullable Write write) {

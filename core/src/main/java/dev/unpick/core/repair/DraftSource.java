@@ -126,7 +126,8 @@ final class DraftSource implements Source {
   /** The first of some reads that would now come out differently, or null if they all hold. */
   Trigger.@Nullable Read firstChange(Reads reads) {
     int here = desk.parts().id();
-    boolean asPublished = reads.rows().equals(published.rows());
+    @SuppressWarnings("ReferenceEquality") // Only a shortcut.
+    boolean asPublished = reads.rows() == published.rows();
     for (Reads.Local read : reads.rows()) {
       long suspect = asPublished && isUntouched(read.row(), read.mask()) ? 0 : read.mask();
       for (; suspect != 0; suspect &= suspect - 1) {

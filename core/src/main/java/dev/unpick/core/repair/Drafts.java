@@ -4,8 +4,8 @@ import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.PackedShelf;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Cells;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One epoch's drafts: by position, in order, and by the cells whose writes they change. */
 public final class Drafts {
   private final History history;
-  private final Shelf<Position, Draft> drafts;
+  private final PackedShelf<Position, Draft> drafts;
   private final Timelines<Boolean, Boolean> listing;
   private final Timelines<RowRef, Boolean> changes;
   private final Register<Position> unpublishedFrom;
@@ -30,7 +30,8 @@ public final class Drafts {
   Drafts(Parts parts, int space) {
     Staging staging = parts.staging();
     history = parts.history();
-    drafts = staging.shelf(space, 'd', Keys::of, Draft.CODEC);
+    drafts =
+        staging.packedShelf(space, position -> Staging.tagged('d', Keys.of(position)), Draft.CODEC);
     listing = new Timelines<>(staging, space, 'l', Encoder::flag, Timelines.NO_VALUE);
     changes = new Timelines<>(staging, space, 'c', Encoder::row, Timelines.NO_VALUE);
     unpublishedFrom = staging.register(space, 'u', Codec.POSITION, Position.START);

@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import static dev.unpick.model.Value.Missing.ABSENT;
 
+import dev.unpick.core.history.Terms;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.Cells;
@@ -80,9 +81,19 @@ final class Publisher {
    */
   private void carry(RowRef row, @Nullable Write old, @Nullable Write write, Position position) {
     long cells = Write.differences(old, write) & parts.schema().cells(row.table());
+    if (cells == 0) {
+      return;
+    }
     desk.values().republished(row, cells);
     if ((cells & parts.schema().counters(row.table())) != 0) {
       parts.counters().mark(row, desk.epoch(), guards.swing(row));
+    }
+    if (write != null
+        && write.isWholeRow()
+        && parts.history().next(Terms.row(row), Terms.writes(Cells.ALL), position) == null) {
+      // It is the row's last write and replaces all of it, so the stored row need not be read.
+      parts.rows().put(row, write.values());
+      return;
     }
     Position at = position;
     while (cells != 0 && (at = parts.history().nextSet(row, cells, at)) != null) {

@@ -67,6 +67,7 @@ public final class Repairs {
   /** Null if the epoch is closed. Peers may speak of an epoch before the coordinator does. */
   private @Nullable Workspace epoch(long epoch) {
     if (epoch > standing.get().lastEpoch() && !open.containsKey(epoch)) {
+      parts.staging().begin(Spaces.ofEpoch(epoch));
       open.put(epoch, new Workspace(epoch, parts, outbox));
       epochs.set(List.copyOf(open.keySet()));
     }

@@ -5,6 +5,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Status;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class Tallies {
   Tallies(Staging staging, int space) {
     stored = staging.register(space, 't', ControlCodec.TALLY, Tally.EMPTY);
     Tally tally = stored.get();
-    actions = new TreeMap<>(tally.actions());
+    actions = new HashMap<>(tally.actions());
     outside = new TreeMap<>(tally.outside());
     messages = new TreeMap<>(tally.messages());
     executions = tally.executions();

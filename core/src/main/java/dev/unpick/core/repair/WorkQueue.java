@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkQueue {
   private static final char TAG = 'q';
+  private static final int HEAD_PER_CACHE_ENTRY = 16;
 
   private final History history;
   private final Shelf<Position, Visit> stored;
@@ -41,7 +42,7 @@ final class WorkQueue {
     history = parts.history();
     stored = parts.staging().shelf(space, TAG, Keys::of, Visit.CODEC);
     size = parts.staging().register(space, 'n', Codec.NUMBER, 0L);
-    headLimit = 4 * parts.settings().cacheEntries() + 2;
+    headLimit = Math.max(2, HEAD_PER_CACHE_ENTRY * (parts.settings().cacheEntries() - 1));
     spilledFrom = size.get() == 0 ? Position.END : Position.START;
   }
 

@@ -176,7 +176,7 @@ public final class Workspace {
     if (!desk.messenger().links().hasArrivals() || awaitsHint()) {
       drafter.work(steps, frontier.get(), now);
     }
-    publisher.work(awaitsHint() ? PUBLISHED_BETWEEN_HOPS : steps, frontier.get(), now);
+    publisher.work(awaitsHint() ? PUBLISHED_BETWEEN_HOPS : 2 * steps, frontier.get(), now);
     news = true;
     return hasWork();
   }

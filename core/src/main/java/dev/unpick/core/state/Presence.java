@@ -15,7 +15,15 @@ import java.util.Objects;
 public final class Presence {
   private static final int WORDS = 16;
 
+  private static final int HELD_PAGES = 4096;
+  private static final long[] EMPTY = new long[WORDS];
+
   private final Shelf<Long, long[]> pages;
+
+  /** Every search of history asks here, so pages are held where finding one takes no hashing. */
+  private final long[][] held = new long[HELD_PAGES][];
+
+  private final long[] heldNumbers = new long[HELD_PAGES];
 
   public Presence(Staging staging, int space, char tag) {
     pages =
@@ -27,16 +35,29 @@ public final class Presence {
   }
 
   public boolean mayHold(long page, long hash) {
-    long[] words = pages.get(page);
-    return words != null && (words[word(hash)] & bits(hash)) == bits(hash);
+    return (words(page)[word(hash)] & bits(hash)) == bits(hash);
   }
 
   public void add(long page, long hash) {
     if (!mayHold(page, hash)) {
-      long[] words = Objects.requireNonNullElseGet(pages.get(page), () -> new long[WORDS]);
+      long[] words = words(page).clone();
       words[word(hash)] |= bits(hash);
+      held[slot(page)] = words;
       pages.put(page, words);
     }
+  }
+
+  private long[] words(long page) {
+    int slot = slot(page);
+    if (held[slot] == null || heldNumbers[slot] != page) {
+      held[slot] = Objects.requireNonNullElse(pages.get(page), EMPTY);
+      heldNumbers[slot] = page;
+    }
+    return held[slot];
+  }
+
+  private static int slot(long page) {
+    return (int) page & (HELD_PAGES - 1);
   }
 
   private static int word(long hash) {

@@ -1,6 +1,5 @@
 package dev.unpick.core.state;
 
-import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import java.util.ArrayDeque;
@@ -29,13 +28,21 @@ public final class Shelf<K, V> {
   private final Staging staging;
   private final int space;
   private final Function<K, byte[]> keyBytes;
-  private final Codec<V> codec;
+  private final Function<V, byte[]> encoder;
+  private final Function<byte[], V> decoder;
+
+  /** Null unless the shelf began empty under this leader. */
+  private final @Nullable KeyFilter everPut;
+
   private final long capacityBytes;
 
   // Two generations make eviction cheap: what was not used for a whole generation goes.
   private Map<K, Slot<K, V>> young = new HashMap<>();
   private Map<K, Slot<K, V>> old = new HashMap<>();
   private long youngBytes;
+
+  /** The last batch that can hold a change to an entry of the old generation. */
+  private long oldBatch;
 
   /** The same key is often asked for several times in a row. */
   private @Nullable Slot<K, V> recent;
@@ -65,11 +72,19 @@ public final class Shelf<K, V> {
   @SuppressWarnings("ArrayRecordComponent")
   public record Found<V>(byte[] key, V value) {}
 
-  Shelf(Staging staging, int space, Function<K, byte[]> keyBytes, Codec<V> codec, int entries) {
+  Shelf(
+      Staging staging,
+      int space,
+      Function<K, byte[]> keyBytes,
+      Function<V, byte[]> encoder,
+      Function<byte[], V> decoder,
+      int entries) {
     this.staging = staging;
     this.space = space;
     this.keyBytes = keyBytes;
-    this.codec = codec;
+    this.encoder = encoder;
+    this.decoder = decoder;
+    everPut = staging.beganEmpty(space) ? new KeyFilter() : null;
     capacityBytes = (long) entries * AVERAGE_BYTES;
   }
 
@@ -78,13 +93,16 @@ public final class Shelf<K, V> {
   }
 
   public @Nullable V get(K key) {
+    if (everPut != null && !everPut.mayHold(key)) {
+      return null;
+    }
     Slot<K, V> slot = cached(key);
     if (slot == null) {
       slot = admit(key);
       byte[] bytes = staging.store().get(space, slot.bytes);
       slot.stored = bytes != null;
       if (bytes != null) {
-        slot.value = codec.decode(bytes);
+        slot.value = decoder.apply(bytes);
         weigh(slot, bytes);
       }
     }
@@ -99,17 +117,24 @@ public final class Shelf<K, V> {
 
   /** Sets a key that is known to be missing, so deleting it in the same batch costs nothing. */
   public void create(K key, V value) {
-    if (cached(key) == null) {
-      admit(key).stored = false;
-    }
-    put(key, value);
+    change(key, value, false);
+    staging.markChanged();
   }
 
   /** A change that is safe to lose. It joins the next batch, but does not cause one. */
   public void putLazily(K key, @Nullable V value) {
-    Slot<K, V> slot = cached(key);
+    change(key, value, true);
+  }
+
+  private void change(K key, @Nullable V value, boolean mayBeStored) {
+    boolean certainlyNew = everPut != null && !everPut.mayHold(key);
+    if (everPut != null && certainlyNew) {
+      everPut.add(key);
+    }
+    Slot<K, V> slot = certainlyNew ? null : cached(key);
     if (slot == null) {
       slot = admit(key);
+      slot.stored = mayBeStored && !certainlyNew;
     }
     slot.value = value;
     if (!slot.dirty) {
@@ -134,7 +159,7 @@ public final class Shelf<K, V> {
     int deleted = (int) merged.values().stream().filter(Optional::isEmpty).count();
     int wanted = (int) Math.min(Integer.MAX_VALUE, (long) limit + deleted);
     for (Store.Entry entry : staging.store().scan(space, from, to, wanted)) {
-      merged.computeIfAbsent(entry.key(), _ -> Optional.of(codec.decode(entry.value())));
+      merged.computeIfAbsent(entry.key(), _ -> Optional.of(decoder.apply(entry.value())));
     }
     var found = new ArrayList<Found<V>>();
     for (var entry : merged.entrySet()) {
@@ -195,7 +220,7 @@ public final class Shelf<K, V> {
       return;
     }
     for (Slot<K, V> slot : dirty) {
-      byte[] bytes = slot.value == null ? null : codec.encode(slot.value, staging.scratch());
+      byte[] bytes = slot.value == null ? null : encoder.apply(slot.value);
       if (bytes != null || slot.stored) {
         puts.add(new Batch.Put(space, slot.bytes, bytes));
       }
@@ -209,13 +234,14 @@ public final class Shelf<K, V> {
   }
 
   void trim() {
-    if (youngBytes > capacityBytes) {
+    // The old generation stays until the store can answer for all of it.
+    if (youngBytes > capacityBytes && oldBatch <= staging.committedBatch()) {
       recent = null;
       old = young;
+      oldBatch = staging.sealedBatch();
       young = HashMap.newHashMap(old.size());
       youngBytes = 0;
-      // The store cannot yet answer for these, so they stay whatever their age.
-      forEachUncommitted(slot -> old.putIfAbsent(slot.key, slot));
+      dirty.forEach(slot -> cached(slot.key));
     }
   }
 }

@@ -6,7 +6,9 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class Staging {
   private static final int BATCH_BITS = 40;
 
+  /** A packed shelf leaves caching to the store, which holds the same bytes. */
+  private static final int PACKED_SHARE = 8;
+
   private final Store store;
   private final int cacheEntries;
   private final List<Shelf<?, ?>> shelves = new ArrayList<>();
+  private final Set<Integer> begunEmpty = new HashSet<>();
   private List<Batch.Clear> clears = new ArrayList<>();
   private List<Batch.Append> records = new ArrayList<>();
   private final Encoder scratch = new Encoder();
@@ -49,9 +55,34 @@ public final class Staging {
 
   /** A table in a space of its own. */
   public <K, V> Shelf<K, V> shelf(int space, Function<K, byte[]> key, Codec<V> codec) {
-    var shelf = new Shelf<>(this, space, key, codec, cacheEntries);
+    return add(
+        new Shelf<K, V>(
+            this, space, key, value -> codec.encode(value, scratch), codec::decode, cacheEntries));
+  }
+
+  /** Like {@link #shelf}, for large values that are seldom read. Any tag is part of the key. */
+  public <K, V> PackedShelf<K, V> packedShelf(int space, Function<K, byte[]> key, Codec<V> codec) {
+    var packed =
+        new Shelf<K, byte[]>(
+            this, space, key, bytes -> bytes, bytes -> bytes, cacheEntries / PACKED_SHARE);
+    return new PackedShelf<>(this, add(packed), codec);
+  }
+
+  private <K, V> Shelf<K, V> add(Shelf<K, V> shelf) {
     shelves.add(shelf);
     return shelf;
+  }
+
+  /**
+   * Says that nothing was ever put in a space, so that its shelves need not ask the store about new
+   * keys.
+   */
+  public void begin(int space) {
+    begunEmpty.add(space);
+  }
+
+  boolean beganEmpty(int space) {
+    return begunEmpty.contains(space);
   }
 
   /** One of several tables in a space, told apart by a tag before each key. */
@@ -78,6 +109,7 @@ public final class Staging {
   /** Deletes a whole space. Its shelves must not be used again. */
   public void drop(int space) {
     shelves.removeIf(shelf -> shelf.space() == space);
+    begunEmpty.remove(space);
     clears.add(new Batch.Clear(space, null));
     changed = true;
   }
@@ -109,6 +141,10 @@ public final class Staging {
   /** The id that the next batch will have. */
   public long openBatch() {
     return open;
+  }
+
+  long sealedBatch() {
+    return sealed;
   }
 
   public long committedBatch() {

@@ -1,0 +1,50 @@
+package dev.unpick.core.state;
+
+import dev.unpick.model.Hashes;
+import java.util.Arrays;
+
+/**
+ * In memory, the keys that have been put on a shelf that began empty. It grows by levels, so a
+ * small repair costs little, and once the last level is crowded it only rules less out.
+ */
+final class KeyFilter {
+  private static final int FIRST_WORDS = 512;
+  private static final int GROWTH = 16;
+  private static final int MAX_LEVELS = 3;
+  private static final int KEYS_PER_WORD = 3;
+
+  private long[][] levels = {};
+  private int room;
+
+  boolean mayHold(Object key) {
+    long hash = Hashes.of(0, key.hashCode());
+    long bits = bits(hash);
+    for (long[] words : levels) {
+      if ((words[word(hash, words)] & bits) == bits) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void add(Object key) {
+    if (room == 0 && levels.length < MAX_LEVELS) {
+      int words = levels.length == 0 ? FIRST_WORDS : GROWTH * levels[levels.length - 1].length;
+      levels = Arrays.copyOf(levels, levels.length + 1);
+      levels[levels.length - 1] = new long[words];
+      room = KEYS_PER_WORD * words;
+    }
+    room = Math.max(0, room - 1);
+    long hash = Hashes.of(0, key.hashCode());
+    long[] newest = levels[levels.length - 1];
+    newest[word(hash, newest)] |= bits(hash);
+  }
+
+  private static int word(long hash, long[] words) {
+    return (int) (hash >>> 32) & (words.length - 1);
+  }
+
+  private static long bits(long hash) {
+    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12));
+  }
+}
