@@ -29,8 +29,10 @@ final class Books {
   /** The repairs that are neither done nor discarded, oldest first. */
   List<Long> open = new ArrayList<>();
 
-  /** The approved ones among them. The first is being applied. */
+  /** The approved ones among them. The first is being applied, or is next. */
   List<Long> approved = new ArrayList<>();
+
+  PlansTurn plansTurn = new PlansTurn();
 
   TreeMap<Integer, Long> followUpsTaken = new TreeMap<>();
 

@@ -112,14 +112,19 @@ public final class Coordinator implements Machine {
             .toList());
   }
 
+  private RepairView.State stateOf(Repair repair) {
+    if (!docket.isOpen(repair)) {
+      return repair.discarded ? RepairView.State.DISCARDED : RepairView.State.DONE;
+    }
+    Course course = courses.get(repair.epoch);
+    return course == null || (repair.order == 0 && docket.isApproved(repair))
+        ? RepairView.State.WAITING
+        : course.state();
+  }
+
   private RepairView view(Repair repair, boolean withVerdicts, long now) {
     Course course = courses.get(repair.epoch);
-    RepairView.State state;
-    if (docket.isOpen(repair)) {
-      state = course == null ? RepairView.State.WAITING : course.state();
-    } else {
-      state = repair.discarded ? RepairView.State.DISCARDED : RepairView.State.DONE;
-    }
+    RepairView.State state = stateOf(repair);
     var holdups = new ArrayList<RepairView.Holdup>();
     if (course != null) {
       course
@@ -204,6 +209,7 @@ public final class Coordinator implements Machine {
         docket.finish(repair, course.shares(), now);
       }
     }
+    docket.timePlans(plan -> stateOf(plan) == RepairView.State.PLANNED, now);
     upkeep.run(now);
     schedule();
     reports.save(now);

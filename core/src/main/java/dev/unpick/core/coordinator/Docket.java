@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The repairs, and whose turn it is: one publishes at a time, and plans are drafted in between. */
@@ -124,19 +125,51 @@ final class Docket {
    * Starts the next approved repair, which outdates every other draft, or else drafts the plans.
    */
   void schedule() {
-    Repair applying = applying();
-    if (applying == null) {
-      open.values().stream().limit(MAX_PLANS).forEach(this::draft);
-    } else if (applying.order == 0) {
-      for (Repair other : open.values()) {
-        if (other.id != applying.id && other.epoch != 0) {
-          other.epoch = 0;
-          save(other);
-        }
+    Repair next = applying();
+    if (next == null || isPlansTurn()) {
+      List<Repair> plans = plans();
+      plans.forEach(this::draft);
+      keepDrafts(repair -> repair.equals(next) || plans.contains(repair));
+    } else if (next.order == 0) {
+      keepDrafts(next::equals);
+      draft(next);
+      next.order = ++amend().lastOrder;
+      save(next);
+      if (!plans().isEmpty()) {
+        amend().plansTurn.overtaken();
       }
-      draft(applying);
-      applying.order = ++amend().lastOrder;
-      save(applying);
+    }
+  }
+
+  /** Ends the plans' turn once they have been ready for a moment, or have had their time. */
+  void timePlans(Predicate<Repair> isReady, long now) {
+    if (isPlansTurn()) {
+      List<Repair> plans = plans();
+      long lastWaiting = books().lastOrder + books().approved.size();
+      if (books()
+          .plansTurn
+          .advance(!plans.isEmpty(), plans.stream().allMatch(isReady), lastWaiting, now)) {
+        amend();
+      }
+    }
+  }
+
+  private boolean isPlansTurn() {
+    Repair next = applying();
+    return (next == null || next.order == 0) && books().plansTurn.precedes(books().lastOrder + 1);
+  }
+
+  /** The unapproved repairs that are drafted whenever none is publishing. */
+  private List<Repair> plans() {
+    return open.values().stream().filter(repair -> !isApproved(repair)).limit(MAX_PLANS).toList();
+  }
+
+  private void keepDrafts(Predicate<Repair> kept) {
+    for (Repair repair : open.values()) {
+      if (repair.epoch != 0 && !kept.test(repair)) {
+        repair.epoch = 0;
+        save(repair);
+      }
     }
   }
 
