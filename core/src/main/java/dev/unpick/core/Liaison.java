@@ -77,6 +77,11 @@ final class Liaison {
     return blocked.get().contains(principal);
   }
 
+  /** The clock value before which history is gone. */
+  long expiredBefore() {
+    return Math.max(1, repairs.standing().horizon() - GRACE_MICROS);
+  }
+
   void requestVerdict(Ruling.Verdict verdict) {
     followUps.put(followUpsMade.get(), verdict);
     followUpsMade.set(followUpsMade.get() + 1);
@@ -101,7 +106,7 @@ final class Liaison {
       outbox.releaseCorrections(standing.released());
     }
     if (standing.horizon() != before.horizon()) {
-      parts.history().expireBefore(Math.max(1, standing.horizon() - GRACE_MICROS));
+      parts.history().expireBefore(expiredBefore());
       outbox.expire(standing.horizon());
     }
     news |= !standing.equals(before);

@@ -1,6 +1,7 @@
 package dev.unpick.core;
 
 import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.history.Sweeper;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
@@ -41,6 +42,7 @@ final class Partition implements Machine, Outbox.Host {
   private final Requests requests;
   private final Inbox inbox;
   private final Queries queries;
+  private final Sweeper sweeper;
 
   Partition(Parts parts) {
     this.parts = parts;
@@ -52,6 +54,8 @@ final class Partition implements Machine, Outbox.Host {
     inbox = new Inbox(parts, repairs, lookups, runner, outbox);
     liaison = new Liaison(parts, repairs, outbox);
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
+    sweeper =
+        new Sweeper(parts.staging(), parts.history(), parts.rows(), parts.settings().retention());
     queries = new Queries(parts, repairs, outbox, liaison::isBlocked);
   }
 
@@ -120,6 +124,9 @@ final class Partition implements Machine, Outbox.Host {
   public void tick(long now) {
     requests.tick(now);
     inbox.tick();
+    if (!repairs.isBounding()) {
+      sweeper.tick(liaison.expiredBefore());
+    }
   }
 
   @Override

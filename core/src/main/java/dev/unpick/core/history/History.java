@@ -5,10 +5,12 @@ import dev.unpick.core.state.Presence;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
@@ -178,6 +180,23 @@ public final class History {
   public void expireBefore(long clock) {
     staging.expireRecordsBefore(clock);
     staging.clearBelow(Spaces.REVISED, Keys.of(Position.before(clock)));
+    // No other tag of that space sorts before this one.
+    staging.clearBelow(Spaces.POSTINGS, Staging.tagged('a', Keys.of(clock >> CLOCK_PAGE_SHIFT)));
+  }
+
+  /** The first term that replays are indexed under, from one on in unsigned order. */
+  @Nullable Long replayedTermFrom(long term) {
+    return replayPostings.listFrom(term, Decoder::fixed);
+  }
+
+  /** Drops a term's first entry from replays if it is before a position, and says if it was. */
+  boolean expireFirstReplay(long term, Position before) {
+    var first = replayPostings.ceiling(term, Position.START, Cells.ALL);
+    boolean expired = first != null && first.position().isBefore(before);
+    if (first != null && expired) {
+      replayPostings.remove(term, first.position());
+    }
+    return expired;
   }
 
   public void forgetCommitted() {

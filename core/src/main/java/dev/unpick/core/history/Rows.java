@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live value of every row: the cell-by-cell fold of published history. While a repair
@@ -52,6 +53,17 @@ public final class Rows {
     if (schema.isScannable(row.table())) {
       graves.put(row, true);
     }
+  }
+
+  /** The first remembered keys after one, or the first of all. */
+  List<RowRef> graves(@Nullable RowRef after, int limit) {
+    byte[] from =
+        after == null ? new byte[0] : Keys.of(new RowRef(after.table(), after.key() + "\0"));
+    return graves.scan(from, null, limit).stream().map(grave -> Keys.row(grave.key())).toList();
+  }
+
+  void forget(RowRef grave) {
+    graves.put(grave, null);
   }
 
   /** The first keys of existing rows with {@code from <= key < to}. */

@@ -24,6 +24,8 @@ public final class Timelines<K, V> {
   private static final int PAGE_ITEMS = 64;
   private static final long ROOT = 0;
 
+  private final char tag;
+  private final Function<PageKey<K>, byte[]> keyBytes;
   private final Shelf<K, Page<V>> roots;
   private final Shelf<PageKey<K>, Page<V>> pages;
 
@@ -85,7 +87,8 @@ public final class Timelines<K, V> {
   public Timelines(
       Staging staging, int space, char tag, BiConsumer<Encoder, K> key, Codec<V> values) {
     var codec = new Codec<Page<V>>((out, page) -> write(out, page, values), in -> read(in, values));
-    Function<PageKey<K>, byte[]> keyBytes =
+    this.tag = tag;
+    keyBytes =
         page -> {
           var out = new Encoder(32).number(page.page);
           key.accept(out, page.list);
@@ -93,6 +96,18 @@ public final class Timelines<K, V> {
         };
     roots = staging.shelf(space, tag, list -> keyBytes.apply(new PageKey<>(list, ROOT)), codec);
     pages = staging.shelf(space, tag, keyBytes, codec);
+  }
+
+  /** The first list with any items from one on, in the order of their encoded keys. */
+  public @Nullable K listFrom(K list, Function<Decoder, K> key) {
+    byte[] from = Staging.tagged(tag, keyBytes.apply(new PageKey<>(list, ROOT)));
+    var found = roots.scan(from, Staging.tagged(tag, Codec.NUMBER.encode(ROOT + 1)), 1);
+    if (found.isEmpty()) {
+      return null;
+    }
+    var in = new Decoder(Staging.untagged(found.getFirst().key()));
+    in.number();
+    return key.apply(in);
   }
 
   public boolean isEmpty(K list) {

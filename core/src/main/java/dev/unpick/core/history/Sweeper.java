@@ -1,0 +1,93 @@
+package dev.unpick.core.history;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the graves and the replays' index entries that only expired history needed. Neither is
+ * keyed by time, and an index by time would cost every delete and every replay another write. So a
+ * slow pass goes over both, a few times in each period of retention.
+ */
+public final class Sweeper {
+  private static final int PASSES_PER_RETENTION = 8;
+  private static final int STEPS_PER_TICK = 16;
+
+  private final History history;
+  private final Rows rows;
+  private final long strideMicros;
+
+  /** The expiry that the last whole pass covered. A new leader starts a pass afresh. */
+  private final Register<Long> swept;
+
+  private @Nullable Pass pass;
+
+  private static final class Pass {
+    final Position before;
+    @Nullable RowRef lastGrave;
+    boolean gravesDone;
+    long nextTerm;
+
+    Pass(long clock) {
+      before = Position.before(clock);
+    }
+  }
+
+  public Sweeper(Staging staging, History history, Rows rows, Duration retention) {
+    this.history = history;
+    this.rows = rows;
+    strideMicros = TimeUnit.MICROSECONDS.convert(retention) / PASSES_PER_RETENTION;
+    swept = staging.register(Spaces.META, 'w', Codec.NUMBER, 0L);
+  }
+
+  /** Takes a few steps, if a pass is due. Nothing reads history before the clock value again. */
+  public void tick(long expiredBefore) {
+    if (pass == null && expiredBefore - swept.get() > strideMicros) {
+      pass = new Pass(expiredBefore);
+    }
+    if (pass == null) {
+      return;
+    }
+    if (!pass.gravesDone) {
+      pass.gravesDone = sweepGraves(pass);
+    } else if (sweepPostings(pass)) {
+      swept.set(pass.before.clock());
+      pass = null;
+    }
+  }
+
+  /** A key that nothing has written since the expiry has been the same in all that is left. */
+  private boolean sweepGraves(Pass current) {
+    List<RowRef> graves = rows.graves(current.lastGrave, STEPS_PER_TICK);
+    for (RowRef grave : graves) {
+      if (history.ceiling(Terms.row(grave), Terms.writes(Cells.ALL), current.before) == null) {
+        rows.forget(grave);
+      }
+      current.lastGrave = grave;
+    }
+    return graves.size() < STEPS_PER_TICK;
+  }
+
+  private boolean sweepPostings(Pass current) {
+    for (int step = 0; step < STEPS_PER_TICK; step++) {
+      Long term = history.replayedTermFrom(current.nextTerm);
+      if (term == null) {
+        return true;
+      }
+      boolean more = history.expireFirstReplay(term, current.before);
+      current.nextTerm = more ? term : term + 1;
+      if (!more && current.nextTerm == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
