@@ -53,6 +53,9 @@ public interface Context {
 
   UUID id(String name);
 
-  /** A number from a sequence, unique in this service. A replay gets the same one by its name. */
+  /**
+   * A number from a sequence, unique in this service. A replay gets the same one by its name. A
+   * call that is then rejected keeps its number, so check first to leave no gap.
+   */
   long serial(String sequence, String name);
 }

@@ -261,7 +261,13 @@ final class Execution implements Context {
     lookups.values().forEach(row -> row.addTo(remotes));
     var reads = new Reads(local, guards, scans, remotes);
     if (status != Run.Status.DONE) {
-      return Run.refused(status, input, answer, reads);
+      // A refused request stays refused. Anything else may run again, and must get the same
+      // numbers.
+      return Run.refused(status, input, answer, reads)
+          .withSerials(
+              action.origin() instanceof Origin.Request
+                  ? List.of()
+                  : List.copyOf(serials.values()));
     }
     var writes = new ArrayList<Write>();
     rows.values().forEach(row -> row.addWriteTo(writes));

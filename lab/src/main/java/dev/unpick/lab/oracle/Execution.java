@@ -77,10 +77,18 @@ final class Execution implements Context {
           List.copyOf(effects.values()),
           List.copyOf(serials));
     } catch (Rejection e) {
-      return Run.refused(Run.Status.REJECTED, input, e.toString(), reads());
+      return refused(Run.Status.REJECTED, input, e);
     } catch (RuntimeException | StackOverflowError | AssertionError e) {
-      return Run.refused(Run.Status.FAILED, input, e.toString(), reads());
+      return refused(Run.Status.FAILED, input, e);
     }
+  }
+
+  /** Only a request gives its serial numbers back. */
+  private Run refused(Run.Status status, String input, Throwable cause) {
+    Run run = Run.refused(status, input, cause.toString(), reads());
+    return subject.action().origin() instanceof Origin.Request
+        ? run
+        : run.withSerials(List.copyOf(serials));
   }
 
   private <I extends Record> @Nullable Object invoke(Handler<I> handler, String input) {

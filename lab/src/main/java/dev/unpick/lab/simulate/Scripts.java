@@ -286,7 +286,10 @@ final class Scripts {
     };
   }
 
-  /** Scripts absorb only its remainder, which is 0: a refused run does not record its numbers. */
+  /**
+   * Scripts absorb only its remainder, which is 0: the oracle is not told the numbers of a replay
+   * that is thrown away.
+   */
   private Step number(String name) {
     Own row = row();
     Field<Long> field = dice.pick(row.shape.plain());

@@ -74,6 +74,10 @@ public record Run(
     return new Run(status, input, answer, reads, other, calls, effects, serials);
   }
 
+  public Run withSerials(List<Serial> other) {
+    return new Run(status, input, answer, reads, writes, calls, effects, other);
+  }
+
   public Run withCalls(List<Call> other) {
     return new Run(status, input, answer, reads, writes, other, effects, serials);
   }
