@@ -24,13 +24,21 @@ final class Dispatcher {
   private final Lanes lanes;
   private final Reconciler reconciler;
   private final Operations operations;
+  private final SteadyClock clock;
   private final Outbox.Host host;
   private @Nullable EffectId heldCursor;
   private long heldPausedMicros;
   private @Nullable EffectId gatheringCursor;
   private boolean gatheringMayEnd = true;
 
-  Dispatcher(Settings settings, Book book, Lanes lanes, Reconciler reconciler, Outbox.Host host) {
+  Dispatcher(
+      Settings settings,
+      Book book,
+      Lanes lanes,
+      Reconciler reconciler,
+      SteadyClock clock,
+      Outbox.Host host) {
+    this.clock = clock;
     this.settings = settings;
     this.book = book;
     this.lanes = lanes;
@@ -166,7 +174,7 @@ final class Dispatcher {
             operation.step == Operation.Step.SEND
                 ? List.of()
                 : reconciler.groupOf(entry).stream().map(this::sendKey).toList(),
-            deadline));
+            clock.toWall(deadline)));
     lane.started(entry.id, deadline + Attempt.MAX_DURATION_MICROS, now);
     reconciler.launch(entry);
   }

@@ -111,6 +111,11 @@ final class Entry {
     return id.action().position();
   }
 
+  /** The id of the effect that a late failure of its latest compensation opens. */
+  EffectId linkedId() {
+    return new EffectId(id.action(), id.name() + "#failed-" + listings.getLast().repair());
+  }
+
   boolean isRight() {
     return Objects.equals(held, wanted);
   }

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's outside effects. Actions and repairs only say what is wanted. The outbox knows
- * what each receiver holds, and closes the gap one committed operation at a time.
+ * what each receiver holds, and closes the gap one committed operation at a time. It is given wall
+ * time, and its parts work in that of the {@link SteadyClock}.
  */
 public final class Outbox {
   /** What the outbox needs from its partition. All of it joins the open batch. */
@@ -66,7 +67,9 @@ public final class Outbox {
   private final Register<Long> releasedEpoch;
   private final Reconciler reconciler;
   private final Dispatcher dispatcher;
-  private final Desk desk;
+  private final Questions questions;
+  private final Resolver resolver;
+  private final SteadyClock clock;
 
   public Outbox(Staging staging, Catalog catalog, int partition, Settings settings, Host host) {
     this.service = catalog.ofPartition(partition);
@@ -77,8 +80,10 @@ public final class Outbox {
     releasedEpoch = staging.register(Book.QUEUES, 'e', Codec.NUMBER, 0L);
     reconciler =
         new Reconciler(service, book, listings, lanes, new Results(service, host), releasedEpoch);
-    dispatcher = new Dispatcher(settings, book, lanes, reconciler, host);
-    desk = new Desk(service, book, listings, reconciler);
+    clock = new SteadyClock(staging);
+    dispatcher = new Dispatcher(settings, book, lanes, reconciler, clock, host);
+    questions = new Questions(book, reconciler);
+    resolver = new Resolver(service, book, listings, reconciler, questions);
   }
 
   /** The outbox in a store that nothing else is using, for its listings and counts alone. */
@@ -94,7 +99,7 @@ public final class Outbox {
       var entry = new Entry(id(action.position(), effect.name()));
       entry.key = action.key();
       entry.wanted = effect;
-      reconciler.reconcile(entry, now);
+      reconciler.reconcile(entry, clock.read(now));
     }
   }
 
@@ -143,7 +148,7 @@ public final class Outbox {
       entry.question = Cause.LATE;
     }
     listings.open(entry, repair, subject);
-    reconciler.reconcile(entry, now);
+    reconciler.reconcile(entry, clock.read(now));
   }
 
   private boolean isLate(Action action, Run.Effect effect, long now) {
@@ -188,7 +193,7 @@ public final class Outbox {
       entry.result = new Entry.Result(position, entry.result.handler(), entry.result.operation());
       book.save(entry);
       if (!entry.implied) {
-        reconciler.reconcile(entry, now);
+        reconciler.reconcile(entry, clock.read(now));
       }
     }
   }
@@ -196,10 +201,10 @@ public final class Outbox {
   public Reply submit(OutboxCommand command, long now) {
     return switch (command) {
       case OutboxCommand.Attempted report -> {
-        dispatcher.attempted(report, now);
+        dispatcher.attempted(report, clock.read(now));
         yield new Reply.Accepted();
       }
-      case OutboxCommand.Resolve resolve -> desk.resolve(resolve, now);
+      case OutboxCommand.Resolve resolve -> resolver.resolve(resolve, now, clock.read(now));
     };
   }
 
@@ -213,7 +218,7 @@ public final class Outbox {
 
   /** Starts a bounded number of the attempts that are due. Called before each drain. */
   public void pump(long now) {
-    dispatcher.pump(now);
+    dispatcher.pump(clock.read(now));
   }
 
   /** Compensations that will change a result, and that their receivers have yet to answer once. */
@@ -256,7 +261,7 @@ public final class Outbox {
         after != null && start.action().position().isBefore(after.action().position());
     for (EffectId id : listings.page(repair, resumes ? after : start, limit)) {
       Entry entry = book.get(id);
-      views.add(desk.view(entry, Objects.requireNonNull(entry.listing(repair))));
+      views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
     }
     return views;
   }
@@ -270,14 +275,14 @@ public final class Outbox {
   public List<EffectView> awaitingDecision(@Nullable EffectId after, int limit) {
     return book.page(Stage.PARKED, 0, after, limit).stream()
         .map(book::get)
-        .map(desk::view)
+        .map(questions::view)
         .toList();
   }
 
   /** One effect, or null unless it waits for a person. */
   public @Nullable EffectView awaiting(EffectId id) {
     Entry entry = book.find(id);
-    return entry == null || entry.stage != Stage.PARKED ? null : desk.view(entry);
+    return entry == null || entry.stage != Stage.PARKED ? null : questions.view(entry);
   }
 
   public long awaitingDecisionCount() {
@@ -288,7 +293,7 @@ public final class Outbox {
   public @Nullable EffectView find(long repair, EffectId id) {
     Entry entry = book.find(id);
     Entry.Listing listing = entry == null ? null : entry.listing(repair);
-    return entry == null || listing == null ? null : desk.view(entry, listing);
+    return entry == null || listing == null ? null : questions.view(entry, listing);
   }
 
   private EffectId id(Position action, String name) {

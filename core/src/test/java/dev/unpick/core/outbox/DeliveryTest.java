@@ -103,6 +103,41 @@ class DeliveryTest {
   }
 
   @Test
+  void aWordThatNamesNoQuestionAnswersOnlyTheFirst() {
+    EffectId id = rig.request(effect(MAIL, "ann", "hello"));
+    rig.answer(rig.next(), LOST);
+    assertThat(rig.resolve(Resolution.SEND, "", id)).isInstanceOf(Reply.Accepted.class);
+    rig.answer(rig.next(), LOST);
+
+    assertThat(rig.resolve(Resolution.SEND, "", id)).isInstanceOf(Reply.Refused.class);
+    assertThat(rig.after(Duration.ofMinutes(1))).isEmpty();
+  }
+
+  @Test
+  void aRetryThatAFastClockScheduledIsNeitherLateNorEarly() {
+    rig.request(effect(MAIL, "ann", "hello"));
+    rig.answer(rig.next(), Outcome.notSent("Too many requests", 90_000_000));
+    rig.now -= Duration.ofDays(40).toNanos() / 1000;
+    rig.restart();
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.after(Duration.ofSeconds(89))).isEmpty();
+    assertThat(rig.next().notAfterMicros()).isBetween(rig.now, rig.now + 10_000_000);
+  }
+
+  @Test
+  void aKeyThatAFastClockFirstSentIsNotRepeatedPastItsLifetime() {
+    rig.request(effect(CHARGE, "ann", "10"));
+    rig.answer(rig.next(), LOST);
+    rig.now -= Duration.ofHours(2).toNanos() / 1000;
+    rig.restart();
+    rig.soon();
+
+    assertThat(rig.after(Duration.ofHours(2).plusMinutes(1))).isEmpty();
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void aKeyIsRepeatedWithinItsLifetimeAndNeverAfter() {
     rig.request(effect(CHARGE, "ann", "10"));
     Attempt first = rig.next();

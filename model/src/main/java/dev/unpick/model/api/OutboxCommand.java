@@ -14,7 +14,7 @@ public sealed interface OutboxCommand extends Command {
    *
    * @param answer for {@link Resolution#HAPPENED}, the receiver's JSON answer; otherwise empty
    * @param seen by effect id, the {@link Query.Open#seen} of the question that is being answered.
-   *     An effect without one takes the word whatever it now asks.
+   *     An effect without one takes the word only if it has never asked anything else.
    */
   record Resolve(
       Control.Author author,

@@ -13,7 +13,6 @@ import dev.unpick.model.api.OutboxCommand.Resolve;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Status;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.LinkedHashMap;
@@ -22,98 +21,28 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The people's side of the outbox: what they are shown, and what their word changes. */
-final class Desk {
+/** Checks a person's word about effects, and carries it out. */
+final class Resolver {
   private final Deployment service;
   private final Book book;
   private final Listings listings;
   private final Reconciler reconciler;
+  private final Questions questions;
 
-  Desk(Deployment service, Book book, Listings listings, Reconciler reconciler) {
+  Resolver(
+      Deployment service,
+      Book book,
+      Listings listings,
+      Reconciler reconciler,
+      Questions questions) {
     this.service = service;
     this.book = book;
     this.listings = listings;
     this.reconciler = reconciler;
+    this.questions = questions;
   }
 
-  /** Shows an entry that waits for a person, under its latest repair. */
-  EffectView view(Entry entry) {
-    return view(entry, entry.listings.isEmpty() ? null : entry.listings.getLast());
-  }
-
-  /** Shows an entry as one repair lists it, or as it stands if there is no listing. */
-  EffectView view(Entry entry, Entry.@Nullable Listing listing) {
-    boolean open = listing == null || listing.isOpen();
-    Entry carrier = reconciler.carrierOf(entry);
-    Run.Effect subject = listing == null ? entry.subject() : listing.subject();
-    Run.Effect sent = listing == null ? null : listing.takenBack();
-    if (sent == null && (open || entry.left)) {
-      sent =
-          entry.operation != null && entry.operation.mayHaveArrived()
-              ? entry.subject()
-              : entry.held;
-    }
-    Run.Effect right = listing == null || listing.isOpen() ? entry.wanted : listing.right();
-    Cause cause = open && entry.stage == Stage.PARKED ? reconciler.causeOf(carrier) : null;
-    return new EffectView(
-        entry.id,
-        listing == null ? 0 : listing.repair(),
-        subject.kind(),
-        subject.reference(),
-        listing == null ? Status.AWAITING_DECISION : listing.status(),
-        sent == null ? null : sent.payload(),
-        right == null ? null : right.payload(),
-        open ? note(entry, carrier, cause) : entry.left ? "A person left it as it is" : "",
-        cause,
-        open || entry.listings.getLast().equals(listing) ? resolutions(entry) : List.of(),
-        entry.decisions,
-        entry.linkedTo == null ? null : new EffectId(entry.id.action(), entry.linkedTo));
-  }
-
-  private static String note(Entry entry, Entry carrier, @Nullable Cause cause) {
-    String said = carrier.operation == null ? "" : carrier.operation.note;
-    String state =
-        switch (cause) {
-          case LATE -> "It first appeared in a repair, long after its time";
-          case NO_COMPENSATION -> "It was sent, and its kind declares no compensation";
-          case COMPENSATION_THREW -> "The service failed to make the compensation";
-          case REFUSED -> "The receiver refused";
-          case OUTCOME_UNKNOWN -> "Delivery unknown";
-          case UNREACHABLE -> "Every attempt failed";
-          case FAILED_LATER -> "The compensation failed after it was confirmed";
-          case KIND_MISSING -> "The service no longer declares this kind of effect";
-          case null ->
-              switch (carrier.stage) {
-                case HELD -> "Held until its action is final in repair " + carrier.holder;
-                case GATHERING -> "Waiting for the repair's follow-ups";
-                case IN_FLIGHT -> "On its way";
-                case DELAYED -> "To be tried again";
-                default -> entry.left ? "A person left it as it is" : "Queued";
-              };
-        };
-    return said.isEmpty() ? state : state + ": " + said;
-  }
-
-  private List<Resolution> resolutions(Entry entry) {
-    Entry carrier = reconciler.carrierOf(entry);
-    if (entry.stage == Stage.PARKED) {
-      Cause cause = reconciler.causeOf(carrier);
-      return cause == Cause.NO_COMPENSATION || cause == Cause.KIND_MISSING
-          ? List.of(HAPPENED, LEAVE)
-          : List.of(HAPPENED, SEND, LEAVE);
-    }
-    if (carrier.operation != null && carrier.operation.pending && !entry.left) {
-      return List.of(HAPPENED);
-    }
-    boolean compensated =
-        entry.stage == Stage.SETTLED
-            && !entry.listings.isEmpty()
-            && entry.listings.getLast().status() == Status.COMPENSATED
-            && book.find(linkedId(entry)) == null;
-    return compensated ? List.of(FAILED) : List.of();
-  }
-
-  Reply resolve(Resolve command, long now) {
+  Reply resolve(Resolve command, long wallMicros, long now) {
     if (command.effects().size() > Resolve.MAX_EFFECTS) {
       return Reply.refuse(
           Problem.TOO_LARGE, "One command resolves at most " + Resolve.MAX_EFFECTS + " effects");
@@ -129,22 +58,29 @@ final class Desk {
         return Reply.refuse(Problem.KEY_REUSED, "This key already resolved " + id + " otherwise");
       }
       if (earlier == null) {
-        List<Resolution> allowed = resolutions(entry);
+        List<Resolution> allowed = questions.resolutions(entry);
         if (!allowed.contains(command.resolution())) {
           String detail = allowed.isEmpty() ? "does not await a decision" : "takes only " + allowed;
           return Reply.refuse(Problem.CONFLICT, "The effect " + id + " " + detail);
         }
         Long seen = command.seen().get(id.toString());
-        if (seen != null && seen != view(entry).seen()) {
+        if (seen != null && seen != questions.view(entry).seen()) {
           return Reply.refuse(
               Problem.CONFLICT,
               "The effect " + id + " has changed since it was shown. List the decisions again");
+        }
+        if (seen == null && entry.stage == Stage.PARKED && !Questions.isFirst(entry)) {
+          return Reply.refuse(
+              Problem.CONFLICT,
+              "The question about "
+                  + id
+                  + " is not its first. List the decisions, and pass back its seen");
         }
         Entry carrier = command.resolution() == FAILED ? entry : reconciler.carrierOf(entry);
         carriers.put(carrier.id, carrier);
       }
     }
-    carriers.values().forEach(carrier -> settle(carrier, command, now));
+    carriers.values().forEach(carrier -> settle(carrier, command, wallMicros, now));
     return new Reply.Accepted();
   }
 
@@ -160,7 +96,7 @@ final class Desk {
   }
 
   /** A word about a merged correction holds for every effect in it: it is one message. */
-  private void settle(Entry carrier, Resolve command, long now) {
+  private void settle(Entry carrier, Resolve command, long wallMicros, long now) {
     Control.Author author = command.author();
     var decision =
         new EffectView.Decision(
@@ -168,7 +104,7 @@ final class Desk {
             author.principal(),
             author.reason(),
             author.idempotencyKey(),
-            now);
+            wallMicros);
     for (Entry member : reconciler.groupOf(carrier)) {
       member.decisions = Entry.plus(member.decisions, decision);
       member.left = command.resolution() == FAILED ? member.left : command.resolution() == LEAVE;
@@ -213,7 +149,7 @@ final class Desk {
   private void openLinked(Entry failed, long now) {
     Entry.Listing listing = failed.listings.getLast();
     Run.Effect sent = Objects.requireNonNull(listing.takenBack());
-    var linked = new Entry(linkedId(failed));
+    var linked = new Entry(failed.linkedId());
     linked.key = failed.key;
     linked.linkedTo = Objects.requireNonNullElse(failed.linkedTo, failed.id.name());
     linked.received(sent, listing.takenBackOperation(), "");
@@ -222,11 +158,6 @@ final class Desk {
     linked.question = Cause.FAILED_LATER;
     listings.open(linked, listing.repair(), sent);
     reconciler.reconcile(linked, now);
-  }
-
-  private static EffectId linkedId(Entry failed) {
-    return new EffectId(
-        failed.id.action(), failed.id.name() + "#failed-" + failed.listings.getLast().repair());
   }
 
   private boolean isCorrected(Run.Effect effect) {

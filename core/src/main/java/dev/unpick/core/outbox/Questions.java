@@ -1,0 +1,108 @@
+package dev.unpick.core.outbox;
+
+import static dev.unpick.model.api.OutboxCommand.Resolution.FAILED;
+import static dev.unpick.model.api.OutboxCommand.Resolution.HAPPENED;
+import static dev.unpick.model.api.OutboxCommand.Resolution.LEAVE;
+import static dev.unpick.model.api.OutboxCommand.Resolution.SEND;
+
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What people are shown of an effect, and which words they may answer with. Changes nothing. */
+final class Questions {
+  private final Book book;
+  private final Reconciler reconciler;
+
+  Questions(Book book, Reconciler reconciler) {
+    this.book = book;
+    this.reconciler = reconciler;
+  }
+
+  /** Shows an entry that waits for a person, under its latest repair. */
+  EffectView view(Entry entry) {
+    return view(entry, entry.listings.isEmpty() ? null : entry.listings.getLast());
+  }
+
+  /** Shows an entry as one repair lists it, or as it stands if there is no listing. */
+  EffectView view(Entry entry, Entry.@Nullable Listing listing) {
+    boolean open = listing == null || listing.isOpen();
+    Entry carrier = reconciler.carrierOf(entry);
+    Run.Effect subject = listing == null ? entry.subject() : listing.subject();
+    Run.Effect sent = listing == null ? null : listing.takenBack();
+    if (sent == null && (open || entry.left)) {
+      sent =
+          entry.operation != null && entry.operation.mayHaveArrived()
+              ? entry.subject()
+              : entry.held;
+    }
+    Run.Effect right = listing == null || listing.isOpen() ? entry.wanted : listing.right();
+    Cause cause = open && entry.stage == Stage.PARKED ? reconciler.causeOf(carrier) : null;
+    return new EffectView(
+        entry.id,
+        listing == null ? 0 : listing.repair(),
+        subject.kind(),
+        subject.reference(),
+        listing == null ? Status.AWAITING_DECISION : listing.status(),
+        sent == null ? null : sent.payload(),
+        right == null ? null : right.payload(),
+        open ? note(entry, carrier, cause) : entry.left ? "A person left it as it is" : "",
+        cause,
+        open || entry.listings.getLast().equals(listing) ? resolutions(entry) : List.of(),
+        entry.decisions,
+        entry.linkedTo == null ? null : new EffectId(entry.id.action(), entry.linkedTo));
+  }
+
+  private static String note(Entry entry, Entry carrier, @Nullable Cause cause) {
+    String said = carrier.operation == null ? "" : carrier.operation.note;
+    String state =
+        switch (cause) {
+          case LATE -> "It first appeared in a repair, long after its time";
+          case NO_COMPENSATION -> "It was sent, and its kind declares no compensation";
+          case COMPENSATION_THREW -> "The service failed to make the compensation";
+          case REFUSED -> "The receiver refused";
+          case OUTCOME_UNKNOWN -> "Delivery unknown";
+          case UNREACHABLE -> "Every attempt failed";
+          case FAILED_LATER -> "The compensation failed after it was confirmed";
+          case KIND_MISSING -> "The service no longer declares this kind of effect";
+          case null ->
+              switch (carrier.stage) {
+                case HELD -> "Held until its action is final in repair " + carrier.holder;
+                case GATHERING -> "Waiting for the repair's follow-ups";
+                case IN_FLIGHT -> "On its way";
+                case DELAYED -> "To be tried again";
+                default -> entry.left ? "A person left it as it is" : "Queued";
+              };
+        };
+    return said.isEmpty() ? state : state + ": " + said;
+  }
+
+  List<Resolution> resolutions(Entry entry) {
+    Entry carrier = reconciler.carrierOf(entry);
+    if (entry.stage == Stage.PARKED) {
+      Cause cause = reconciler.causeOf(carrier);
+      return cause == Cause.NO_COMPENSATION || cause == Cause.KIND_MISSING
+          ? List.of(HAPPENED, LEAVE)
+          : List.of(HAPPENED, SEND, LEAVE);
+    }
+    if (carrier.operation != null && carrier.operation.pending && !entry.left) {
+      return List.of(HAPPENED);
+    }
+    boolean compensated =
+        entry.stage == Stage.SETTLED
+            && !entry.listings.isEmpty()
+            && entry.listings.getLast().status() == Status.COMPENSATED
+            && book.find(entry.linkedId()) == null;
+    return compensated ? List.of(FAILED) : List.of();
+  }
+
+  /** Whether a parked entry has only ever asked what it asks now. */
+  static boolean isFirst(Entry entry) {
+    return entry.decisions.isEmpty()
+        && entry.listings.size() <= 1
+        && (entry.operation == null || !entry.hasOutgrown(entry.operation));
+  }
+}

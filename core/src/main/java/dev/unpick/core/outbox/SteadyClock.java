@@ -1,0 +1,36 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.codec.Codec;
+
+/**
+ * The time in which the outbox stores its waits and ages. It runs with the leader's wall clock, but
+ * never goes back: under a clock that is behind the last one, it carries on from its last reading.
+ * Otherwise a leader whose clock was a day fast would leave retries that are a day late, and keys
+ * that seem a day younger than they are.
+ */
+final class SteadyClock {
+  private final Register<Long> last;
+  private final Register<Long> ahead;
+
+  SteadyClock(Staging staging) {
+    last = staging.register(Book.QUEUES, 'n', Codec.NUMBER, 0L);
+    ahead = staging.register(Book.QUEUES, 'o', Codec.NUMBER, 0L);
+  }
+
+  /** Whatever is stored with a reading commits with it, so no stored time is in the future. */
+  long read(long wallMicros) {
+    long now = wallMicros + ahead.get();
+    if (now < last.get()) {
+      ahead.setLazily(last.get() - wallMicros);
+    } else {
+      last.setLazily(now);
+    }
+    return last.get();
+  }
+
+  long toWall(long steadyMicros) {
+    return steadyMicros - ahead.get();
+  }
+}
