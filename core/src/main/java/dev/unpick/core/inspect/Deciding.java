@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +67,26 @@ final class Deciding {
       return resolve(ids, Map.of());
     }
     List<Query.Open> chosen = ids == null ? ofGroup(selection) : named(selection, ids);
-    return outside
-        ? resolve(
-            chosen.stream().map(Query.Open::id).toList(),
-            chosen.stream().collect(Collectors.toMap(Query.Open::id, Query.Open::seen)))
-        : rule(selection, chosen);
+    if (outside) {
+      return resolve(
+          chosen.stream().map(Query.Open::id).toList(),
+          order.seen() == null
+              ? Map.of()
+              : chosen.stream().collect(Collectors.toMap(Query.Open::id, Query.Open::seen)));
+    }
+    return isBlindKeep(chosen) ? submit(List.of(), 0, this::needsSeen) : rule(selection, chosen);
+  }
+
+  /**
+   * A keep holds for the values that its decider saw. One that does not say which is taken only if
+   * there were no others to see: each question is its action's first, and a group's came together.
+   */
+  private boolean isBlindKeep(List<Query.Open> chosen) {
+    if (order.seen() != null || !order.choice().equals("keep")) {
+      return false;
+    }
+    Set<Long> repairs = chosen.stream().map(Query.Open::onlyAskedBy).collect(Collectors.toSet());
+    return repairs.contains(0L) || (order.group() != null && repairs.size() > 1);
   }
 
   private void validate() {
@@ -191,18 +207,18 @@ final class Deciding {
                 choice == Ruling.Choice.KEEP ? open.seen() : 0));
       }
     }
-    return submit(verdicts, chosen.size() - verdicts.size());
+    return submit(verdicts, chosen.size() - verdicts.size(), this::notOpen);
   }
 
   /** With no verdicts, this asks which repair took an earlier try of the same order. */
-  private Decided submit(List<Ruling.Verdict> verdicts, long remaining) {
+  private Decided submit(List<Ruling.Verdict> verdicts, long remaining, Supplier<Refusal> ifNew) {
     var decide =
         new Leaders.Ask(Catalog.COORDINATOR, new Control.Decide(author, order.plan(), verdicts));
     return switch (partitions.tryAll(List.of(decide)).getFirst()) {
       case Reply.Refused refused when verdicts.isEmpty() && !refused.problem().retryable() ->
-          throw notOpen();
+          throw ifNew.get();
       case Reply.Refused refused when refused.problem() == Problem.KEY_REUSED ->
-          submit(List.of(), verdicts.size() + remaining);
+          submit(List.of(), verdicts.size() + remaining, ifNew);
       case Reply.Refused refused -> throw new Refusal(refused.problem(), refused.detail());
       case Reply reply ->
           new Decided(
@@ -238,6 +254,16 @@ final class Deciding {
     }
     partitions.askAll(asks, Reply.Accepted.class);
     return new Decided(count, null, ids.size() - count);
+  }
+
+  private Refusal needsSeen() {
+    return new Refusal(
+        Problem.CONFLICT,
+        (order.plan() == null
+                ? "More than one repair has asked about these"
+                : "What a plan asks can change while it is read")
+            + ", so keep must say what you saw. This order decided nothing. List the decisions,"
+            + " and pass back their seen (--seen on the command line)");
   }
 
   private Refusal notOpen() {

@@ -170,12 +170,18 @@ final class OpenDecisions {
 
   private Query.Open brief(Touch touch, String input) {
     var id = new ActionId(evidence.parts.id(), touch.position());
-    return new Query.Open(id.toString(), touch.position().clock(), doubt(touch).seen(), input);
+    long seen = doubt(touch).seen();
+    boolean only =
+        !touch.isDraft()
+            && touch.revised().revisions().stream()
+                .allMatch(revision -> revision.doubt() == null || revision.doubt().seen() == seen);
+    return new Query.Open(
+        id.toString(), touch.position().clock(), seen, only ? touch.revision().repair() : 0, input);
   }
 
   private static Query.Open brief(EffectView view) {
     return new Query.Open(
-        view.id().toString(), view.id().action().position().clock(), view.seen(), "");
+        view.id().toString(), view.id().action().position().clock(), view.seen(), 0, "");
   }
 
   private Decision describe(Touch touch) {

@@ -195,7 +195,8 @@ final class Commander {
     List<Decision> open =
         inspector.decisions(new DecisionFilter(plan, group.id(), null), some).items();
     if (!open.isEmpty()) {
-      DecisionOrder order = choose(group, open).onPlan(plan);
+      String seen = String.join(",", open.stream().map(Decision::seen).toList());
+      DecisionOrder order = choose(group, open).onPlan(plan).asSeen(seen);
       Decided decided = inspector.decide(order);
       note(order.reason(), decided);
       if (plan == null && decided.repair() != null) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param plan the unapplied plan to decide on; null to apply the choice in a follow-up repair
  * @param input for {@code replace}: the members to set in each input. Objects are merged
  * @param seen from the group as it was shown, or from each decision, joined by commas. The order
- *     then leaves out members that came later, and is refused if those shown have changed
+ *     then leaves out members that came later, and is refused if those shown have changed. Without
+ *     it, a keep or a word about an effect is refused wherever something else may have been shown
  * @param idempotencyKey makes a retry safe; the client fills it in
  */
 public record DecisionOrder(

@@ -154,6 +154,34 @@ class DecisionsTest {
   }
 
   @Test
+  void aKeepThatDoesNotSayWhatWasSeenIsRefusedOnceTheQuestionHasChanged() {
+    test.as("other").set(Teashop.PRICE, "tea", new BigDecimal("2.00"));
+    String id = remarks(2).getFirst().toString();
+    test.revoke("pricer");
+    test.revoke("other");
+
+    for (DecisionOrder order :
+        List.of(
+            DecisionOrder.ofGroup("keep", "fine", NOTES),
+            DecisionOrder.of("keep", "fine", List.of(id)))) {
+      assertThatThrownBy(() -> inspector.decide(order)).hasMessageContaining("what you saw");
+    }
+    assertThat(test.decisions()).hasSize(2);
+
+    String seen = inspector.decisionGroups(DecisionFilter.OPEN).getFirst().seen();
+    decide(inspector, DecisionOrder.ofGroup("keep", "fine", NOTES).asSeen(seen));
+    assertThat(test.decisions()).isEmpty();
+  }
+
+  @Test
+  void aKeepOnAPlanMustSayWhatWasSeen() {
+    remarks(2);
+    var order = DecisionOrder.ofGroup("keep", "fine", NOTES).onPlan(test.plan("pricer").id());
+
+    assertThatThrownBy(() -> inspector.decide(order)).hasMessageContaining("what you saw");
+  }
+
+  @Test
   void decisionsThatAreTakenBackAreAskedAgainWithTheirRecordedResults() {
     List<ActionId> ids = remarks(3);
     long revocation = test.revoke("pricer").id();
