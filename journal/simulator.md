@@ -23,9 +23,6 @@ Seeds are those of the simulator as it then was. Adding a feature reshuffles the
 | 11744, 16445 | A kept doubt was asked again | It came back after a run that read other cells, so its hash differed although the values were those shown | Earlier doubts are checked against the keep |
 | 54478 | `why` ended in "expired" | A draft that still stood kept a trigger whose own cause had been drafted away | The trigger is refreshed |
 
-Not fixed: a run that is refused does not record the serial numbers that it took, so a handler that rejects because
-of a number's value may replay differently. The generated handlers avoid that.
-
 ## 100,000 seeds
 
 `./unpick lab simulate --seeds 100000 --seed 1`, run as ten ranges at `dcf88ee` on 8 threads in nine minutes: 99,999 pass. They
@@ -48,8 +45,8 @@ Seed 74894 failed `EverythingEnds` in that run. Its cause and fix are [below](#a
   oracle. That was found by reading, and no seed had reached it. The undo never took effect, so the oracle now agrees, and a directed test holds both to it.
 - Links reordered messages for ever. A receiver drops a packet that is out of turn and the resend takes 150 ms, so a
   chain over three hot rows ran at about 70 hops a second and never caught up. The first guess was the engine's pacing,
-  and counting showed that nearly every hop had its hint. Links now keep their order once healed, as a connection does.
-  The engine is safe under reordering, but it needs ordered links to be quick.
+  and counting showed that nearly every hop had its hint. We made links keep their order once healed, as a connection does.
+  That was a mistake, and is [undone](#two-easings-taken-back).
 
 ## A cursor that followed live scans for ever
 
@@ -58,9 +55,50 @@ never shortening them. Neither helped. A trace showed no executions at all. The 
 went on visiting live scans, a little slower than they came. Every cursor over readers now ends at the clock value at which it
 started, since later actions are checked as they run. The same kind had appeared with guards, in [counters.md](counters.md).
 
+## Four fresh seeds in 60,000
+
+All at `ace7a37`. We expected another cursor that chased live traffic. None of the four was that.
+
+| Seed | What was seen | Cause | Fix |
+|---|---|---|---|
+| 331793249065, 331793291028 | "An effect should stand and does not" | The check. It jumped 61 minutes at a time until a round brought no attempt. One jump landed on a look-up in flight, which timed out and was rightly put off for 7 minutes, so the audit ran with the effect still on its way | It goes on until every effect is settled or with a person, and fails if one is not |
+| 331793260491 | "Calls or effects were still flowing" | The check. No repair was open. Dozens of effects in doubt were each looked up every few seconds, as they should be for an hour, so no second was quiet | A look-up that finds nothing is not activity. Instead, no key may be attempted over 100 times |
+| 331793286516 | A repair not done after 110 fences | The engine: see below | |
+
+The last repair advanced 0.2 s of history a second. A partition with little work of its own ran ahead to the present
+after every hop of a chain elsewhere: each notice restarted a cursor over all later readers of the row, and a counter's
+notice made each of them ask again. That was 4,800 visits and 1,500 asks for 80 executions, and it grew with the lag.
+The pacing saw none of it, because it counted repeated drafts and these visits changed nothing.
+
+| Tried on that seed | Result |
+|---|---|
+| Fences with no gaps | No change. The taint wanders between cells, and a fence covers only those that are wrong now |
+| Fences over every cell that the repair has changed | No change. Retrying clients all get through in the 12 ms gaps |
+| Both, from the tenth fence | The repair ends after 35 s of refusals, and the burst that follows defeats the next one |
+| Up to 32 packets in a slice | Still falls behind by 0.8 s a second |
+| No pacing | The frontier never reaches the present |
+| No visit more than 100 ms of history past what is drafted everywhere | Passes |
+
+## Two easings taken back
+
+Hot rows had gone from 6% of seeds to 2%, and healed links kept their order. The second rested on a wrong belief.
+A connection keeps its order, but the courier relays through a former leader and retries after a missed one, so
+messages overtake each other with nothing broken. With both restored, seeds 84, 204 and 269 of the first 600 did not end:
+a link dropped each early packet and waited 150 ms for its resend. Links now keep early packets, and the first 2,000 pass.
+
+## Found by reading
+
+| What was wrong | Fix | Not chosen |
+|---|---|---|
+| Each repair that publishes outdates the plans, so a stream of small ones kept a large plan from ever being ready | Overtaken plans get a bounded turn, and all repairs that waited go before the next | Rebasing drafts on each published repair: no waiting, but a second way to invalidate a draft. Not built |
+| The outbox stored wall times. After a leader with a fast clock, a retry was late by the whole error, and, worse, **a key could be repeated after its receiver had forgotten it** | It keeps a stored clock that never goes back | Capping each wait at an hour would have left the second half |
+| **A wrong cell:** a call that was rejected gave its serial number back. Its replay drew a later one, so "sold out above number 2" stayed sold out although the repair restored the seats | A rejected call keeps its number. A refused request, which is never replayed into success, still leaves no gap | Recording the number without using it up: the replay would share it with the next action |
+| A keep without `seen` covered whatever was asked at that moment | It is refused wherever another question may have been shown | Always requiring `seen` would break every script for the sake of the few that were unsafe |
+| Graves and the replays' index entries never expired | A slow pass deletes them, eight times in a period of retention | An index by time costs a write on each delete and replay, and would miss what is already stored |
+
 ## Hot rows
 
-Two seeds in a hundred have rows whose taint never dies out. Before the engine had hints and pacing, a run of 2,000 seeds
+Six seeds in a hundred have rows whose taint never dies out. Before the engine had hints and pacing, a run of 2,000 seeds
 with three times as many of those got through 356 in eight minutes. They are still the slowest. A fence only makes
 retrying clients arrive in bursts, so such a repair ends when it outruns the traffic, or when one lease covers the tail.
 Seed 1233 spent seconds at 200 executions a second, waiting for the coordinator before each call that had no hint.
