@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Commander {
   private static final int MOST_UNFINISHED = 3;
-  private static final int MOST_OVERTAKING = 5;
   private static final int AGENTS_AT_ONCE = 25;
   private static final int MOST_DECISIONS_AT_ONCE = 200;
   private static final Duration THINKING = Duration.ofMillis(700);
@@ -118,13 +117,8 @@ final class Commander {
         });
   }
 
-  /** Each repair that publishes restarts the plans, so small ones could starve a large one. */
   private boolean hasRoom() {
-    List<RepairView> unfinished =
-        board.open().stream().filter(one -> !Board.hasEnded(one)).toList();
-    return unfinished.isEmpty()
-        || (unfinished.size() < MOST_UNFINISHED
-            && board.newestId() - unfinished.getFirst().id() < MOST_OVERTAKING);
+    return board.open().stream().filter(one -> !Board.hasEnded(one)).count() < MOST_UNFINISHED;
   }
 
   private void order(boolean mayReinstate) {
