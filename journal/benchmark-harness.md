@@ -22,6 +22,19 @@ At first mail and bookings went through the real connectors to the stand-ins' pr
 straight into their logs cut the load of the bare night from 16.3 s (ed4ba0d) to 7.6–9.0 s (a96a0d4).
 The demo keeps the sockets.
 
+The load is bound by the engine on the busiest partitions: each of the carrier's two takes a sixth of all the loading threads' time, and no
+method has more than 7% of it. The harness's own threads use 5%. So there was nothing to win in the loader, and a history is now loaded once and
+saved (`--saved-history`).
+
+## Where fan-out's check went
+
+`fan-out` seemed to have a check that never ended. The oracle was not the cause. After the repair, the harness read the whole listing of 2.2 million actions, a page
+at a time, which took 140 s on a busy machine, only to find again the few thousand lines that it had seen during the repair. It now reads each partition's listing
+until those have turned up, which counts the same regressions.
+
+That most of its readers sat in one partition came from running it on `--shape compact`. On the default shape they spread over ten partitions, none with
+more than an eighth. The counter's 200,000 actions are on one row, as the scenario intends.
+
 ## The size of the damage
 
 15,000 orders of six lines give the 90,000 lines. The first count of wrong emails was 12,861, because

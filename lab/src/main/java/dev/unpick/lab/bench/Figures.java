@@ -31,6 +31,10 @@ public final class Figures implements TerminalCommand.Judged {
     return this;
   }
 
+  boolean isChecked() {
+    return !errors.isEmpty();
+  }
+
   public double number(String name) {
     return ((Number) Objects.requireNonNull(all().get(name), name)).doubleValue();
   }

@@ -6,6 +6,7 @@ import dev.unpick.terminal.Terminal;
 import java.io.IOException;
 import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The main job. */
 @Command(
@@ -15,6 +16,9 @@ import picocli.CommandLine.Command;
 final class Night extends Scenario {
   static final long DEFAULT_HISTORY = 100_000_000;
 
+  @Option(names = "--replay-only", description = "Only time the full replay. No cluster runs.")
+  boolean replayOnly;
+
   @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
     Firm firm = options.firm();
@@ -23,6 +27,7 @@ final class Night extends Scenario {
         night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, DEFAULT_HISTORY));
     var workload = new NightWorkload(firm, night, ordinary, options.endMicros);
     Layout layout = options.layout();
-    return withFullReplay(repair(layout, workload, terminal), layout, workload, terminal);
+    Figures figures = replayOnly ? new Figures() : repair(layout, workload, terminal);
+    return withFullReplay(figures, layout, workload, terminal);
   }
 }

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 public final class RepairClock {
   private static final Duration POLL = Duration.ofMillis(20);
 
-  /** A repair that shows no change for this long has hung. */
+  /** A repair that shows no change for this long has hung, unless only providers are left. */
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   private final Operator operator;
@@ -65,7 +65,7 @@ public final class RepairClock {
       RepairView next = UnpickClient.await(operator.show(view.id()));
       if (!next.equals(view)) {
         lastChange = Span.nowMicros();
-      } else if (Span.since(lastChange).seconds() > PATIENCE.toSeconds()) {
+      } else if (!isDone(view) && Span.since(lastChange).seconds() > PATIENCE.toSeconds()) {
         throw new CommandFailure("The repair has stopped moving: " + RepairText.progress(view));
       }
       view = next;

@@ -38,7 +38,7 @@ abstract class Scenario extends TerminalCommand {
             .put("seed", options.seed)
             .put("cores", Runtime.getRuntime().availableProcessors());
     terminal.say(figures.lines());
-    if (!options.loadOnly) {
+    if (figures.isChecked()) {
       terminal.say(figures.exitCode() == 0 ? "The run is right." : "The run is WRONG.");
     }
     return figures;

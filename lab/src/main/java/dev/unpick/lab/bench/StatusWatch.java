@@ -1,6 +1,7 @@
 package dev.unpick.lab.bench;
 
 import dev.unpick.client.RefusedException;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.history.Status;
@@ -15,7 +16,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 
 /**
  * Reads a repair's listings while it runs, as an operator would, and counts each status that falls
@@ -25,6 +28,22 @@ final class StatusWatch implements AutoCloseable {
   private static final int PAGE = 200;
   private static final Duration PAUSE = Duration.ofMillis(100);
 
+  private record Line(int partition, String id, Status status) {
+    static Line of(AffectedAction item) {
+      ActionId id = item.action().id();
+      return new Line(id.partition(), id.toString(), item.status());
+    }
+
+    static Line of(OutsideEffect item) {
+      return new Line(item.action().partition(), item.id(), item.status());
+    }
+  }
+
+  /** The ids that have been seen in one of the two listings. */
+  private record Sightings<T>(Function<T, Line> line, Map<Integer, Set<String>> byPartition) {}
+
+  private final Sightings<AffectedAction> actions = new Sightings<>(Line::of, new HashMap<>());
+  private final Sightings<OutsideEffect> effects = new Sightings<>(Line::of, new HashMap<>());
   private final Inspector inspector;
   private final long repair;
   private final List<String> services;
@@ -41,19 +60,18 @@ final class StatusWatch implements AutoCloseable {
     this.thread = Thread.ofPlatform().name("status watch").daemon().start(this::watch);
   }
 
-  /** Reads both listings in full, and reports. Call it when the repair is at rest. */
+  /**
+   * Looks for all that it has seen in the final listings, and reports. The repair must be at rest.
+   */
   void finish(Figures figures) throws InterruptedException {
     close();
     thread.join();
     figures.put("statuses_seen_meanwhile", observations);
-    var missing = new HashSet<>(seen.keySet());
-    Page.forEach(
-        paging -> inspector.effects(repair, EffectFilter.PUBLISHED, paging),
-        action -> missing.remove(observe(action)));
-    Page.forEach(
-        paging -> inspector.outside(repair, EffectFilter.PUBLISHED, paging),
-        effect -> missing.remove(observe(effect)));
-    figures.error("status_regressions", regressions + missing.size());
+    long missing =
+        countMissing(actions, paging -> inspector.effects(repair, EffectFilter.PUBLISHED, paging))
+            + countMissing(
+                effects, paging -> inspector.outside(repair, EffectFilter.PUBLISHED, paging));
+    figures.error("status_regressions", regressions + missing);
   }
 
   @Override
@@ -66,37 +84,49 @@ final class StatusWatch implements AutoCloseable {
     for (int turn = 0; !stopping; turn++) {
       var filter = new EffectFilter(services.get(turn % services.size()), null, null, false, false);
       try {
-        inspector.effects(repair, filter, Paging.first(PAGE)).items().forEach(this::remember);
-        inspector.outside(repair, filter, Paging.first(PAGE)).items().forEach(this::remember);
+        remember(actions, inspector.effects(repair, filter, Paging.first(PAGE)));
+        remember(effects, inspector.outside(repair, filter, Paging.first(PAGE)));
       } catch (RefusedException unavailable) {
-        // Its leader is being replaced. The full reading at the end does not forgive this.
+        // Its leader is being replaced. The reading at the end does not forgive this.
       }
       LockSupport.parkNanos(PAUSE.toNanos());
     }
   }
 
-  private void remember(AffectedAction action) {
-    seen.put(observe(action), action.status());
+  /**
+   * A partition's listing is read only until all that was seen of it has turned up, since millions
+   * of other lines would take minutes and could show nothing.
+   */
+  private <T> long countMissing(Sightings<T> kind, Function<Paging, Page<T>> listing) {
+    long count = 0;
+    for (var partition : kind.byPartition.entrySet()) {
+      var missing = new HashSet<>(partition.getValue());
+      // This is the cursor at which a listing enters that partition.
+      String cursor = partition.getKey() + "~";
+      while (cursor != null && !missing.isEmpty()) {
+        Page<T> page = listing.apply(new Paging(cursor, Paging.MAX_LIMIT));
+        page.items().stream().map(kind.line).map(this::observe).forEach(missing::remove);
+        cursor = page.next();
+      }
+      count += missing.size();
+    }
+    return count;
   }
 
-  private void remember(OutsideEffect effect) {
-    seen.put(observe(effect), effect.status());
+  private <T> void remember(Sightings<T> kind, Page<T> page) {
+    for (T item : page.items()) {
+      Line line = kind.line.apply(item);
+      seen.put(observe(line), line.status);
+      kind.byPartition.computeIfAbsent(line.partition, _ -> new HashSet<>()).add(line.id);
+    }
   }
 
-  private String observe(AffectedAction action) {
-    return observe(action.action().id().toString(), action.status());
-  }
-
-  private String observe(OutsideEffect effect) {
-    return observe(effect.id(), effect.status());
-  }
-
-  private String observe(String id, Status status) {
+  private String observe(Line line) {
     observations++;
-    Status earlier = seen.get(id);
-    if (earlier != null && earlier != status && earlier.rank() >= status.rank()) {
+    Status earlier = seen.get(line.id);
+    if (earlier != null && earlier != line.status && earlier.rank() >= line.status.rank()) {
       regressions++;
     }
-    return id;
+    return line.id;
   }
 }

@@ -24,6 +24,9 @@ public final class Trial implements AutoCloseable {
   private static final Duration LEAD_IN = Duration.ofSeconds(3);
   private static final Duration AFTER = Duration.ofSeconds(2);
 
+  /** A million mails take many minutes, in which traffic would only fill the disk. */
+  private static final Duration TRAFFIC_WHILE_DRAINING = Duration.ofMinutes(1);
+
   private final Testbed bed;
   private final Workload workload;
   private final boolean measuresMemory;
@@ -104,12 +107,14 @@ public final class Trial implements AutoCloseable {
 
   /** Waits for the providers, stops the traffic, and notes the repair's figures. */
   public void finishRepair(RepairClock clock) throws InterruptedException {
-    clock.await(RepairView::settled);
+    long deadline = Span.starting(Span.nowMicros(), TRAFFIC_WHILE_DRAINING).toMicros();
+    clock.await(
+        view -> view.settled() || (RepairClock.isDone(view) && Span.nowMicros() > deadline));
     LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), AFTER).toMicros());
     Span whole = Span.since(liveSinceMicros);
     LoadGenerator generator = Objects.requireNonNull(live);
     generator.close();
-    RepairView repair = clock.view();
+    RepairView repair = clock.await(RepairView::settled);
     figures
         .put("repair_s", clock.untilDone().seconds())
         .put("blocked_s", clock.untilBlocked().seconds())
