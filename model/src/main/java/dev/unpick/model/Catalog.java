@@ -1,5 +1,6 @@
 package dev.unpick.model;
 
+import dev.unpick.model.history.Call;
 import dev.unpick.sdk.Service;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -55,6 +56,11 @@ public final class Catalog {
 
   public Deployment ofPartition(int partition) {
     return byPartition.get(partition - 1);
+  }
+
+  /** The partition that runs a call. */
+  public int targetOf(Call call) {
+    return serviceOrThrow(call.service()).partitionOf(call.key());
   }
 
   public boolean hasTable(int partition, int table) {

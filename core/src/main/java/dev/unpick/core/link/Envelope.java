@@ -34,8 +34,7 @@ public record Envelope(int from, List<Frame> frames) {
               .list(
                   f.suspicions(), (o, s) -> o.number(s.epoch()).mask(s.wrong()).mask(s.awaited()));
       case Frame.Control f -> out.number(4).bytes(f.bytes());
-      case Frame.Hint f ->
-          out.number(5).number(f.epoch()).number(f.wave()).number(f.packet()).bytes(f.amendment());
+      case Frame.Hint f -> out.number(6).number(f.epoch()).bytes(f.signal());
     }
   }
 
@@ -52,7 +51,7 @@ public record Envelope(int from, List<Frame> frames) {
               in.cells(),
               in.list(i -> new Frame.Suspicion(i.number(), i.mask(), i.mask())));
       case 4 -> new Frame.Control(in.bytes());
-      case 5 -> new Frame.Hint(in.number(), in.number(), in.number(), in.bytes());
+      case 6 -> new Frame.Hint(in.number(), in.bytes());
       default -> throw Decoder.unknown("frame", tag);
     };
   }

@@ -32,8 +32,8 @@ public sealed interface Frame {
    */
   record Suspicion(long epoch, long wrong, long awaited) {}
 
-  /** An early copy of an amendment that will come in a packet, if its sender survives. */
-  record Hint(long epoch, long wave, long packet, byte[] amendment) implements Frame {}
+  /** A scout's signal. Its receiver relies on none of it. */
+  record Hint(long epoch, byte[] signal) implements Frame {}
 
   /** A report to the coordinator, or its directive. */
   record Control(byte[] bytes) implements Frame {}

@@ -101,16 +101,18 @@ public final class Links<M> {
     return !arrivals.isEmpty();
   }
 
-  /** Hands over the oldest packet's messages, each with its sender. */
-  public void take(ObjIntConsumer<M> receiver) {
+  /** Hands over the oldest packet's messages, each with its sender. Returns how many. */
+  public int take(ObjIntConsumer<M> receiver) {
     Arrival arrival = arrivals.remove();
-    for (var in = new Decoder(arrival.packet.messages()); in.hasMore(); ) {
+    int count = 0;
+    for (var in = new Decoder(arrival.packet.messages()); in.hasMore(); count++) {
       receiver.accept(codec.reader().apply(in), arrival.from);
     }
     Peer peer = peer(arrival.from);
     peer.received++;
     peer.owedAck = true;
     peers.set(peers.get());
+    return count;
   }
 
   public void acknowledged(int by, long number, long now) {

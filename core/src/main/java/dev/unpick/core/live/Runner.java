@@ -90,7 +90,7 @@ public final class Runner {
       return refuse(admission.refusal());
     }
     for (Call call : task.origin instanceof Origin.Request ? run.calls() : List.<Call>of()) {
-      if (parts.calls().backlogTo(parts.targetOf(call)) > MAX_BACKLOG_PACKETS) {
+      if (parts.calls().backlogTo(parts.catalog().targetOf(call)) > MAX_BACKLOG_PACKETS) {
         return new Refused(Problem.OVERLOADED, "Too many calls are waiting for " + call.service());
       }
     }
@@ -127,7 +127,8 @@ public final class Runner {
       parts
           .calls()
           .send(
-              parts.targetOf(call), new Delivery(origin, call.key(), call.handler(), call.input()));
+              parts.catalog().targetOf(call),
+              new Delivery(origin, call.key(), call.handler(), call.input()));
     }
     Action action = header.with(run.withWrites(writes));
     parts.history().append(action, parts.rows());

@@ -16,7 +16,6 @@ import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
-import dev.unpick.model.history.Call;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 
@@ -70,11 +69,6 @@ public record Parts(
         new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
         new WaitingCalls(staging),
         new Readers(staging));
-  }
-
-  /** The partition that runs a call. */
-  public int targetOf(Call call) {
-    return catalog.serviceOrThrow(call.service()).partitionOf(call.key());
   }
 
   /** Throws an {@link IllegalArgumentException} if the key belongs to another partition. */

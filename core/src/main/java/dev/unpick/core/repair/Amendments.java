@@ -12,7 +12,6 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.Run;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,7 +41,7 @@ final class Amendments {
                   in.number(), in.count(), (Message.Amendment) Message.CODEC.reader().apply(in)));
 
   private final Parts parts;
-  private final WorkQueue queue;
+  private final ChainSigns signs;
   private final Guesses guesses;
   private final Shelf<Long, Kept> stored;
   private final Register<Long> lastNumber;
@@ -64,14 +63,13 @@ final class Amendments {
     }
 
     boolean awaits(Origin.Called call) {
-      int order = call.parent().compareTo(amendment.position());
-      return order < 0 || (order == 0 && call.index() <= awaitedIndex());
+      return call.isSentBy(amendment.position(), awaitedIndex());
     }
   }
 
   Amendments(Desk desk, int space, Guesses guesses) {
     parts = desk.parts();
-    queue = desk.queue();
+    signs = desk.signs();
     this.guesses = guesses;
     stored = parts.staging().shelf(space, TAG, number -> Keys.of(number.longValue()), KEPT);
     lastNumber = parts.staging().register(space, 'A', Codec.NUMBER, 0L);
@@ -161,17 +159,8 @@ final class Amendments {
         .reduce(Position.END, Position::min);
   }
 
-  void hint(int source, Message.Amendment amendment, long packet, long now) {
-    Action ran = ran(amendment);
-    if (ran != null) {
-      guesses.hint(ran, amendment.input(), source, packet, now);
-    }
-  }
-
   /** The action of a call that was sent live, once it has run. */
-  private @Nullable Action ran(Message.Amendment amendment) {
-    Position parent = amendment.position();
-    int index = amendment.call().index();
+  @Nullable Action ran(Position parent, int index) {
     return parts
         .history()
         .findLive(
@@ -187,11 +176,11 @@ final class Amendments {
     Message.Amendment amendment = kept.amendment;
     Call call = amendment.call();
     Position parent = amendment.position();
-    String input = amendment.input();
+
     if (call.wasSentLive()) {
-      Action ran = ran(amendment);
+      Action ran = ran(parent, call.index());
       if (ran != null) {
-        guesses.amend(ran.position(), input, kept.source);
+        offer(ran.position(), amendment, null);
       }
       return ran != null;
     }
@@ -201,21 +190,17 @@ final class Amendments {
         && kept.awaits(waiting)) {
       return false;
     }
-    Position position = parent.child(call.index(), call.identity(), predecessor(kept));
-    var origin =
-        new Origin.Called(kept.source, parent, call.name(), call.index(), amendment.depth());
-    int version = parts.executor().latestVersion(call.handler());
-    var created =
-        new Action(
-            position,
-            amendment.wallMicros(),
-            origin,
-            call.key(),
-            call.handler(),
-            version,
-            Run.CANCELLED);
-    queue.add(position, new Visit(List.of(), new Visit.Offer(input, created)));
+    Action created =
+        call.create(
+                kept.source, parent, amendment.wallMicros(), amendment.depth(), predecessor(kept))
+            .at(parts.executor().latestVersion(call.handler()));
+    offer(created.position(), amendment, created);
     return true;
+  }
+
+  private void offer(Position position, Message.Amendment amendment, @Nullable Action created) {
+    signs.amended(position, amendment.depth());
+    guesses.amend(position, new Visit.Offer(amendment.input(), created));
   }
 
   /** Only calls that were still on their way when the parent ran can have run after it. */

@@ -6,7 +6,6 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one epoch that drafting and publishing share. All of it is in the epoch's space. */
@@ -20,7 +19,8 @@ record Desk(
     RemoteValues remote,
     Messenger messenger,
     Tallies tallies,
-    Pace pace) {
+    Pace pace,
+    ChainSigns signs) {
   static Desk open(long epoch, Parts parts) {
     int space = Spaces.ofEpoch(epoch);
     var drafts = new Drafts(parts, space);
@@ -34,7 +34,8 @@ record Desk(
         new RemoteValues(parts.staging(), space),
         new Messenger(parts, space, epoch),
         new Tallies(parts.staging(), space),
-        new Pace(parts.settings().sliceSteps()));
+        new Pace(parts.settings().sliceSteps()),
+        new ChainSigns());
   }
 
   /** The action at a position, which may so far exist only in this epoch. */
@@ -53,15 +54,17 @@ record Desk(
     return stored == null ? Run.CANCELLED : stored.current();
   }
 
-  /** The input that a recorded call has been given last, or null if it is withdrawn. */
+  /** The input that a call has been given last, or null if it is withdrawn. */
   @Nullable String offered(Position position) {
     Visit queued = queue.get(position);
     if (queued != null && queued.offer() != null) {
       return queued.offer().input();
     }
     Draft draft = drafts.get(position);
-    return draft != null
-        ? draft.offered()
-        : Objects.requireNonNull(parts.history().get(position)).offered();
+    if (draft != null) {
+      return draft.offered();
+    }
+    Revised stored = parts.history().get(position);
+    return stored == null ? null : stored.offered();
   }
 }

@@ -12,6 +12,7 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Trigger;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,12 +72,9 @@ final class DraftSource implements Source {
   @Override
   public List<String> keys(int table, String from, String to, int limit) {
     for (Reads.Scan scan : published.scans()) {
-      boolean covers = scan.to().compareTo(to) >= 0 || scan.keys().size() >= limit;
-      if (covers
-          && scan.table() == table
-          && scan.from().equals(from)
-          && isUntouched(Terms.range(table, from), Cells.EXISTENCE)) {
-        return scan.keys().stream().filter(key -> key.compareTo(to) < 0).limit(limit).toList();
+      List<String> keys = scan.answer(table, from, to, limit);
+      if (keys != null && isUntouched(Terms.range(table, from), Cells.EXISTENCE)) {
+        return keys;
       }
     }
     return desk.parts()
@@ -191,6 +189,32 @@ final class DraftSource implements Source {
                         keys(scan.table(), scan.from(), scan.to(), Integer.MAX_VALUE)))
             .toList(),
         reads.remotes().stream().map(this::refresh).toList());
+  }
+
+  /** The published reads with their drafted values, as far as those are known without asking. */
+  Reads peek() {
+    return new Reads(
+        published.rows().stream().map(this::refresh).toList(),
+        List.of(),
+        published.scans(),
+        published.remotes().stream().map(this::peek).toList());
+  }
+
+  private Reads.Remote peek(Reads.Remote read) {
+    return read.with(
+        read.mask(),
+        Cells.gather(
+            read.mask(),
+            cell -> {
+              Value recorded = read.values().get(cell);
+              return Objects.requireNonNullElse(
+                  desk.remote()
+                      .at(
+                          new RemoteValues.Cell(read.partition(), read.row(), cell),
+                          read.point(),
+                          recorded),
+                  recorded);
+            }));
   }
 
   private Reads.Local refresh(Reads.Local read) {

@@ -2,7 +2,6 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.history.Terms;
-import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
@@ -10,7 +9,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
-import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
@@ -26,21 +24,18 @@ final class Drafter {
   /** How many records a slice may read in search of counters' values, for each visit allowed. */
   private static final int WALK_STEPS_PER_VISIT = 4;
 
-  /** A slice that ends with nothing to do and this few amendments is probably part of a chain. */
-  private static final int CHAIN_WIDTH = 16;
-
   private final Desk desk;
-  private final Guesses guesses;
-  private final List<Sent> amended = new ArrayList<>();
+  private final Scouting scouting;
   private final Outbox outbox;
   private final GuardWatch guards;
   private final Notices notices;
 
-  private record Sent(int target, long packet, Message.Amendment amendment) {}
+  /** The action that is being visited has asked another partition for a cell. */
+  private boolean asked;
 
-  Drafter(Desk desk, Outbox outbox, Notices notices, Guesses guesses, GuardWatch guards) {
+  Drafter(Desk desk, Outbox outbox, Notices notices, Scouting scouting, GuardWatch guards) {
     this.guards = guards;
-    this.guesses = guesses;
+    this.scouting = scouting;
     this.desk = desk;
     this.outbox = outbox;
     this.notices = notices;
@@ -50,7 +45,7 @@ final class Drafter {
   void work(int visits, Position frontier, long now) {
     for (int done = 0; done < visits; done++) {
       var next = desk.queue().first();
-      if (next == null) {
+      if (next == null || !scouting.admits(next.getKey())) {
         break;
       }
       if (next.getKey().isBefore(frontier)) {
@@ -62,32 +57,16 @@ final class Drafter {
       }
     }
     notices.flush();
-    if (desk.pace().isCareful() || (desk.queue().isEmpty() && amended.size() <= CHAIN_WIDTH)) {
-      for (Sent sent : amended) {
-        desk.parts()
-            .post()
-            .hint(
-                sent.target,
-                new Frame.Hint(
-                    desk.epoch(),
-                    desk.pace().wave(),
-                    sent.packet,
-                    Message.CODEC.encode(sent.amendment)));
-      }
-    }
-    amended.clear();
   }
 
-  /** False if it must wait, or a walk used up its steps. The visit then stays queued. */
+  /** False if a walk used up its steps. The visit then stays queued. */
   private boolean visit(Position position, Visit visit, int steps, long now) {
     Draft old = desk.drafts().get(position);
     Visit.Offer offer = visit.offer();
     Action created = old != null ? old.created() : offer != null ? offer.created() : null;
     Revised stored = desk.action(position, created);
+    asked = false;
     if (stored != null) {
-      if (!desk.pace().admits(stored.action())) {
-        return false;
-      }
       String offered =
           offer != null ? offer.input() : old != null ? old.offered() : stored.offered();
       Draft judged =
@@ -105,11 +84,10 @@ final class Drafter {
       }
       if (!Objects.equals(judged, old)) {
         replace(stored, old, judged);
-        desk.pace().drafted(position, old != null && old.revision() != null);
       }
     }
     desk.queue().remove(position);
-    guesses.visited(position, now);
+    scouting.visited(position, !asked);
     visit.cursors().forEach(cursor -> pass(cursor, position));
     return true;
   }
@@ -123,6 +101,7 @@ final class Drafter {
     try {
       revision = new Judge(desk, stored, before.offered()).judge(before.revision());
     } catch (Suspended e) {
+      asked = true;
       return before;
     }
     if (revision == null || revision.equals(before.revision())) {
@@ -225,7 +204,7 @@ final class Drafter {
   }
 
   private void amendCalls(Action action, Run before, Run after) {
-    int depth = (action.origin() instanceof Origin.Called call ? call.depth() : 0) + 1;
+    int hops = desk.signs().hopsTo(action.position()) + 1;
     // A new call that moves is withdrawn from its old place, and made again in the new one.
     Differences.forEach(
         before.calls(),
@@ -233,7 +212,7 @@ final class Drafter {
         call -> Hashes.of(Hashes.of(call.identity(), call.index()), call.after()),
         (old, call) -> {
           Call either = Objects.requireNonNull(call == null ? old : call);
-          int target = desk.parts().targetOf(either);
+          int target = desk.parts().catalog().targetOf(either);
           Call sent =
               call != null
                   ? call
@@ -251,12 +230,9 @@ final class Drafter {
                   action.wallMicros(),
                   sent,
                   call == null,
-                  depth,
+                  sent.wasSentLive() ? hops : action.depthOfCalls(),
                   desk.parts().calls().lastPacketTo(target));
-          long packet = desk.messenger().send(target, amendment);
-          if (sent.wasSentLive()) {
-            amended.add(new Sent(target, packet, amendment));
-          }
+          desk.messenger().send(target, amendment);
           desk.tallies().countMessage(target);
         });
   }

@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.scout.Signal;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
@@ -7,6 +8,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import java.util.List;
@@ -15,125 +17,112 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drafts calls on hints: amendments that were forwarded before their sender committed them. That
- * takes the commit out of each hop of a chain.
+ * Drafts calls on a scout's predictions, before their parents' amendments arrive.
  *
- * <p>A hint is never trusted. It is taken only at or above this partition's low mark, and holds the
- * mark there until the real amendment arrives. If none does, the call gets its real input back. To
+ * <p>A prediction is never trusted. It holds this partition's low mark until an amendment says the
+ * same. If the frontier reaches it first, it was wrong, and the call gets its real input back. To
  * everyone else, this partition merely seems slow.
  */
 final class Guesses {
   private static final char TAG = 'g';
-  private static final long PATIENCE_MICROS = 500_000;
 
-  /** How long the low mark stays at the last visit, so that a chain can come round again. */
-  private static final long LINGER_MICROS = 40_000;
-
-  /** Close to the present, lingering would only keep a repair from ending. */
-  private static final long LINGER_LAG_MICROS = 200_000;
+  /** A store keeps only the real offer, since a new leader withdraws every guess. */
+  private static final Codec<Visit.Offer> REAL =
+      new Codec<>(
+          (out, real) -> {
+            out.optional(real.input(), Encoder::text);
+            if (real.created() != null) {
+              HistoryCodec.ACTION.writer().accept(out, real.created());
+            }
+          },
+          in ->
+              new Visit.Offer(
+                  in.optional(Decoder::text),
+                  in.hasMore() ? HistoryCodec.ACTION.reader().apply(in) : null));
 
   private final Desk desk;
-  private final Shelf<Position, Guess> stored;
+  private final Shelf<Position, Visit.Offer> stored;
   private final Register<Long> count;
   private final TreeMap<Position, Guess> open = new TreeMap<>();
-  private Position lingering = Position.END;
-  private long hintedAt;
 
-  /**
-   * Inputs are null for a withdrawn call. The real amendment comes in the packet of that number.
-   */
-  private record Guess(@Nullable String input, @Nullable String real, long packet, long deadline) {}
+  /** The input is null for a withdrawn call. */
+  private record Guess(@Nullable String input, Visit.Offer real) {}
 
   Guesses(Desk desk, int space) {
     this.desk = desk;
     Staging staging = desk.parts().staging();
-    stored =
-        staging.shelf(
-            space,
-            TAG,
-            Keys::of,
-            new Codec<>(
-                (out, guess) -> out.optional(guess.real, Encoder::text),
-                in -> new Guess(null, in.optional(Decoder::text), 0, 0)));
+    stored = staging.shelf(space, TAG, Keys::of, REAL);
     count = staging.register(space, 'G', Codec.NUMBER, 0L);
     if (count.get() > 0) {
       stored
           .all(TAG)
-          .forEach(found -> open.put(Keys.position(Staging.untagged(found.key())), found.value()));
+          .forEach(
+              found ->
+                  open.put(
+                      Keys.position(Staging.untagged(found.key())),
+                      new Guess(null, found.value())));
+      withdrawAll();
     }
   }
 
-  void hint(Action call, @Nullable String input, int source, long packet, long now) {
-    Position position = call.position();
-    hintedAt = now;
-    desk.pace().hinted(position);
-    if (packet <= desk.messenger().links().receivedFrom(source)
-        || position.isBefore(Position.min(lowMark(), desk.queue().firstPosition()))) {
+  /** The prediction must not be below this partition's low mark. */
+  void take(Signal.Prediction prediction) {
+    Position position = prediction.position();
+    Action created = prediction.created();
+    if (created != null) {
+      created = created.at(desk.parts().executor().latestVersion(created.handler()));
+    }
+    String offered = desk.offered(position);
+    if (desk.action(position, created) == null || Objects.equals(prediction.input(), offered)) {
       return;
     }
+    desk.parts().clock().advance(position.clock());
     Guess earlier = open.get(position);
     set(
         position,
         new Guess(
-            input,
-            earlier != null ? earlier.real : desk.offered(position),
-            packet,
-            now + PATIENCE_MICROS));
-    offer(position, input);
+            prediction.input(),
+            earlier != null ? earlier.real : new Visit.Offer(offered, created)));
+    queue(position, new Visit.Offer(prediction.input(), created));
   }
 
-  /** Queues a real amendment to a call that has run, unless a guess has anticipated it. */
-  void amend(Position position, @Nullable String input, int source) {
+  /** Queues what a parent offers a call, unless a guess stands in for it. */
+  void amend(Position position, Visit.Offer offer) {
     Guess guess = open.get(position);
     if (guess == null) {
-      offer(position, input);
-      if (position.equals(desk.queue().firstPosition())) {
-        desk.pace().hinted(position);
-      }
-    } else if (desk.messenger().links().receivedFrom(source) + 1 < guess.packet) {
-      set(position, new Guess(guess.input, input, guess.packet, guess.deadline));
+      queue(position, offer);
     } else {
-      resolve(position, input);
+      // Another input may be an earlier draft's, with the predicted one still to come.
+      set(
+          position,
+          Objects.equals(guess.input, offer.input()) ? null : new Guess(guess.input, offer));
     }
   }
 
-  private void resolve(Position position, @Nullable String real) {
-    set(position, null);
-    if (!Objects.equals(real, desk.offered(position))) {
-      desk.pace().hinted(position);
-      offer(position, real);
+  /** Whether a guess is still open although every amendment before a position has arrived. */
+  boolean isRefuted(Position safe) {
+    return !open.isEmpty() && !safe.isBefore(open.firstKey());
+  }
+
+  void withdrawAll() {
+    while (!open.isEmpty()) {
+      var first = open.firstEntry();
+      set(first.getKey(), null);
+      queue(first.getKey(), first.getValue().real);
     }
   }
 
-  private void offer(Position position, @Nullable String input) {
-    desk.queue().add(position, new Visit(List.of(), new Visit.Offer(input, null)));
+  private void queue(Position position, Visit.Offer offer) {
+    desk.queue().add(position, new Visit(List.of(), offer));
   }
 
   private void set(Position position, @Nullable Guess guess) {
-    stored.put(position, guess);
+    stored.put(position, guess == null ? null : guess.real);
     open.compute(position, (_, _) -> guess);
     count.set((long) open.size());
   }
 
-  void visited(Position position, long now) {
-    boolean chained =
-        Math.abs(now - hintedAt) < LINGER_MICROS
-            && desk.parts().clock().read() - position.clock() > LINGER_LAG_MICROS;
-    lingering = chained ? position : Position.END;
-  }
-
-  /** Gives up on what is overdue. */
-  void expire(long now) {
-
-    while (!open.isEmpty() && open.firstEntry().getValue().deadline <= now) {
-      resolve(open.firstKey(), open.firstEntry().getValue().real);
-    }
-    if (Math.abs(now - hintedAt) >= LINGER_MICROS) {
-      lingering = Position.END;
-    }
-  }
-
   Position lowMark() {
-    return open.isEmpty() ? lingering : Position.min(open.firstKey(), lingering);
+    return open.isEmpty() ? Position.END : open.firstKey();
   }
 }

@@ -7,7 +7,6 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.RunCodec;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
@@ -20,7 +19,6 @@ import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -177,9 +175,7 @@ final class Judge {
           run.reads());
     }
     return revision(
-        run.withCalls(place(run.calls())).withReads(input, run.reads().citing(citations)),
-        null,
-        false);
+        run.placedAfter(action.run()).withReads(input, run.reads().citing(citations)), null, false);
   }
 
   /** Its client was told no, and has acted on that. */
@@ -194,30 +190,8 @@ final class Judge {
 
   private Run execute(Program program, String input) {
     Run run = desk.parts().executor().run(action, input, program, source);
-    desk.tallies().countExecution();
+    desk.tallies().countExecutions(1);
     return run;
-  }
-
-  /** Lines up a replay's calls with those that the first run sent live. */
-  private List<Call> place(List<Call> calls) {
-    if (calls.isEmpty()) {
-      return calls;
-    }
-    var sentLive = new HashMap<Long, Call>();
-    action.run().calls().forEach(call -> sentLive.put(call.identity(), call));
-    var lastLive = new HashMap<List<String>, Integer>();
-    var placed = new ArrayList<Call>(calls.size());
-    for (Call call : calls) {
-      Call live = sentLive.get(call.identity());
-      List<String> lane = List.of(call.service(), call.key());
-      if (live == null) {
-        placed.add(call.placed(call.index(), lastLive.getOrDefault(lane, Call.FIRST)));
-      } else {
-        placed.add(call.placed(live.index(), Call.LIVE));
-        lastLive.put(lane, live.index());
-      }
-    }
-    return placed;
   }
 
   /**

@@ -20,7 +20,8 @@ sealed interface Message {
   /**
    * The action at the position now makes a call differently, newly, or not at all.
    *
-   * @param depth of the call, if it was not sent live
+   * @param depth of the call, if it was not sent live; otherwise about how many amendments in a row
+   *     led to it
    * @param callPackets once the receiver has this many packets of calls, it has all earlier calls
    */
   record Amendment(

@@ -62,20 +62,18 @@ final class Messenger {
     return links;
   }
 
-  /** Returns the number of the packet that carries the message. */
-  long send(int to, Message message) {
+  void send(int to, Message message) {
     long packet = links.send(to, message);
     List<Report.Span> spans = logs.get().computeIfAbsent(to, _ -> new Log()).spans;
     Position least = message.position();
     if (!spans.isEmpty() && (spans.getLast().through() == packet || spans.size() == MAX_SPANS)) {
       if (spans.getLast().through() == packet && !least.isBefore(spans.getLast().least())) {
-        return packet;
+        return;
       }
       least = Position.min(least, spans.removeLast().least());
     }
     spans.add(new Report.Span(packet, least));
     logs.set(logs.get());
-    return packet;
   }
 
   void forget(Map<Integer, Long> reported) {

@@ -1,118 +1,90 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
-import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Origin;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
- * How far drafting runs ahead of other partitions. Normally it never waits. But where hot rows feed
- * each other through calls, running ahead drafts the whole chain once for each hop. So when most
- * executions are repeats, a call waits until its parent's partition hints at its input, or until
- * nothing earlier is left anywhere. Waits that turn out needless lengthen the stride again.
+ * How far drafting runs ahead of the other partitions. Normally there is no bound. But where
+ * partitions feed each other, each message undoes the run-ahead, and the cost grows with the square
+ * of the closure. So while most visits are repeats, only a number of positions above the frontier
+ * are visited. That number shrinks until the repeats stop, and grows while it holds useful work up.
  *
  * <p>It only ever delays work, and none of it is stored.
  */
 final class Pace {
-  private static final int SLICES_PER_WINDOW = 16;
-  private static final long FREE_STRIDE = 4096;
+  private static final int FREE = Integer.MAX_VALUE;
+  private static final int WIDEST_SLICES = 256;
+  private static final int FIRST_SLICES = 16;
+  private static final int SHRINK = 4;
+  private static final int REMEMBERED_VISITS = 1 << 14;
 
-  private final TreeSet<Position> hinted = new TreeSet<>();
-  private final Map<Kind, Stride> strides = new HashMap<>();
-  private final int window;
-  private Position safe = Position.START;
-  private @Nullable Position waitingAt;
-  private Position lastDrafted = Position.START;
-  private long wave;
-  private boolean careful;
-  private int drafted;
-  private int repeated;
+  /** In percent of the visits. */
+  private static final int WASTEFUL = 60;
 
-  private record Kind(int source, String handler) {}
+  private static final int THRIFTY = 35;
 
-  private static final class Stride {
-    long length;
-    long left;
-  }
+  private final int slice;
+  private final int narrowest;
+  private final int[] visitedHashes = new int[REMEMBERED_VISITS];
+
+  /** The earliest positions above the frontier that have been visited, up to the width. */
+  private final TreeSet<Position> ahead = new TreeSet<>();
+
+  private int width = FREE;
+  private int shrinks;
+  private int visits;
+  private int repeats;
+  private boolean heldUp;
 
   Pace(int sliceSteps) {
-    window = SLICES_PER_WINDOW * sliceSteps;
+    slice = sliceSteps;
+    narrowest = Math.max(2, sliceSteps / SHRINK);
   }
 
-  boolean isCareful() {
-    return careful;
-  }
-
-  /** Whether the queue's first action has been held back, and nothing has changed that since. */
-  boolean waitsAt(Position first) {
-    return first.equals(waitingAt);
+  /** The frontier's own position is always admitted. */
+  boolean admits(Position position) {
+    boolean admitted = ahead.size() < width || !ahead.last().isBefore(position);
+    heldUp |= !admitted;
+    return admitted;
   }
 
   /** Nothing before this position is queued or on its way, in any partition. */
   void safeUpTo(Position position) {
-    safe = position;
-    waitingAt = null;
+    ahead.headSet(position).clear();
   }
 
-  void hinted(Position position) {
-    if (careful) {
-      hinted.add(position);
-      waitingAt = null;
-    }
-  }
-
-  /**
-   * Each redraft of an action starts a wave of hints that chases the one before it down the chain.
-   * Only the last can be right, so it gets a higher number, and hints of lower ones are ignored.
-   */
-  long wave() {
-    return wave;
-  }
-
-  boolean joins(long hintedWave) {
-    wave = Math.max(wave, hintedWave);
-    return wave == hintedWave;
-  }
-
-  void drafted(Position position, boolean again) {
-    wave += lastDrafted.isBefore(position) ? 0 : 1;
-    lastDrafted = position;
-    repeated += again ? 1 : 0;
-    if (++drafted == window) {
-      if (2 * repeated > drafted) {
-        careful = true;
-        strides.clear();
+  /** Notes a visit. Returns true now and then while even the narrowest bound is wasteful. */
+  boolean visited(Position position) {
+    // What was visited under a wider bound says nothing about this one.
+    long hash = Hashes.of(shrinks, position.hashCode());
+    int slot = (int) (hash >>> 32) & (REMEMBERED_VISITS - 1);
+    repeats += visitedHashes[slot] == (int) hash ? 1 : 0;
+    visitedHashes[slot] = (int) hash;
+    if (width != FREE) {
+      ahead.add(position);
+      while (ahead.size() > width) {
+        ahead.pollLast();
       }
-      drafted = 0;
-      repeated = 0;
     }
+    return ++visits >= (width == FREE ? FIRST_SLICES * slice : SHRINK * width) && adapt();
   }
 
-  /** Whether the queue's first action may be drafted now. */
-  boolean admits(Action action) {
-    if (!careful || !(action.origin() instanceof Origin.Called call)) {
-      return true;
+  private boolean adapt() {
+    int percent = 100 * repeats / visits;
+    boolean stuck = percent > WASTEFUL && width == narrowest;
+    if (percent > WASTEFUL && !stuck) {
+      width = Math.max(narrowest, width == FREE ? FIRST_SLICES * slice : width / SHRINK);
+      shrinks++;
+    } else if (percent < THRIFTY && heldUp) {
+      width = width >= WIDEST_SLICES * slice ? FREE : 2 * width;
     }
-    Position position = action.position();
-    Stride stride =
-        strides.computeIfAbsent(new Kind(call.source(), action.handler()), _ -> new Stride());
-    hinted.headSet(position).clear();
-    if (hinted.remove(position)) {
-      stride.length /= 2;
-      stride.left = Math.min(stride.left, stride.length);
-    } else if (stride.left > 0) {
-      stride.left--;
-    } else if (!safe.isBefore(position)) {
-      stride.left = stride.length;
-      stride.length = 2 * stride.length + 1;
-      careful = strides.values().stream().anyMatch(each -> each.length < FREE_STRIDE);
-    } else {
-      waitingAt = position;
-      return false;
+    if (width == FREE) {
+      ahead.clear();
     }
-    return true;
+    visits = 0;
+    repeats = 0;
+    heldUp = false;
+    return stuck;
   }
 }

@@ -62,8 +62,8 @@ final class Tallies {
     messages.merge(to, 1L, Long::sum);
   }
 
-  void countExecution() {
-    executions++;
+  void countExecutions(int count) {
+    executions += count;
   }
 
   void countPublished() {

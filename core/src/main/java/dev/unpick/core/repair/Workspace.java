@@ -5,8 +5,10 @@ import dev.unpick.core.control.Report;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Links;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.scout.Signal;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -23,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One epoch of one repair in one partition. Until it is applied, it is a plan. */
 public final class Workspace {
-  /** While a chain is being followed, publishing goes in slices this small, between its hops. */
-  private static final int PUBLISHED_BETWEEN_HOPS = 4;
+  /**
+   * How many drafts a slice may publish, and messages it may take, for each visit that it may make.
+   */
+  private static final int PER_VISIT = 2;
 
   private final Desk desk;
-  private final Guesses guesses;
+  private final Scouting scouting;
   private final Parts parts;
   private final Notices notices;
   private final Amendments amendments;
@@ -48,10 +52,11 @@ public final class Workspace {
     this.parts = parts;
     desk = Desk.open(epoch, parts);
     notices = new Notices(desk);
-    guesses = new Guesses(desk, space);
+    var guesses = new Guesses(desk, space);
     amendments = new Amendments(desk, space, guesses);
+    scouting = new Scouting(desk, guesses, new Surveyor(desk, amendments));
     var guards = new GuardWatch(desk, space);
-    drafter = new Drafter(desk, outbox, notices, guesses, guards);
+    drafter = new Drafter(desk, outbox, notices, scouting, guards);
     publisher = new Publisher(desk, outbox, guards);
     applying =
         parts.staging().register(space, 'y', new Codec<>(Encoder::flag, Decoder::flag), false);
@@ -89,7 +94,7 @@ public final class Workspace {
     return desk.rulings().count() == 0
         || !desk.queue().isEmpty()
         || !amendments.isEmpty()
-        || !guesses.lowMark().equals(Position.END)
+        || !scouting.lowMark().equals(Position.END)
         || !latestNotice.get().equals(Position.START)
         || !desk.drafts().firstUnpublished().equals(Position.END);
   }
@@ -100,7 +105,7 @@ public final class Workspace {
       news = true;
     }
     desk.messenger().forget(drive.reported());
-    desk.pace().safeUpTo(drive.drafted());
+    scouting.safeUpTo(drive.drafted());
     if (drive.applying() && !applying.get()) {
       applying.set(true);
       news = true;
@@ -139,14 +144,12 @@ public final class Workspace {
   }
 
   void receive(int from, Frame.Hint hint, long now) {
-    if (desk.pace().joins(hint.wave())
-        && Message.CODEC.decode(hint.amendment()) instanceof Message.Amendment amendment) {
-      amendments.hint(from, amendment, hint.packet(), now);
-    }
+    scouting.receive(from, Signal.CODEC.decode(hint.signal()), now);
+    news = true;
   }
 
   boolean awaitsHint() {
-    return desk.pace().isCareful() || !guesses.lowMark().equals(Position.END);
+    return scouting.isUnderway();
   }
 
   void callRan(Delivery.Lane lane) {
@@ -170,22 +173,24 @@ public final class Workspace {
     }
     int steps = parts.settings().sliceSteps();
     // Messages go first: drafting without them would only have to be done again.
-    if (desk.messenger().links().hasArrivals()) {
-      desk.messenger().links().take(this::take);
+    Links<Message> links = desk.messenger().links();
+    for (int taken = 0; taken < PER_VISIT * steps && links.hasArrivals(); ) {
+      taken += links.take(this::take);
     }
-    if (!desk.messenger().links().hasArrivals() || awaitsHint()) {
+    if (!links.hasArrivals()) {
       drafter.work(steps, frontier.get(), now);
     }
-    publisher.work(awaitsHint() ? PUBLISHED_BETWEEN_HOPS : 2 * steps, frontier.get(), now);
+    scouting.work(steps, now);
+    publisher.work(PER_VISIT * steps, frontier.get(), now);
     news = true;
     return hasWork();
   }
 
   private boolean hasWork() {
-    boolean drafting =
-        !desk.queue().isEmpty() && !desk.pace().waitsAt(desk.queue().firstPosition());
+    boolean drafting = !desk.queue().isEmpty() && scouting.admits(desk.queue().firstPosition());
     return desk.rulings().count() > 0
         && (drafting
+            || scouting.hasWork()
             || desk.messenger().links().hasArrivals()
             || isFinal(desk.drafts().firstUnpublished()));
   }
@@ -267,7 +272,7 @@ public final class Workspace {
 
   /** Returns whether the coordinator should hear of this epoch soon. */
   boolean flush(long now) {
-    guesses.expire(now);
+    scouting.tick(now);
     desk.messenger().links().flush(now);
     if (news) {
       desk.tallies().flush();
@@ -279,7 +284,7 @@ public final class Workspace {
     news = false;
     Position lowMark =
         Position.min(
-            desk.queue().firstPosition(), Position.min(amendments.lowMark(), guesses.lowMark()));
+            desk.queue().firstPosition(), Position.min(amendments.lowMark(), scouting.lowMark()));
     if (applying.get() && isActive()) {
       lowMark = Position.min(lowMark, Position.before(parts.clock().advance(now) + 1));
     }

@@ -1,15 +1,13 @@
 package dev.unpick.lab.simulate;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.scout.Signal;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.List;
 
 /**
- * Sends hints that no amendment will ever confirm, as a leader does that guesses wrongly and dies
- * before it commits. Crashes alone almost never do that: the next leader comes to the same guess.
+ * Sends predictions that no amendment will ever confirm, and repeats a scout's other signals late.
  */
 final class StrayHints {
   private final Dice dice;
@@ -34,15 +32,29 @@ final class StrayHints {
     }
   }
 
-  /** The same call with another value, promised for a later packet. */
+  /**
+   * The same predictions, some with another value and some withdrawn. Other signals are repeated.
+   */
   private Frame spoil(Frame.Hint hint) {
-    String amendment =
-        new String(hint.amendment(), ISO_8859_1)
-            .replaceFirst("\"value\":\\d", "\"value\":" + dice.between(1, Blueprint.VALUES - 1));
-    return new Frame.Hint(
-        hint.epoch(),
-        hint.wave(),
-        hint.packet() + dice.between(1, 20),
-        amendment.getBytes(ISO_8859_1));
+    if (!(Signal.CODEC.decode(hint.signal()) instanceof Signal.Predicted real)) {
+      return hint;
+    }
+    var spoiled =
+        new Signal.Predicted(
+            real.scout(),
+            real.through(),
+            Signal.State.GOING,
+            real.predictions().stream().map(this::spoil).toList());
+    return new Frame.Hint(hint.epoch(), Signal.CODEC.encode(spoiled));
+  }
+
+  private Signal.Prediction spoil(Signal.Prediction real) {
+    String input =
+        real.input() == null || dice.below(8) == 0
+            ? null
+            : real.input()
+                .replaceFirst(
+                    "\"value\":\\d", "\"value\":" + dice.between(1, Blueprint.VALUES - 1));
+    return new Signal.Prediction(real.position(), input, real.created());
   }
 }

@@ -27,6 +27,16 @@ public record Action(
     return new Action(position, wallMicros, origin, key, handler, version, other);
   }
 
+  /** The same action, run by another version of its handler. */
+  public Action at(int otherVersion) {
+    return new Action(position, wallMicros, origin, key, handler, otherVersion, run);
+  }
+
+  /** The depth of any calls that it makes only in a replay. */
+  public int depthOfCalls() {
+    return (origin instanceof Origin.Called call ? call.depth() : 0) + 1;
+  }
+
   /** What {@code Context.random} returns. It does not depend on where a replay-only call lands. */
   public long random(String name) {
     long seed =

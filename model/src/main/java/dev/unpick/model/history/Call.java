@@ -1,6 +1,8 @@
 package dev.unpick.model.history;
 
 import dev.unpick.model.Hashes;
+import dev.unpick.model.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message from a run to a handler. Its name and target identify it within its parent.
@@ -25,5 +27,22 @@ public record Call(
 
   public Call placed(int otherIndex, int otherAfter) {
     return new Call(name, service, handler, key, input, otherIndex, otherAfter);
+  }
+
+  /**
+   * The action of a call that exists only in a replay. Its version is still to be set.
+   *
+   * @param predecessor see {@link Position#child}
+   */
+  public Action create(
+      int source, Position parent, long wallMicros, int depth, @Nullable Position predecessor) {
+    return new Action(
+        parent.child(index, identity(), predecessor),
+        wallMicros,
+        new Origin.Called(source, parent, name, index, depth),
+        key,
+        handler,
+        0,
+        Run.CANCELLED);
   }
 }

@@ -26,7 +26,13 @@ public sealed interface Origin {
    * @param index its place among the parent's calls
    * @param depth how many replay-only calls lead to it, itself included; 0 if it was sent live
    */
-  record Called(int source, Position parent, String name, int index, int depth) implements Origin {}
+  record Called(int source, Position parent, String name, int index, int depth) implements Origin {
+    /** Whether it had been sent by the time that an action sent its call of an index. */
+    public boolean isSentBy(Position action, int lastIndex) {
+      int order = parent.compareTo(action);
+      return order < 0 || (order == 0 && index <= lastIndex);
+    }
+  }
 
   /** The receiver of an outside effect of this partition answered. */
   record Result(Position action, String effect) implements Origin {}

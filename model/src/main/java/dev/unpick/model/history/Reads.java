@@ -5,6 +5,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a run saw. It is re-executed when any of this differs at its position. */
 public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List<Remote> remotes) {
@@ -16,7 +17,19 @@ public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List
   public record Guard(RowRef row, int cell, long floor, boolean held) {}
 
   /** The keys that existed in the range that a scan really covered, {@code to} excluded. */
-  public record Scan(int table, String from, String to, List<String> keys) {}
+  public record Scan(int table, String from, String to, List<String> keys) {
+    /** What another scan finds if nothing has changed, or null if this one does not tell. */
+    public @Nullable List<String> answer(
+        int otherTable, String otherFrom, String otherTo, int limit) {
+      boolean covers =
+          table == otherTable
+              && from.equals(otherFrom)
+              && (to.compareTo(otherTo) >= 0 || keys.size() >= limit);
+      return covers
+          ? keys.stream().filter(key -> key.compareTo(otherTo) < 0).limit(limit).toList()
+          : null;
+    }
+  }
 
   /**
    * Cells that were read at an earlier point, usually in another partition.

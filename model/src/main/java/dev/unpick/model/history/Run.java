@@ -6,6 +6,8 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +80,25 @@ public record Run(
     return new Run(status, input, answer, reads, writes, calls, effects, other);
   }
 
-  public Run withCalls(List<Call> other) {
-    return new Run(status, input, answer, reads, writes, other, effects, serials);
+  /** This replay, with its calls lined up with those that an earlier run sent live. */
+  public Run placedAfter(Run earlier) {
+    if (calls.isEmpty()) {
+      return this;
+    }
+    var sentLive = new HashMap<Long, Call>();
+    earlier.calls.forEach(call -> sentLive.put(call.identity(), call));
+    var lastLive = new HashMap<List<String>, Integer>();
+    var placed = new ArrayList<Call>(calls.size());
+    for (Call call : calls) {
+      Call live = sentLive.get(call.identity());
+      List<String> lane = List.of(call.service(), call.key());
+      if (live == null || !live.wasSentLive()) {
+        placed.add(call.placed(call.index(), lastLive.getOrDefault(lane, Call.FIRST)));
+      } else {
+        placed.add(call.placed(live.index(), Call.LIVE));
+        lastLive.put(lane, live.index());
+      }
+    }
+    return new Run(status, input, answer, reads, writes, placed, effects, serials);
   }
 }

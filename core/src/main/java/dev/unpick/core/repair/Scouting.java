@@ -1,0 +1,190 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.scout.Scout;
+import dev.unpick.core.scout.Signal;
+import dev.unpick.model.Position;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When this partition sends a {@link Scout}, and how it follows one. None of it is stored.
+ *
+ * <p>A partition that finds itself in a chain holds its low mark at its earliest visit. The
+ * frontier then stops at one such visit, whose draft is final, and that partition scouts from
+ * there. Those that the scout reaches keep their marks just behind it, so that they can take its
+ * predictions, and draft no further than it has got.
+ */
+final class Scouting {
+  private static final long SILENCE_MICROS = 250_000;
+  private static final int STEPS_PER_VISIT = 4;
+
+  private final Desk desk;
+  private final Guesses guesses;
+  private final Surveyor surveyor;
+  private final ChainSigns signs;
+  private @Nullable Scout own;
+  private @Nullable Position followed;
+
+  /** Scouts up to this one have ended, or have been wrong. */
+  private Position dismissed = Position.START;
+
+  private Position predictedThrough = Position.START;
+  private Position hold = Position.END;
+  private Position safe = Position.START;
+  private long heardAt;
+
+  Scouting(Desk desk, Guesses guesses, Surveyor surveyor) {
+    this.desk = desk;
+    this.guesses = guesses;
+    this.surveyor = surveyor;
+    signs = desk.signs();
+  }
+
+  Position lowMark() {
+    return Position.min(hold, guesses.lowMark());
+  }
+
+  boolean isUnderway() {
+    return followed != null;
+  }
+
+  boolean hasWork() {
+    return own != null
+        ? own.hasWork()
+        : followed == null && !safe.isBefore(hold) && !hold.equals(Position.END);
+  }
+
+  /** Whether the queue's first action may be visited now. */
+  boolean admits(Position position) {
+    if (!predictedThrough.isBefore(position)) {
+      return true;
+    }
+    return followed == null ? desk.pace().admits(position) : !safe.isBefore(position);
+  }
+
+  /** Notes a visit. One that had to ask for a cell is not complete. */
+  void visited(Position position, boolean complete) {
+    boolean predicted = !predictedThrough.isBefore(position);
+    if (!predicted && complete && desk.pace().visited(position)) {
+      signs.stuck();
+    }
+    if (followed != null || (signs.isChain() && !predicted)) {
+      hold = Position.min(hold, Position.max(position, predictedThrough));
+    }
+  }
+
+  /** Nothing before this position is queued or on its way, in any partition. */
+  void safeUpTo(Position position) {
+    if (!position.equals(safe)) {
+      signs.frontierMoved();
+    }
+    safe = position;
+    desk.pace().safeUpTo(position);
+    if (own != null) {
+      own.safeUpTo(position);
+    }
+    if (guesses.isRefuted(position)) {
+      signs.refuted();
+      guesses.withdrawAll();
+      predictedThrough = Position.START;
+      dismiss();
+    }
+  }
+
+  void receive(int from, Signal signal, long now) {
+    boolean heeded = heed(signal.scout(), now);
+    switch (signal) {
+      case Signal.NeedRow need -> send(from, surveyor.find(need));
+      case Signal.NeedCall need -> send(from, surveyor.find(need));
+      case Signal.Found found -> {
+        if (own != null) {
+          own.receive(from, found);
+        }
+      }
+      case Signal.Predicted predicted -> {
+        if (heeded) {
+          take(predicted);
+        }
+      }
+    }
+  }
+
+  /** Returns whether this partition now follows a scout. */
+  private boolean heed(Position scout, long now) {
+    if (!dismissed.isBefore(scout) || (followed != null && scout.isBefore(followed))) {
+      return false;
+    }
+    if (!scout.equals(followed)) {
+      guesses.withdrawAll();
+      predictedThrough = Position.START;
+      followed = scout;
+      own = null;
+    }
+    heardAt = now;
+    return true;
+  }
+
+  private void take(Signal.Predicted signal) {
+    // Only a repair message may lower a mark, since the frontier may already have relied on it.
+    Position mark = Position.min(lowMark(), desk.queue().firstPosition());
+    for (Signal.Prediction prediction : signal.predictions()) {
+      if (!prediction.position().isBefore(mark)) {
+        guesses.take(prediction);
+      }
+    }
+    predictedThrough = Position.max(predictedThrough, signal.through());
+    hold = Position.max(mark, predictedThrough);
+    if (signal.state() != Signal.State.GOING) {
+      signs.scouted(signal.state() == Signal.State.ENDED);
+      dismiss();
+    }
+  }
+
+  private void dismiss() {
+    dismissed = Objects.requireNonNullElse(followed, dismissed);
+    followed = null;
+    own = null;
+    hold = Position.END;
+  }
+
+  /** One slice. */
+  void work(int visits, long now) {
+    if (own == null && hasWork()) {
+      start(now);
+    }
+    if (own != null) {
+      desk.tallies().countExecutions(own.work(STEPS_PER_VISIT * visits, now));
+    }
+  }
+
+  private void start(long now) {
+    Parts parts = desk.parts();
+    if (heed(hold, now)) {
+      own =
+          new Scout(
+              parts.id(),
+              surveyor.find(hold, 0, hold),
+              parts.catalog(),
+              parts.settings(),
+              this::send,
+              now);
+    } else {
+      hold = Position.END;
+    }
+  }
+
+  /** Keeps a waiting scout heard, and gives up on a silent one. */
+  void tick(long now) {
+    work(0, now);
+    if (followed != null && Math.abs(now - heardAt) > SILENCE_MICROS) {
+      signs.scouted(false);
+      dismiss();
+    }
+  }
+
+  private void send(int partition, Signal signal) {
+    desk.parts().post().hint(partition, new Frame.Hint(desk.epoch(), Signal.CODEC.encode(signal)));
+  }
+}

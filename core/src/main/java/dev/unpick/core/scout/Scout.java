@@ -1,0 +1,291 @@
+package dev.unpick.core.scout;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.exec.Executor;
+import dev.unpick.core.exec.Program;
+import dev.unpick.core.exec.Source;
+import dev.unpick.core.exec.Suspended;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a chain across partitions in memory, and tells each the inputs that its calls will get.
+ * They can then draft thousands of hops at once, where they would have waited for each. It starts
+ * from one action whose draft is final, and follows the calls and rows that differ from history,
+ * asking for their recorded actions in bulk. It ends at the first thing that it cannot know.
+ */
+public final class Scout {
+  private static final long PATIENCE_MICROS = 200_000;
+  private static final int REMEMBERED_PARENTS = 4096;
+  private static final int MAX_CALL_CHARS = 4096;
+  private static final int FIRST_PAGE_STEPS = 16;
+  private static final int MAX_PAGE_STEPS = 256;
+
+  /** With fewer predictions, it was slower than a commit for each hop. */
+  private static final int WORTHWHILE = 8;
+
+  private static final int MAX_STEPS_PER_PREDICTION = 16;
+
+  /** The way to the partitions, this one included. */
+  public interface Radio {
+    void send(int partition, Signal signal);
+  }
+
+  private final Position start;
+  private final Catalog catalog;
+  private final Settings settings;
+  private final Radio radio;
+  private final Terrain terrain = new Terrain();
+  private final Dispatches dispatches;
+  private final Map<String, Executor> executors = new HashMap<>();
+  private final LinkedHashMap<Position, List<Call>> madeCalls = new LinkedHashMap<>();
+
+  /** Changed live calls whose actions have not been sent yet. An action makes a bounded number. */
+  private final ArrayDeque<Sought> sought = new ArrayDeque<>();
+
+  private int requests;
+  private boolean waiting;
+  private long askedAt;
+  private boolean ended;
+
+  private record Sought(int partition, Position parent, int index) {}
+
+  /** The first step is among what its own partition has found. */
+  public Scout(
+      int partition,
+      Signal.Found first,
+      Catalog catalog,
+      Settings settings,
+      Radio radio,
+      long now) {
+    start = first.scout();
+    this.catalog = catalog;
+    this.settings = settings;
+    this.radio = radio;
+    dispatches = new Dispatches(start, radio, now);
+    dispatches.involve(partition);
+    terrain.take(partition, first, Position.START);
+  }
+
+  public Position start() {
+    return start;
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  public boolean hasWork() {
+    return !ended && !waiting && dispatches.mayGoOn();
+  }
+
+  public void receive(int from, Signal.Found found) {
+    if (waiting && found.scout().equals(start) && found.request() == requests) {
+      waiting = false;
+      terrain.take(from, found, dispatches.through());
+    }
+  }
+
+  /** Nothing before this position can change again. */
+  public void safeUpTo(Position safe) {
+    dispatches.safeUpTo(safe);
+  }
+
+  /** Takes up to a number of steps, and sends what is due. Returns how many handlers it ran. */
+  public int work(int limit, long now) {
+    int executions = 0;
+    for (int done = 0; done < limit && hasWork(); done++) {
+      executions += advance(now) ? 1 : 0;
+    }
+    if (!ended && waiting && Math.abs(now - askedAt) > PATIENCE_MICROS) {
+      end();
+    }
+    if (!ended) {
+      dispatches.sendIfDue(now);
+    }
+    return executions;
+  }
+
+  /** Asks for what the next step needs, or takes it. Returns whether it ran a handler. */
+  private boolean advance(long now) {
+    Sought call = sought.poll();
+    Terrain.Row row = terrain.shortRow();
+    Signal.Step step = terrain.first();
+    if (terrain.isFull()
+        || dispatches.steps()
+            > MAX_STEPS_PER_PREDICTION * (dispatches.predictions() + WORTHWHILE)) {
+      end();
+    } else if (call != null) {
+      ask(call.partition, new Signal.NeedCall(start, ++requests, call.parent, call.index), now);
+    } else if (row != null && !row.page.last()) {
+      int steps = Math.min(MAX_PAGE_STEPS, FIRST_PAGE_STEPS * row.pages * row.pages);
+      ask(
+          row.partition,
+          new Signal.NeedRow(start, ++requests, row.page.row(), row.page.until(), steps),
+          now);
+    } else if (row != null || step == null) {
+      end();
+    } else {
+      return take(step, now);
+    }
+    return false;
+  }
+
+  private boolean take(Signal.Step step, long now) {
+    Action action = step.action();
+    String input = inputOf(step);
+    var source = new StepSource(terrain, step);
+    RowRef missing;
+    try {
+      Run run = input == null ? Run.CANCELLED : replay(step, input, source);
+      missing = unfollowedChange(step, run);
+      if (missing == null) {
+        pass(step, input, run);
+      }
+    } catch (Suspended e) {
+      missing = source.missing();
+      if (missing == null) {
+        end();
+      }
+    }
+    if (missing != null) {
+      ask(
+          step.partition(),
+          new Signal.NeedRow(start, ++requests, missing, action.position(), FIRST_PAGE_STEPS),
+          now);
+    }
+    return input != null;
+  }
+
+  private @Nullable String inputOf(Signal.Step step) {
+    Action action = step.action();
+    List<Call> calls =
+        action.origin() instanceof Origin.Called origin ? madeCalls.get(origin.parent()) : null;
+    if (calls == null) {
+      return step.offered();
+    }
+    for (Call call : calls) {
+      if (call.index() == ((Origin.Called) action.origin()).index()
+          && call.wasSentLive() == action.position().isLive()
+          && call.key().equals(action.key())) {
+        return call.input();
+      }
+    }
+    return null;
+  }
+
+  /** What cannot be replayed keeps its results, as it does in a draft. */
+  private Run replay(Signal.Step step, String input, Source source) {
+    Action action = step.action();
+    Executor executor = executorOf(step.partition());
+    Program program = executor.load(action.handler(), action.version(), input);
+    Run run =
+        program == null || program.isFact() ? null : executor.run(action, input, program, source);
+    return run == null || (!run.isDone() && action.run().isDone())
+        ? action.run()
+        : run.placedAfter(action.run());
+  }
+
+  private Executor executorOf(int partition) {
+    Deployment service = catalog.ofPartition(partition);
+    return executors.computeIfAbsent(service.name(), _ -> new Executor(catalog, service, settings));
+  }
+
+  /** A row that the replay writes otherwise than history, and whose later steps are unknown. */
+  private @Nullable RowRef unfollowedChange(Signal.Step step, Run run) {
+    Run published = step.action().run();
+    for (Run either : List.of(run, published)) {
+      for (Write write : either.writes()) {
+        RowRef row = write.row();
+        if (terrain.row(step.partition(), row, step.action().position()) == null
+            && Write.differences(published.write(row), run.write(row)) != 0) {
+          return row;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void pass(Signal.Step step, @Nullable String input, Run run) {
+    Action action = step.action();
+    Position position = action.position();
+    terrain.removeFirst();
+    dispatches.passed(position);
+    if (!Objects.equals(input, step.offered())) {
+      dispatches.predict(
+          step.partition(),
+          new Signal.Prediction(
+              position, input, position.isLive() ? null : action.with(Run.CANCELLED)));
+    }
+    for (Write write : run.writes()) {
+      Terrain.Row row = terrain.row(step.partition(), write.row(), position);
+      if (row != null && !write.dormant()) {
+        row.values = write.applyTo(row.values);
+      }
+    }
+    madeCalls.put(position, run.calls());
+    if (madeCalls.size() > REMEMBERED_PARENTS) {
+      madeCalls.pollFirstEntry();
+    }
+    followCalls(step, run);
+  }
+
+  private void followCalls(Signal.Step step, Run run) {
+    Action action = step.action();
+    int chars = 0;
+    for (Call call : action.run().calls()) {
+      if (call.wasSentLive()
+          && !terrain.hasCall(action.position(), call.index())
+          && !run.calls().contains(call)) {
+        sought.add(new Sought(catalog.targetOf(call), action.position(), call.index()));
+      }
+    }
+    for (Call call : run.calls()) {
+      chars += call.input().length();
+      if (!call.wasSentLive() && action.depthOfCalls() <= Limits.REPLAY_DEPTH) {
+        int target = catalog.targetOf(call);
+        Action created =
+            call.create(
+                step.partition(),
+                action.position(),
+                action.wallMicros(),
+                action.depthOfCalls(),
+                terrain.predecessor(step.partition(), action.position(), target, call));
+        terrain.add(
+            new Signal.Step(
+                target, created.at(executorOf(target).latestVersion(call.handler())), null));
+      }
+    }
+    if (chars > MAX_CALL_CHARS) {
+      end();
+    }
+  }
+
+  private void ask(int partition, Signal need, long now) {
+    dispatches.involve(partition);
+    radio.send(partition, need);
+    waiting = true;
+    askedAt = now;
+  }
+
+  private void end() {
+    ended = true;
+    dispatches.send(
+        dispatches.predictions() < WORTHWHILE ? Signal.State.FRUITLESS : Signal.State.ENDED);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.unpick.core.scout;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a scout and the partitions on its way say to each other. Any of it may be lost. */
+public sealed interface Signal {
+  Codec<Signal> CODEC = new Codec<>(Signal::write, Signal::read);
+
+  /** Where the scout began, which also names it. A later scout replaces an earlier one. */
+  Position scout();
+
+  /** Asks for a row as it is drafted before a position, and the next actions that touch it. */
+  record NeedRow(Position scout, int request, RowRef row, Position from, int steps)
+      implements Signal {}
+
+  /** Asks for the action of a call that was sent live, and the rows that it wrote. */
+  record NeedCall(Position scout, int request, Position parent, int index) implements Signal {}
+
+  record Found(Position scout, int request, List<Step> steps, List<Page> pages) implements Signal {}
+
+  /** All predictions up to the last position that the scout has replayed. */
+  record Predicted(Position scout, Position through, State state, List<Prediction> predictions)
+      implements Signal {}
+
+  /** Whether a scout goes on, and if not, whether another is worth sending. */
+  enum State {
+    GOING,
+    ENDED,
+    FRUITLESS
+  }
+
+  /**
+   * An action for a scout to replay.
+   *
+   * @param action with its published run, whose reads have their drafted values
+   * @param offered its input so far; null if it is not to run
+   */
+  record Step(int partition, Action action, @Nullable String offered) {}
+
+  /**
+   * A row's values before a position. The steps that come with it are all that touch the row from
+   * there until another, excluded.
+   *
+   * @param last nothing more is to be had
+   */
+  record Page(RowRef row, Cells values, Position from, Position until, boolean last) {}
+
+  /**
+   * The input that a call will be given, or null if it will be withdrawn.
+   *
+   * @param created the action, for a call that was not sent live
+   */
+  record Prediction(Position position, @Nullable String input, @Nullable Action created) {}
+
+  private static void write(Encoder out, Signal signal) {
+    out.position(signal.scout());
+    var _ =
+        switch (signal) {
+          case NeedRow s ->
+              out.number(0).number(s.request).row(s.row).position(s.from).number(s.steps);
+          case NeedCall s -> out.number(1).number(s.request).position(s.parent).number(s.index);
+          case Found s ->
+              out.number(2)
+                  .number(s.request)
+                  .list(s.steps, Signal::writeStep)
+                  .list(
+                      s.pages,
+                      (o, page) ->
+                          o.row(page.row)
+                              .cells(page.values)
+                              .position(page.from)
+                              .position(page.until)
+                              .flag(page.last));
+          case Predicted s ->
+              out.number(3)
+                  .position(s.through)
+                  .constant(s.state)
+                  .list(
+                      s.predictions,
+                      (o, each) ->
+                          o.position(each.position)
+                              .optional(each.input, Encoder::text)
+                              .optional(each.created, HistoryCodec.ACTION.writer()));
+        };
+  }
+
+  private static void writeStep(Encoder out, Step step) {
+    HistoryCodec.ACTION.writer().accept(out.number(step.partition), step.action);
+    out.optional(step.offered, Encoder::text);
+  }
+
+  private static Signal read(Decoder in) {
+    Position scout = in.position();
+    int tag = in.count();
+    return switch (tag) {
+      case 0 -> new NeedRow(scout, in.count(), in.row(), in.position(), in.count());
+      case 1 -> new NeedCall(scout, in.count(), in.position(), in.count());
+      case 2 ->
+          new Found(
+              scout,
+              in.count(),
+              in.list(
+                  i ->
+                      new Step(
+                          i.count(),
+                          HistoryCodec.ACTION.reader().apply(i),
+                          i.optional(Decoder::text))),
+              in.list(i -> new Page(i.row(), i.cells(), i.position(), i.position(), i.flag())));
+      case 3 ->
+          new Predicted(
+              scout,
+              in.position(),
+              in.constant(List.of(State.values())),
+              in.list(
+                  i ->
+                      new Prediction(
+                          i.position(),
+                          i.optional(Decoder::text),
+                          i.optional(HistoryCodec.ACTION.reader()))));
+      default -> throw Decoder.unknown("signal", tag);
+    };
+  }
+}

@@ -1,0 +1,92 @@
+package dev.unpick.core.scout;
+
+import dev.unpick.core.exec.Source;
+import dev.unpick.core.exec.Suspended;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The data as a scout sees it: the rows that it follows, and otherwise what the step's run saw. */
+final class StepSource implements Source {
+  private final Terrain terrain;
+  private final int partition;
+  private final Position position;
+  private final Run published;
+  private @Nullable RowRef missing;
+
+  StepSource(Terrain terrain, Signal.Step step) {
+    this.terrain = terrain;
+    partition = step.partition();
+    position = step.action().position();
+    published = step.action().run();
+  }
+
+  /** After a suspension, the row to ask for. Null if it was something that a scout cannot get. */
+  @Nullable RowRef missing() {
+    return missing;
+  }
+
+  @Override
+  public Value cell(RowRef row, int cell) {
+    Terrain.Row followed = terrain.row(partition, row, position);
+    if (followed != null) {
+      return followed.values.get(cell);
+    }
+    for (Reads.Local read : published.reads().rows()) {
+      if (Cells.has(read.mask(), cell) && read.row().equals(row)) {
+        return read.values().get(cell);
+      }
+    }
+    missing = row;
+    throw new Suspended();
+  }
+
+  @Override
+  public boolean atLeast(RowRef row, int cell, long floor) {
+    return cell(row, cell).count() >= floor;
+  }
+
+  @Override
+  public List<String> keys(int table, String from, String to, int limit) {
+    for (Reads.Scan scan : published.reads().scans()) {
+      List<String> keys = scan.answer(table, from, to, limit);
+      if (keys != null) {
+        return keys;
+      }
+    }
+    throw new Suspended();
+  }
+
+  @Override
+  public Position readPoint(int source, RowRef row) {
+    return position;
+  }
+
+  @Override
+  public Value remote(int source, RowRef row, Position point, int cell) {
+    for (Reads.Remote read : published.reads().remotes()) {
+      if (Cells.has(read.mask(), cell)
+          && read.partition() == source
+          && !read.cited()
+          && read.row().equals(row)) {
+        return read.values().get(cell);
+      }
+    }
+    throw new Suspended();
+  }
+
+  @Override
+  public long serial(String sequence, String name) {
+    for (Run.Serial serial : published.serials()) {
+      if (serial.sequence().equals(sequence) && serial.name().equals(name)) {
+        return serial.number();
+      }
+    }
+    throw new Suspended();
+  }
+}
