@@ -39,7 +39,7 @@ final class Pace {
 
   Pace(int sliceSteps) {
     slice = sliceSteps;
-    narrowest = Math.max(2, sliceSteps / SHRINK);
+    narrowest = Math.max(16, sliceSteps);
   }
 
   /** The frontier's own position is always admitted. */

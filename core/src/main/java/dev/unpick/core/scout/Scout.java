@@ -59,7 +59,10 @@ public final class Scout {
   private final ArrayDeque<Sought> sought = new ArrayDeque<>();
 
   private int requests;
-  private boolean waiting;
+
+  /** The request that the next step waits for, or 0. */
+  private int awaited;
+
   private long askedAt;
   private boolean ended;
 
@@ -91,12 +94,12 @@ public final class Scout {
   }
 
   public boolean hasWork() {
-    return !ended && !waiting && dispatches.mayGoOn();
+    return !ended && awaited == 0 && dispatches.mayGoOn();
   }
 
   public void receive(int from, Signal.Found found) {
-    if (waiting && found.scout().equals(start) && found.request() == requests) {
-      waiting = false;
+    if (found.scout().equals(start)) {
+      awaited = found.request() == awaited ? 0 : awaited;
       terrain.take(from, found, dispatches.through());
     }
   }
@@ -112,10 +115,11 @@ public final class Scout {
     for (int done = 0; done < limit && hasWork(); done++) {
       executions += advance(now) ? 1 : 0;
     }
-    if (!ended && waiting && Math.abs(now - askedAt) > PATIENCE_MICROS) {
+    if (!ended && awaited != 0 && Math.abs(now - askedAt) > PATIENCE_MICROS) {
       end();
     }
     if (!ended) {
+      terrain.runningShort().forEach(this::askForMore);
       dispatches.sendIfDue(now);
     }
     return executions;
@@ -131,13 +135,11 @@ public final class Scout {
             > MAX_STEPS_PER_PREDICTION * (dispatches.predictions() + WORTHWHILE)) {
       end();
     } else if (call != null) {
-      ask(call.partition, new Signal.NeedCall(start, ++requests, call.parent, call.index), now);
-    } else if (row != null && !row.page.last()) {
-      int steps = Math.min(MAX_PAGE_STEPS, FIRST_PAGE_STEPS * row.pages * row.pages);
-      ask(
-          row.partition,
-          new Signal.NeedRow(start, ++requests, row.page.row(), row.page.until(), steps),
+      await(
+          ask(call.partition, new Signal.NeedCall(start, ++requests, call.parent, call.index)),
           now);
+    } else if (row != null && !row.page.last()) {
+      await(row.request != 0 ? row.request : askForMore(row), now);
     } else if (row != null || step == null) {
       end();
     } else {
@@ -164,9 +166,10 @@ public final class Scout {
       }
     }
     if (missing != null) {
-      ask(
-          step.partition(),
-          new Signal.NeedRow(start, ++requests, missing, action.position(), FIRST_PAGE_STEPS),
+      await(
+          ask(
+              step.partition(),
+              new Signal.NeedRow(start, ++requests, missing, action.position(), FIRST_PAGE_STEPS)),
           now);
     }
     return input != null;
@@ -276,10 +279,24 @@ public final class Scout {
     }
   }
 
-  private void ask(int partition, Signal need, long now) {
+  private int askForMore(Terrain.Row row) {
+    int steps = (int) Math.min(MAX_PAGE_STEPS, (long) FIRST_PAGE_STEPS * row.pages * row.pages);
+    row.request =
+        ask(
+            row.partition,
+            new Signal.NeedRow(start, ++requests, row.page.row(), row.page.until(), steps));
+    return row.request;
+  }
+
+  /** Returns the number of the request. */
+  private int ask(int partition, Signal need) {
     dispatches.involve(partition);
     radio.send(partition, need);
-    waiting = true;
+    return requests;
+  }
+
+  private void await(int request, long now) {
+    awaited = request;
     askedAt = now;
   }
 

@@ -9,6 +9,7 @@ import dev.unpick.model.history.Origin;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class Terrain {
   private static final int MAX_ROWS = 1024;
   private static final int MAX_STEPS = 8192;
+  private static final int PLENTY_STEPS = 768;
+  private static final int EARLY_ROWS = 8;
 
   /** Calls on their way are among the very next steps, so a search for one ends here. */
   private static final int NEAR_STEPS = 64;
@@ -40,6 +43,9 @@ final class Terrain {
     Signal.Page page;
     Cells values;
     int pages = 1;
+
+    /** The request for its next page, or 0. */
+    int request;
 
     Row(int partition, Signal.Page page) {
       this.partition = partition;
@@ -68,6 +74,7 @@ final class Terrain {
         byEnd.remove(known);
         known.page = page;
         known.pages++;
+        known.request = 0;
         byEnd.add(known);
       }
     }
@@ -107,6 +114,16 @@ final class Terrain {
     return row == null || (!steps.isEmpty() && steps.firstKey().isBefore(row.page.until()))
         ? null
         : row;
+  }
+
+  /** The busy rows whose next pages are worth asking for before they are needed. */
+  List<Row> runningShort() {
+    return steps.size() >= PLENTY_STEPS
+        ? List.of()
+        : byEnd.stream()
+            .limit(EARLY_ROWS)
+            .filter(row -> row.pages > 1 && row.request == 0 && !row.page.last())
+            .toList();
   }
 
   boolean isFull() {
