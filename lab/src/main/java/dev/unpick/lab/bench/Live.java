@@ -33,9 +33,13 @@ final class Live extends Scenario {
   private static final int TRIES = 2;
   private static final int LOWEST_RATE = 100;
 
-  /** One rate, held for one step. */
+  /**
+   * One rate, held for one step.
+   *
+   * @param cpuUs what the nodes on this machine spent on each write, all replicas together
+   */
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-  record Step(int rate, double p50Ms, double p99Ms, long refused) {
+  record Step(int rate, double p50Ms, double p99Ms, long refused, long cpuUs) {
     boolean passes() {
       return refused == 0 && p99Ms <= P99_LIMIT_MILLIS;
     }
@@ -48,9 +52,12 @@ final class Live extends Scenario {
 
   @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
-
     Figures figures = measureUnpick(terminal);
     if (!options.noReferences) {
+      if (!options.site.isElsewhere()) {
+        List<Step> steps = searchWithoutProvenance(terminal);
+        figures.put("no_provenance_rate", peak(steps).rate()).put("no_provenance_steps", steps);
+      }
       figures.put("postgres_rate", postgresRate(terminal));
     }
     return figures;
@@ -67,18 +74,11 @@ final class Live extends Scenario {
   }
 
   private Figures measureUnpick(Terminal terminal) throws IOException, InterruptedException {
-    var workload =
-        new QuietWorkload(options.firm(), Objects.requireNonNullElse(options.history, 0L));
-    try (var trial = new Trial(options.layout(), options.site, workload, terminal)) {
+    try (var trial = new Trial(options.layout(), options.site, workload(), terminal)) {
       trial.loadHistory(false);
       Traffic traffic = trial.startCluster(References.BURST_RATE);
-      traffic.warmUp(options.rate, Duration.ofSeconds(options.warmUpSeconds), terminal::progress);
-      List<Step> steps = search(traffic, terminal);
-      Step peak =
-          steps.stream()
-              .filter(Step::passes)
-              .max(Comparator.comparingInt(Step::rate))
-              .orElse(new Step(0, 0, 0, 0));
+      List<Step> steps = search(traffic, trial.bed(), terminal);
+      Step peak = peak(steps);
       Figures figures = trial.figures().put("peak_rate", peak.rate()).put("steps", steps);
       figures.put("live_rate", peak.rate()).put("live_p99_ms_before", peak.p99Ms());
       // No repair runs here, so these have no value.
@@ -91,17 +91,44 @@ final class Live extends Scenario {
     }
   }
 
+  /** Nothing is checked, since the check reads the record. */
+  private List<Step> searchWithoutProvenance(Terminal terminal) throws IOException {
+    terminal.say("Again, on nodes that record nothing");
+    Workload workload = workload();
+    try (var bed = new Testbed(options.layout(), options.site)) {
+      bed.load(workload.history(), false, terminal::progress);
+      WithoutProvenance.start(bed.nodes(), bed.folder().resolve("classes"));
+      bed.nodes().awaitReady(terminal::progress);
+      try (var traffic = new Traffic(bed, workload.firm(), References.BURST_RATE)) {
+        return search(traffic, bed, terminal);
+      }
+    }
+  }
+
+  private Workload workload() {
+    return new QuietWorkload(options.firm(), Objects.requireNonNullElse(options.history, 0L));
+  }
+
+  private static Step peak(List<Step> steps) {
+    return steps.stream()
+        .filter(Step::passes)
+        .max(Comparator.comparingInt(Step::rate))
+        .orElse(new Step(0, 0, 0, 0, 0));
+  }
+
   /**
    * Raises the rate until it fails, then halves the gap. A rate may fail once, while code warms.
    */
-  private List<Step> search(Traffic traffic, Terminal terminal) {
+  private List<Step> search(Traffic traffic, Testbed bed, Terminal terminal) {
+    traffic.warmUp(options.rate, Duration.ofSeconds(options.warmUpSeconds), terminal::progress);
     var steps = new ArrayList<Step>();
     double passed = 0;
     double failed = Double.POSITIVE_INFINITY;
     for (int rate = options.rate; rate >= LOWEST_RATE && failed > PRECISION * passed; ) {
       boolean held = false;
       for (int tries = 0; tries < TRIES && !held; tries++) {
-        held = hold(rate, traffic, steps, terminal);
+        steps.add(hold(rate, traffic, bed, terminal));
+        held = steps.getLast().passes();
       }
       if (held) {
         passed = rate;
@@ -113,7 +140,8 @@ final class Live extends Scenario {
     return steps;
   }
 
-  private static boolean hold(int rate, Traffic traffic, List<Step> steps, Terminal terminal) {
+  private static Step hold(int rate, Traffic traffic, Testbed bed, Terminal terminal) {
+    Duration cpuBefore = cpu(bed);
     Span span = Span.starting(Span.nowMicros(), STEP);
     LoadGenerator sent = traffic.plainWrites(rate, span);
     var step =
@@ -121,11 +149,18 @@ final class Live extends Scenario {
             rate,
             sent.latencies().percentileMillis(span, 50),
             sent.latencies().percentileMillis(span, 99),
-            sent.refusals().values().stream().mapToLong(Long::longValue).sum());
-    steps.add(step);
+            sent.refusals().values().stream().mapToLong(Long::longValue).sum(),
+            cpu(bed).minus(cpuBefore).toNanos() / 1000 / (rate * STEP.toSeconds()));
     terminal.say(
         "%s writes a second: p50 %s ms, p99 %s ms, %d refused"
             .formatted(Words.number(rate), step.p50Ms(), step.p99Ms(), step.refused()));
-    return step.passes();
+    return step;
+  }
+
+  private static Duration cpu(Testbed bed) {
+    return bed.nodes().nodes().stream()
+        .flatMap(
+            node -> node.process().flatMap(process -> process.info().totalCpuDuration()).stream())
+        .reduce(Duration.ZERO, Duration::plus);
   }
 }
