@@ -1,9 +1,9 @@
 package dev.unpick.node.drill;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import dev.unpick.core.Settings;
 import dev.unpick.storage.file.Folders;
-import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,16 +17,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs a {@link Drill} once in a node's life, after it has begun to lead. Repairs are rare, so
  * without it each would run on code that is still being loaded and compiled. It stands still while
- * the machine is busy, and ends once a round gives the compiler little to do.
+ * the machine is busy.
  */
 public final class DrillThread implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DrillThread.class);
   private static final Duration LEADER_POLL = Duration.ofSeconds(2);
   private static final Duration LOAD_POLL = Duration.ofMillis(250);
   private static final double BUSY_LOAD = 0.9;
-  private static final int MIN_ROUNDS = 3;
-  private static final int MAX_ROUNDS = 10;
-  private static final long LITTLE_COMPILING_MILLIS = 200;
+
+  /** The optimising compiler takes a method only after it has run many thousand times. */
+  private static final int OPTIMISING_ROUNDS = 8;
+
+  private static final int QUICK_ROUNDS = 1;
 
   private final Settings settings;
   private final Path folder;
@@ -59,8 +61,15 @@ public final class DrillThread implements AutoCloseable {
       do {
         pause(LEADER_POLL);
       } while (!leads.getAsBoolean());
+      if (option("UseTransparentHugePages").equals("true")) {
+        HeapPages.populate(this::giveWay);
+      }
+      int rounds = option("TieredStopAtLevel").equals("1") ? QUICK_ROUNDS : OPTIMISING_ROUNDS;
       try (var drill = new Drill(settings, folder, this::giveWay)) {
-        LOG.info("Ready for repairs, after {} rounds of a drill", practise(drill));
+        for (int round = 0; round < rounds; round++) {
+          drill.round();
+        }
+        LOG.info("The drill is done, so a first repair will run on compiled code");
       } finally {
         Folders.delete(folder);
       }
@@ -71,17 +80,10 @@ public final class DrillThread implements AutoCloseable {
     }
   }
 
-  private int practise(Drill drill) {
-    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    for (int round = 1; ; round++) {
-      long before = compiler.getTotalCompilationTime();
-      drill.round();
-      pause(LOAD_POLL);
-      boolean compiled = compiler.getTotalCompilationTime() - before < LITTLE_COMPILING_MILLIS;
-      if (round == MAX_ROUNDS || (compiled && round >= MIN_ROUNDS)) {
-        return round;
-      }
-    }
+  private static String option(String name) {
+    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .getVMOption(name)
+        .getValue();
   }
 
   private void giveWay() {

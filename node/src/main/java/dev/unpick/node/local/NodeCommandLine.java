@@ -102,6 +102,7 @@ public final class NodeCommandLine {
         new ArrayList<>(List.of("-Xms" + heapMegabytes + "m", "-XX:MaxTenuringThreshold=1"));
     if (heapMegabytes <= SMALL_HEAP_MEGABYTES) {
       flags.addAll(List.of("-XX:+UseSerialGC", "-Xmn" + heapMegabytes / 5 + "m"));
+      flags.addAll(hugePages());
     } else if (heapMegabytes <= MEDIUM_HEAP_MEGABYTES && replicas == 1) {
       flags.addAll(
           List.of(
@@ -109,12 +110,17 @@ public final class NodeCommandLine {
               "-XX:ParallelGCThreads=4",
               "-XX:-UseAdaptiveSizePolicy",
               "-Xmn" + heapMegabytes / 4 + "m"));
-      if (System.getProperty("os.name").equals("Linux")) {
-        flags.add("-XX:+UseTransparentHugePages");
-      }
+      flags.addAll(hugePages());
     } else {
       flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
     }
     return flags;
+  }
+
+  /** A thread that wakes to do little spends much of its time translating addresses. */
+  private static List<String> hugePages() {
+    return System.getProperty("os.name").equals("Linux")
+        ? List.of("-XX:+UseTransparentHugePages")
+        : List.of();
   }
 }
