@@ -122,7 +122,15 @@ public final class EffectCheck {
     } else if (standing != null && takesBack(kind, request, standing)) {
       compensations++;
       held.remove(token);
-      advance(token, state -> !matches(standing, state), "Taken back, and was right", request);
+      // A receiver inside is not told the reference, which may be all that changed.
+      Run.Effect sent = ahead(token, reached(token)).getFirst().effect();
+      advance(
+          token,
+          state ->
+              !matches(standing, state)
+                  || (standing.reference().isEmpty() && !Objects.equals(sent, state.effect())),
+          "Taken back, and was right",
+          request);
     } else if (standing == null && request.amends().isEmpty()) {
       var sent = new Held(request.key(), kind, request.reference(), request.payload());
       held.put(token, sent);
