@@ -5,14 +5,17 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.testkit.FakeReceivers;
 import dev.unpick.testkit.Receiver;
+import dev.unpick.testkit.Timeline;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Receivers that are busy now and then, and whose answers get lost. */
 final class FlakyReceivers implements Receiver {
-  /** Waits that grow by an eighth reach a person within 70 attempts. */
-  private static final int MAX_ATTEMPTS = 100;
+  private static final Duration AGE = Duration.ofMinutes(2);
+  private static final Duration WATCHED = Duration.ofSeconds(10);
 
   private final Map<String, Integer> attempts = new HashMap<>();
   private final Dice dice;
@@ -32,11 +35,24 @@ final class FlakyReceivers implements Receiver {
     troublePercent = 0;
   }
 
+  /** A wait is an eighth of its operation's age, which by now is longer than the time watched. */
+  void requireBackOff(Timeline timeline) {
+    var before = new TreeMap<>(attempts);
+    timeline.jump(AGE);
+    timeline.runFor(WATCHED);
+    before.forEach(
+        (key, count) -> {
+          // One that was on its way at the jump, and one that was overdue.
+          if (attempts.getOrDefault(key, 0) > count + 2) {
+            throw new Violation(
+                EverythingEnds.class, "The attempts at " + key + " do not back off");
+          }
+        });
+  }
+
   @Override
   public Outcome attempt(Attempt attempt) {
-    if (attempts.merge(attempt.key(), 1, Integer::sum) > MAX_ATTEMPTS) {
-      throw new Violation(EverythingEnds.class, "Attempts do not back off: " + attempt);
-    }
+    attempts.merge(attempt.key(), 1, Integer::sum);
     if (!dice.percent(troublePercent)) {
       return receivers.attempt(attempt);
     }
