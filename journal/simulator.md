@@ -62,10 +62,17 @@ All at `ace7a37`. We expected another cursor that chased live traffic. None of t
 | Seed | What was seen | Cause | Fix |
 |---|---|---|---|
 | 331793249065, 331793291028 | "An effect should stand and does not" | The check. It jumped 61 minutes at a time until a round brought no attempt. One jump landed on a look-up in flight, which timed out and was rightly put off for 7 minutes, so the audit ran with the effect still on its way | It goes on until every effect is settled or with a person, and fails if one is not |
-| 331793260491 | "Calls or effects were still flowing" | The check. No repair was open. Dozens of effects in doubt were each looked up every few seconds, as they should be for an hour, so no second was quiet | A look-up that finds nothing is not activity. Instead, no key may be attempted over 100 times |
+| 331793260491 | "Calls or effects were still flowing" | The check. No repair was open. Dozens of effects in doubt were each looked up every few seconds, as they should be for an hour, so no second was quiet | A look-up that finds nothing is not activity. Instead, an effect that is two minutes old may be tried only twice in ten seconds |
 | 331793286516 | A repair not done after 110 fences | The engine: see below | |
 
-The last repair advanced 0.2 s of history a second. A partition with little work of its own ran ahead to the present
+Our first replacement for that one, at most 100 attempts for a key, was weaker than the check that it replaced. A review planted a
+look-up that never backs off: the old check caught it in 13 of 300 seeds and the new one in none. It is now `doubt-never-backs-off`.
+
+Seeds 576156518104, 576156521006 and 576156521693 at `8775648` failed a newer check with "taken back, and was right". In each, a
+repair had changed only a posting's reference. That makes it another effect, but a receiver inside is not told the reference, so the
+check could not see the difference. It now takes the reference from the oracle.
+
+In seed 331793286516 the repair advanced 0.2 s of history a second. A partition with little work of its own ran ahead to the present
 after every hop of a chain elsewhere: each notice restarted a cursor over all later readers of the row, and a counter's
 notice made each of them ask again. That was 4,800 visits and 1,500 asks for 80 executions, and it grew with the lag.
 The pacing saw none of it, because it counted repeated drafts and these visits changed nothing.
@@ -86,7 +93,7 @@ A connection keeps its order, but the courier relays through a former leader and
 messages overtake each other with nothing broken. With both restored, seeds 84, 204 and 269 of the first 600 did not end:
 a link dropped each early packet and waited 150 ms for its resend. Links now keep early packets, and the first 2,000 pass.
 
-## Found by reading
+## Found by reading, or elsewhere
 
 | What was wrong | Fix | Not chosen |
 |---|---|---|
@@ -94,6 +101,7 @@ a link dropped each early packet and waited 150 ms for its resend. Links now kee
 | The outbox stored wall times. After a leader with a fast clock, a retry was late by the whole error, and, worse, **a key could be repeated after its receiver had forgotten it** | It keeps a stored clock that never goes back | Capping each wait at an hour would have left the second half |
 | **A wrong cell:** a call that was rejected gave its serial number back. Its replay drew a later one, so "sold out above number 2" stayed sold out although the repair restored the seats | A rejected call keeps its number. A refused request, which is never replayed into success, still leaves no gap | Recording the number without using it up: the replay would share it with the next action |
 | A keep without `seen` covered whatever was asked at that moment | It is refused wherever another question may have been shown | Always requiring `seen` would break every script for the sake of the few that were unsafe |
+| **A wrong cell, found by a fault run:** a newly added service took writes from revoked agents until its first directive, and no repair looked for them. A coordinator with the old cluster file could also finish a repair without it | A new partition holds commands until it is directed, and the coordinator stores how many partitions there are before it directs one. The simulator now adds a service in a fifth of its seeds | Refusing at once would fail the first requests after every first start |
 | Graves and the replays' index entries never expired | A slow pass deletes them, eight times in a period of retention | An index by time costs a write on each delete and replay, and would miss what is already stored |
 
 ## Hot rows

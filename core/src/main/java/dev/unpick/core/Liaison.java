@@ -73,6 +73,14 @@ final class Liaison {
     outbox.releaseCorrections(repairs.standing().released());
   }
 
+  /**
+   * Whether the coordinator knows of this partition, and has said who is revoked. Until then
+   * nothing may be recorded here, since no repair would look for it. History shows it too.
+   */
+  boolean isEnlisted() {
+    return !obeyed.get().equals(Version.NONE) || parts.history().firstClock() != Long.MAX_VALUE;
+  }
+
   boolean isBlocked(String principal) {
     return blocked.get().contains(principal);
   }
@@ -93,7 +101,11 @@ final class Liaison {
     if (!directive.version().isAfter(obeyed.get()) || directive.leaderTerm() > parts.term()) {
       return;
     }
-    obeyed.setLazily(directive.version());
+    if (isEnlisted()) {
+      obeyed.setLazily(directive.version());
+    } else {
+      obeyed.set(directive.version());
+    }
     if (standing.blockVersion() != before.blockVersion()) {
       blocked.set(new LinkedHashSet<>(Objects.requireNonNull(directive.blocked())));
     }

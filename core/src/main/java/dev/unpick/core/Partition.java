@@ -43,6 +43,7 @@ final class Partition implements Machine, Outbox.Host {
   private final Inbox inbox;
   private final Queries queries;
   private final Sweeper sweeper;
+  private final Doorstep doorstep;
 
   Partition(Parts parts) {
     this.parts = parts;
@@ -56,11 +57,16 @@ final class Partition implements Machine, Outbox.Host {
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
     sweeper =
         new Sweeper(parts.staging(), parts.history(), parts.rows(), parts.settings().retention());
+    doorstep = new Doorstep(parts.post());
     queries = new Queries(parts, repairs, outbox, liaison::isBlocked);
   }
 
   @Override
   public void submit(long ticket, Command command, long now) {
+    if (!liaison.isEnlisted() && !(command instanceof Query)) {
+      doorstep.hold(ticket, command, now);
+      return;
+    }
     switch (command) {
       case Command.Write write -> requests.submit(ticket, write, now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
@@ -106,7 +112,11 @@ final class Partition implements Machine, Outbox.Host {
     }
     for (Frame frame : envelope.frames()) {
       switch (frame) {
-        case Frame.Packet packet when packet.epoch() == 0 -> inbox.receive(from, packet, now);
+        case Frame.Packet packet when packet.epoch() == 0 -> {
+          if (liaison.isEnlisted()) {
+            inbox.receive(from, packet, now);
+          }
+        }
         case Frame.Packet packet -> repairs.receive(from, packet);
         case Frame.Ack ack when ack.epoch() == 0 ->
             parts.calls().acknowledged(from, ack.number(), now);
@@ -114,14 +124,19 @@ final class Partition implements Machine, Outbox.Host {
         case Frame.Hint hint -> repairs.receive(from, hint, now);
         case Frame.Fetch fetch -> reading.serve(from, fetch, now);
         case Frame.Fetched fetched -> lookups.receive(fetched, now);
-        case Frame.Control control ->
-            liaison.obey(ControlCodec.DIRECTIVE.decode(control.bytes()), now);
+        case Frame.Control control -> {
+          liaison.obey(ControlCodec.DIRECTIVE.decode(control.bytes()), now);
+          if (liaison.isEnlisted()) {
+            doorstep.letIn((ticket, command) -> submit(ticket, command, now));
+          }
+        }
       }
     }
   }
 
   @Override
   public void tick(long now) {
+    doorstep.tick(now);
     requests.tick(now);
     inbox.tick();
     if (!repairs.isBounding()) {

@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -25,6 +26,7 @@ public final class Group {
   private final List<Leader> deposed = new ArrayList<>();
   private Store store = new MemoryStore();
   private @Nullable Leader leader;
+  private @Nullable Catalog oldCatalog;
   private long term;
   private long skewMicros;
   private boolean commitsHeld;
@@ -58,6 +60,11 @@ public final class Group {
     skewMicros = TimeUnit.MICROSECONDS.convert(ahead);
   }
 
+  /** Gives its next leaders an older cluster file than the others have, or with null the same. */
+  public void lagBehind(@Nullable Catalog older) {
+    oldCatalog = older;
+  }
+
   /** Hands a command to the leader. The answer is {@code UNAVAILABLE} if it stops first. */
   public void submit(Command command, Consumer<Reply> onReply) {
     if (leader == null) {
@@ -81,7 +88,13 @@ public final class Group {
   public void start() {
     if (leader == null) {
       Machine machine =
-          Machine.open(number, cluster.catalog(), cluster.settings(), store, ++term, wallClock());
+          Machine.open(
+              number,
+              Objects.requireNonNullElse(oldCatalog, cluster.catalog()),
+              cluster.settings(),
+              store,
+              ++term,
+              wallClock());
       leader = new Leader(cluster, this, machine);
     }
   }

@@ -213,6 +213,7 @@ public final class Coordinator implements Machine {
     upkeep.run(now);
     schedule();
     reports.save(now);
+    reports.enlist();
     director.direct(docket.books(), courses.values(), now);
   }
 

@@ -2,9 +2,11 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ final class Reports {
 
   private final Catalog catalog;
   private final Shelf<Integer, Report> stored;
+  private final Register<Long> enlisted;
   private final TreeMap<Integer, Report> latest = new TreeMap<>();
   private final Map<Integer, Long> heardAt = new HashMap<>();
   private final Set<Integer> unsaved = new TreeSet<>();
@@ -36,6 +39,7 @@ final class Reports {
     stored =
         staging.shelf(
             Spaces.CONTROL, 'r', partition -> Keys.of(partition.longValue()), ControlCodec.REPORT);
+    enlisted = staging.register(Spaces.CONTROL, 'n', Codec.NUMBER, 0L);
     for (int partition : partitions()) {
       Report report = stored.get(partition);
       if (report != null) {
@@ -47,7 +51,20 @@ final class Reports {
   /** Those of the catalog, and any that a newer cluster file has added and that have spoken. */
   List<Integer> partitions() {
     int count = Math.max(catalog.partitionCount(), latest.isEmpty() ? 0 : latest.lastKey());
-    return Stream.iterate(1, partition -> partition + 1).limit(count).toList();
+    return Stream.iterate(1, partition -> partition + 1)
+        .limit(Math.max(count, enlisted.get()))
+        .toList();
+  }
+
+  /**
+   * Call it before directing them. A partition serves once it is directed, so no later coordinator
+   * may overlook it, not even one with an older cluster file.
+   */
+  void enlist() {
+    long count = partitions().size();
+    if (count > enlisted.get()) {
+      enlisted.set(count);
+    }
   }
 
   @Nullable Report of(int partition) {

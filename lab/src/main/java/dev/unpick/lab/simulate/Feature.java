@@ -42,7 +42,9 @@ enum Feature {
   CUTS(45),
   STALLS(45),
   CLOCK_SKEW(60),
-  FLAKY_RECEIVERS(50);
+  FLAKY_RECEIVERS(50),
+  /** The last service joins while the others are at work. */
+  LATE_SERVICE(20);
 
   private final int percent;
 

@@ -53,6 +53,7 @@ final class Simulation {
   private final Faults faults;
   private final StrayHints strayHints;
   private final Rollout rollout;
+  private final LateService lateService;
   private final Repairs repairs;
   private final Replicas replicas;
   private final Clients clients;
@@ -72,6 +73,7 @@ final class Simulation {
     faults = new Faults(new Dice(seed, "faults"), features, cluster);
     strayHints = new StrayHints(new Dice(seed, "hints"), cluster);
     rollout = new Rollout(new Dice(seed, "rollout"), application, cluster);
+    lateService = new LateService(new Dice(seed, "late service"), cluster);
     repairs = new Repairs(cluster);
     replicas = new Replicas(application.catalog());
     var effects = new EffectsHappenOnce(cluster, replicas, repairs);
@@ -142,6 +144,9 @@ final class Simulation {
     if (features.contains(Feature.DEPLOYMENTS)) {
       rollout.start(stormMicros);
     }
+    if (features.contains(Feature.LATE_SERVICE)) {
+      lateService.start(stormMicros);
+    }
     clients.seed();
 
     if (features.contains(Feature.RETENTION)) {
@@ -152,6 +157,9 @@ final class Simulation {
     for (int i = dice.oneOf(0, 0, 1, 3); i > 0; i--) {
       operator.giveAnyOrder();
       comeToRest();
+    }
+    if (!effectsOnTheirWay().isEmpty()) {
+      receivers.requireBackOff(cluster.timeline());
     }
     for (int i = 0; i < RETRY_ROUNDS && !effectsOnTheirWay().isEmpty(); i++) {
       cluster.timeline().jump(RETRY_PAUSE);
