@@ -114,9 +114,9 @@ public final class CounterImages {
     long term = Terms.row(row);
     long mask = Terms.writes(Cells.bit(cell));
     long mixedAfter = mixedAfter(row, epoch);
-    for (Position at = history.ceiling(term, mask, position);
+    for (Position at = history.firstRecorded(term, mask, position);
         at != null;
-        at = history.next(term, mask, at)) {
+        at = history.firstRecorded(term, mask, at.successor())) {
       Write write = firstWrite(at, row);
       if (write != null && Cells.has(write.setMask() | write.addMask(), cell)) {
         return at.clock() > mixedAfter ? null : write.before().get(cell);

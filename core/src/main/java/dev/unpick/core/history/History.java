@@ -35,11 +35,14 @@ public final class History {
 
   private static final int TERM_PAGE_SHIFT = 52;
 
+  private static final int SHORT_GAP = 4;
+
   private final int partition;
   private final Presence revisedPositions;
   private final Presence replayTerms;
   private final Staging staging;
   private final RecordLog log;
+  private final Gaps gaps = new Gaps();
   private final PackedShelf<Position, Revised> revised;
   private final Timelines<Long, Boolean> replayPostings;
   private final Register<Long> firstClock;
@@ -67,6 +70,9 @@ public final class History {
   public void revise(Revised action) {
     Position position = action.action().position();
     revised.put(position, action);
+    for (Write write : action.current().writes()) {
+      gaps.written(write.row(), position);
+    }
     revisedPositions.add(position.clock() >> CLOCK_PAGE_SHIFT, position.hash());
   }
 
@@ -129,9 +135,19 @@ public final class History {
 
   /** Like {@link #next}, but including the position itself. */
   public @Nullable Position ceiling(long term, long mask, Position from) {
+    return earlier(
+        ceilingClock(term, mask, from),
+        isReplayed(term) ? replayPostings.ceiling(term, from, mask) : null);
+  }
+
+  /** Like {@link #ceiling}, among what first runs posted. */
+  @Nullable Position firstRecorded(long term, long mask, Position from) {
+    return earlier(ceilingClock(term, mask, from), null);
+  }
+
+  private long ceilingClock(long term, long mask, Position from) {
     boolean included = !Position.live(from.clock(), partition).isBefore(from);
-    long clock = log.next(term, mask, from.clock() - (included ? 1 : 0));
-    return earlier(clock, isReplayed(term) ? replayPostings.ceiling(term, from, mask) : null);
+    return log.next(term, mask, from.clock() - (included ? 1 : 0));
   }
 
   public @Nullable Position previous(long term, long mask, Position before) {
@@ -161,15 +177,37 @@ public final class History {
 
   /** The first position after another whose published write sets any of a row's cells. */
   public @Nullable Position nextSet(RowRef row, long cells, Position after) {
+    Written next = nextWrite(row, Terms.sets(cells), after);
+    while (next != null && (next.write.setMask() & cells) == 0) {
+      next = nextWrite(row, Terms.sets(cells), next.position);
+    }
+    return next == null ? null : next.position;
+  }
+
+  /** A published write, and where it is. */
+  record Written(Position position, Write write) {}
+
+  /**
+   * The first published write to a row after a position, among its postings with any bit of a mask.
+   */
+  @Nullable Written nextWrite(RowRef row, long mask, Position after) {
     long term = Terms.row(row);
-    Position at = after;
-    while ((at = next(term, Terms.sets(cells), at)) != null) {
+    Position reached = after;
+    Written found = null;
+    int empty = 0;
+    for (Position at; found == null && (at = next(term, mask, reached)) != null; ) {
       Write write = write(at, row);
-      if (write != null && (write.setMask() & cells) != 0) {
-        return at;
+      if (write != null) {
+        found = new Written(at, write);
+      } else {
+        reached = gaps.skip(row, mask, at);
+        empty += reached.equals(at) ? 1 : SHORT_GAP;
       }
     }
-    return null;
+    if (empty >= SHORT_GAP) {
+      gaps.note(row, mask, after, reached);
+    }
+    return found;
   }
 
   /** The clock value of the first action ever, or the greatest long if there has been none. */

@@ -55,16 +55,15 @@ public final class PastValues {
      * @param anchor a value that is already known, where the walk can stop if it gets there
      */
     public @Nullable Value resume(int steps, @Nullable Anchor anchor) {
-      long term = Terms.row(row);
+
       long mask = Terms.writes(Cells.bit(cell));
       for (int step = 0; step < steps; step++) {
-        Position at =
-            reached == null
-                ? history.ceiling(term, mask, start)
-                : history.next(term, mask, reached);
-        if (at == null) {
+        History.Written next =
+            reached == null ? first(mask) : history.nextWrite(row, mask, reached);
+        if (next == null) {
           return rows.get(row).get(cell).plus(-added);
         }
+        Position at = next.position();
         boolean anchorAhead =
             anchor != null
                 && (reached == null
@@ -73,14 +72,23 @@ public final class PastValues {
         if (anchor != null && anchorAhead && !at.isBefore(anchor.position)) {
           return anchor.value.plus(-added);
         }
-        Write write = history.write(at, row);
-        if (write != null && write.sets(cell)) {
+        Write write = next.write();
+        if (write.sets(cell)) {
           return write.before().get(cell).plus(-added);
         }
-        added += write == null ? 0 : write.values().get(cell).count();
+        added += write.values().get(cell).count();
         reached = at;
       }
       return null;
+    }
+
+    private History.@Nullable Written first(long mask) {
+      Position at = history.ceiling(Terms.row(row), mask, start);
+      if (at == null) {
+        return null;
+      }
+      Write write = history.write(at, row);
+      return write != null ? new History.Written(at, write) : history.nextWrite(row, mask, at);
     }
   }
 }
