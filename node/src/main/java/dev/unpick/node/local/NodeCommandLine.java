@@ -4,7 +4,11 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLServerSocketFactory;
 
 /** The command that runs a node: its JVM's flags follow its memory and its share of the cores. */
 public final class NodeCommandLine {
@@ -85,13 +89,24 @@ public final class NodeCommandLine {
   private static List<String> compilerFlags(Cluster cluster, NodeSpec node) {
     int cores = Runtime.getRuntime().availableProcessors();
     return neighbours(cluster, node) > (long) CROWDED_NODES_PER_CORE * cores
-        ? List.of("-XX:TieredStopAtLevel=1")
+        ? List.of("-XX:TieredStopAtLevel=1", "-Djdk.tls.server.cipherSuites=" + chaChaFirst())
         : List.of(
             "-XX:Tier3DelayOn=1",
             "-XX:Tier3DelayOff=0",
             "-XX:MaxInlineLevel=6",
             "-XX:FreqInlineSize=100",
             "-XX:InlineSmallCode=800");
+  }
+
+  /**
+   * Only the optimising compiler uses the processor's AES instructions. Without them, ChaCha20 is
+   * four times as quick. The suites on offer stay the same.
+   */
+  private static String chaChaFirst() {
+    var factory = (SSLServerSocketFactory) SSLServerSocketFactory.getDefault();
+    return Stream.of(factory.getDefaultCipherSuites())
+        .sorted(Comparator.comparing(suite -> !suite.contains("CHACHA20")))
+        .collect(Collectors.joining(","));
   }
 
   /**
