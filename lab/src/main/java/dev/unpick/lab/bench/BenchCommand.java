@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       VanishingChain.class,
       Half.class,
       Live.class,
+      Failover.class,
       Ramp.class,
       OperatorWaits.class
     })

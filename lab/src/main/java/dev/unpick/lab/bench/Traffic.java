@@ -2,6 +2,7 @@ package dev.unpick.lab.bench;
 
 import dev.unpick.lab.load.Acknowledgements;
 import dev.unpick.lab.load.ClientGateway;
+import dev.unpick.lab.load.Gateway;
 import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
@@ -10,6 +11,7 @@ import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.terminal.Words;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The live traffic of a run, with what is needed to judge its latency and its acknowledgements. */
 public final class Traffic implements AutoCloseable {
@@ -74,6 +76,13 @@ public final class Traffic implements AutoCloseable {
     Schedule schedule =
         Schedule.all(everyday().live(rate, now), workload.onDamage(rate, now).onDamage());
     return generator().start(schedule, now, threads(rate));
+  }
+
+  /** Starts ordinary traffic, through something that watches it. */
+  LoadGenerator startWatched(int rate, UnaryOperator<Gateway> watcher) {
+    long now = Span.nowMicros();
+    return new LoadGenerator(watcher.apply(gateway), acknowledgements)
+        .start(everyday().live(rate, now), now, threads(rate));
   }
 
   /** Sends plain single-partition writes at a rate for a span, and waits for their answers. */

@@ -6,28 +6,30 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /** Nodes in this process whose groups run a {@link CounterMachine}. "out" hosts no replica. */
 final class CounterCluster implements AutoCloseable {
   static final List<String> THREE = List.of("a", "b", "c");
 
-  private static final long SNAPSHOT_BYTES = 1 << 20;
-
   final Map<String, Address> addresses = new HashMap<>();
   volatile Runnable onHold = () -> {};
   Placement placement;
+  long snapshotBytes = 1 << 20;
   private final Path root;
   private final Map<String, HostedGroups> running = new ConcurrentHashMap<>();
 
@@ -76,7 +78,7 @@ final class CounterCluster implements AutoCloseable {
             Settings.defaults("test"),
             Map.of(),
             8 << 20,
-            SNAPSHOT_BYTES,
+            snapshotBytes,
             marks(name));
     running.put(
         name,
@@ -116,6 +118,30 @@ final class CounterCluster implements AutoCloseable {
   long add(int group) {
     leader(group);
     return CounterMachine.countOf(run(group, "add", "x"));
+  }
+
+  /** Adds history that does not compress, and returns the count. */
+  long addNoise(int megabytes) {
+    byte[] noise = new byte[96 << 10];
+    long count = 0;
+    for (int added = 0; added < 8 * megabytes; ) {
+      ThreadLocalRandom.current().nextBytes(noise);
+      count = CounterMachine.countOf(run(0, "add", Base64.getEncoder().encodeToString(noise)));
+      added += count > 0 ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** The sizes of the files in a replica's snapshot, by name. */
+  Map<String, Long> snapshotFiles(String name) {
+    Path snapshots = GroupsConfig.replicaFolder(data(name), 0).resolve("raft/snapshots");
+    var sizes = new HashMap<String, Long>();
+    for (File snapshot : Objects.requireNonNull(snapshots.toFile().listFiles())) {
+      for (File file : Objects.requireNonNullElse(snapshot.listFiles(), new File[0])) {
+        sizes.put(file.getName(), file.length());
+      }
+    }
+    return sizes;
   }
 
   long read(int group) {
