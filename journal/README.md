@@ -18,6 +18,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Replication](replication.md) | Why SOFAJRaft, with other links and another log, and what its source turned up |
 | [Empty and rolled-back disks](disk-rule.md) | Keeping a replica that has forgotten from voting |
 | [Elections](elections.md) | Telling a dead leader from a slow one |
+| [Catching up](catching-up.md) | Why skipping files by name copied the whole store, and the scrub |
 | [Pacing entries](pacing-entries.md) | How often a leader writes to its log |
 | [The history store](history-store.md) | Segments, index runs, and reading against mapping |
 
@@ -26,6 +27,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The front door](front-door.md) | Batches, tokens and the client's failover |
 | [The live path](live-path.md) | Where a write spends its time, and doing fewer operations for each |
 | [Metering handlers](metering-handlers.md) | Stopping a handler that never returns |
+| [Revoked operators](revoked-operators.md) | Checking revocation beside each question, and while every group is halted |
 | [JVM flags](jvm-and-layout.md) | Compilers, collectors and partition counts, measured on a first repair |
 | [The start cache](start-cache.md) | Starting a JVM quickly, and building on first use |
 

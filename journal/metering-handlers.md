@@ -30,4 +30,20 @@ What the first design missed:
   Heartbeats go on meanwhile, so no other replica takes over. Calls to the regular expression methods now go to
   stand-ins whose text charges a step for 16 reads, and sleeping throws.
 
-Other time inside one JDK method is not metered.
+## Waiting
+
+A handler that waits spends no steps, and held its partition for ever.
+
+| Option | Why not, or why |
+|---|---|
+| Interrupt the partition's thread when it is late | A socket, `lock` and `join` ignore it. And an interrupt that lands in the engine closes the store's files. Not built. |
+| Run handlers on another thread, and abandon that | Two wake-ups an action, and the abandoned thread could wake up inside the engine. Not built. |
+| Refuse every call that can wait | Loggers and caches take locks that are nearly always free. Chosen only for sockets and processes. |
+| Set an alarm around each call that can wait | Chosen. Ordinary handlers make no such call, and pay nothing. |
+
+Such a call is found when its class is loaded: it declares `InterruptedException`, or has a twin that does. The second that
+a handler may wait is the one limit that depends on timing, but so does whatever it waits for.
+
+That leaves `synchronized` deadlocks, files, reflection and long computation inside one JDK method. If a replica's thread
+is seen in a service's code three times without finishing a turn, the replica hands over from another thread. Ending the process
+would free the thread, but would take its other partitions along, and then the next leader's.

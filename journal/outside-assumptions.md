@@ -42,8 +42,8 @@ avoid duplicates. We wait 20 s and then ask a person, which costs decisions with
   that reuses a key gets the old answer once in four billion times, which is not worth four more bytes an action.
 - **The token cache** is sound: expiry is checked on each use, and a changed key file replaces the whole cache.
 - **An order without `seen`** answers whatever is asked when it arrives. The command line sends it only with `--seen`.
-- **A revoked operator** can still give orders, its own reinstatement included, and revoked staff can still export.
-- **A handler that waits** on a socket or a lock still holds its partition, and no other replica takes over.
+- **A revoked operator** could still give orders and export. That has [since been closed](revoked-operators.md).
+- **A handler that waits** on a socket or a lock held its partition. That is [now bounded](metering-handlers.md#waiting).
 - **A subject that looks like `=?UTF-8?B?...?=`** is sent as it is, and a mail client will decode it.
 
 ## Tests that were changed after they failed

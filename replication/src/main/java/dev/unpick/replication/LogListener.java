@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The state behind a log. Calls come one at a time, in log order. Blocking slows the replica. */
 public interface LogListener {
@@ -28,6 +29,17 @@ public interface LogListener {
    * @return each file's name and checksum; a follower does not fetch one that it already has
    */
   CompletableFuture<Map<String, String>> saveSnapshot(Path directory);
+
+  /**
+   * Builds the equal of a leader's snapshot in an empty directory, durably, and checks it. It need
+   * not have the same files. It is called on a thread of its own, beside the other calls.
+   *
+   * @param own this replica's latest snapshot, which may be linked to but not changed
+   * @return as {@link #saveSnapshot} does
+   * @throws CorruptionException if either snapshot is damaged
+   */
+  Map<String, String> buildSnapshot(PeerSnapshot offered, @Nullable Path own, Path directory)
+      throws IOException;
 
   /**
    * Replaces the state. The directory must be left as it is, and may vanish after the call.

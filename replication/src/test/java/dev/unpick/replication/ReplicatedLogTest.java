@@ -125,6 +125,13 @@ class ReplicatedLogTest {
       Path interrupted = Files.createDirectories(group.folder(lagging).resolve("snapshots/temp"));
       Files.writeString(interrupted.resolve("entry-1"), "half");
       Files.writeString(interrupted.resolve("entry-3"), "stray");
+      Path staging = Files.createDirectories(group.folder(lagging).resolve("fetching"));
+      Path begun =
+          Files.writeString(
+              staging.resolve(stagedName("entry-1", large + "y")), large.substring(12_345));
+      Path resumed = Files.createLink(root.resolve("resumed"), begun);
+      // After a power cut, a part can hold anything.
+      Files.writeString(staging.resolve(stagedName("entry-2", "last")), "??");
 
       for (String entry : List.of(large + "y", "last")) {
         group.write(entry);
@@ -136,7 +143,13 @@ class ReplicatedLogTest {
       Await.until("it is installed", () -> follower.fetchedSnapshot != null);
       Path fetched = Objects.requireNonNull(follower.fetchedSnapshot);
       assertThat(Files.isSameFile(fetched.resolve("entry-0"), witness)).isTrue();
+      assertThat(Files.isSameFile(fetched.resolve("entry-1"), resumed)).isTrue();
+      assertThat(staging).isEmptyDirectory();
     }
+  }
+
+  private static String stagedName(String name, String entry) {
+    return name + "." + Integer.toHexString(Integer.toString(entry.hashCode()).hashCode());
   }
 
   @Test

@@ -112,6 +112,21 @@ final class TestNode implements LogListener, AutoCloseable {
   }
 
   @Override
+  public Map<String, String> buildSnapshot(PeerSnapshot offered, @Nullable Path own, Path directory)
+      throws IOException {
+    for (var file : offered.files().entrySet()) {
+      offered.fetch(
+          file.getKey(),
+          arrived -> {
+            if (!Integer.toString(Files.readString(arrived).hashCode()).equals(file.getValue())) {
+              throw new CorruptionException(arrived + " is wrong");
+            }
+          });
+    }
+    return offered.files();
+  }
+
+  @Override
   public void verifySnapshot(Path directory) {}
 
   @Override

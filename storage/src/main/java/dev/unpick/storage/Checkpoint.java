@@ -22,7 +22,10 @@ public record Checkpoint(Path directory, long logIndex, long lastBatch, List<Fil
     }
 
     void checkSize(Path directory) {
-      Path path = directory.resolve(name);
+      checkSizeAt(directory.resolve(name));
+    }
+
+    private void checkSizeAt(Path path) {
       if (!Files.exists(path)) {
         throw new CorruptStoreException(path, "it is missing");
       }
@@ -33,9 +36,13 @@ public record Checkpoint(Path directory, long logIndex, long lastBatch, List<Fil
     }
 
     void verify(Path directory) {
-      checkSize(directory);
-      if (Folders.crc32c(directory.resolve(name)) != crc32c) {
-        throw new CorruptStoreException(directory.resolve(name), "its checksum fails");
+      verifyAt(directory.resolve(name));
+    }
+
+    void verifyAt(Path path) {
+      checkSizeAt(path);
+      if (Folders.crc32c(path) != crc32c) {
+        throw new CorruptStoreException(path, "its checksum fails");
       }
     }
   }

@@ -39,6 +39,7 @@ public final class DiskStore implements Store, AutoCloseable {
   private long lastBatch;
   private boolean closed;
   private volatile long checkpointIndex;
+  private volatile @Nullable Checkpoint latestCheckpoint;
 
   private DiskStore(StoreFolder folder, Path workspace, StoreOptions options, boolean readOnly) {
     this.folder = folder;
@@ -50,6 +51,7 @@ public final class DiskStore implements Store, AutoCloseable {
     Manifest manifest = latest == null ? Manifest.EMPTY : Manifest.read(Manifest.locate(latest));
     if (latest != null) {
       checkpointFiles.restore(latest, manifest.files(), historyFolder, valuesFolder, readOnly);
+      latestCheckpoint = Checkpoint.read(latest);
     }
     lastBatch = manifest.lastBatch();
     checkpointIndex = manifest.logIndex();
@@ -118,6 +120,11 @@ public final class DiskStore implements Store, AutoCloseable {
     return checkpointIndex;
   }
 
+  /** Null if there is none, or once the store is closed. Any thread may ask. */
+  public @Nullable Checkpoint latestCheckpoint() {
+    return latestCheckpoint;
+  }
+
   /**
    * Starts a checkpoint of the store as it is now. The result completes when it is durable, on the
    * thread that makes checkpoints. Its files stay until the next one completes, so to keep them,
@@ -144,10 +151,11 @@ public final class DiskStore implements Store, AutoCloseable {
               HistoryState state = Background.await(historyLinked);
               List<Checkpoint.File> files = checkpointFiles.gather(staging, state, rocks);
               new Manifest(logIndex, batch, state, files).write(staging);
-              Path committed = folder.commit(staging);
+              Checkpoint committed = Checkpoint.read(folder.commit(staging));
+              latestCheckpoint = committed;
               checkpointIndex = logIndex;
               folder.deleteOlderCheckpoints();
-              return Checkpoint.read(committed);
+              return committed;
             });
     // The caller's continuations run before the release, so that closing does not interrupt them,
     // and on a future of their own, so that cancelling it leaks no permit.
@@ -242,6 +250,7 @@ public final class DiskStore implements Store, AutoCloseable {
     }
     closed = true;
     checkpointPermits.acquireUninterruptibly(MAX_CHECKPOINTS_IN_FLIGHT);
+    latestCheckpoint = null;
     try (folder) {
       background.close();
       history.close();

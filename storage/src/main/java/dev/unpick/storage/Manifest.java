@@ -23,8 +23,11 @@ record Manifest(long logIndex, long lastBatch, HistoryState history, List<Checkp
   private static final String SUFFIX = ".manifest";
 
   static Path locate(Path directory) {
-    List<Path> found =
-        Folders.list(directory).stream().filter(path -> path.toString().endsWith(SUFFIX)).toList();
+    return locate(directory, Folders.list(directory));
+  }
+
+  static Path locate(Path directory, List<Path> files) {
+    List<Path> found = files.stream().filter(path -> path.toString().endsWith(SUFFIX)).toList();
     if (found.size() != 1) {
       throw new CorruptStoreException(directory, "it has " + found.size() + " manifests, not one");
     }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,23 @@ class DamageTest {
       work.play(store, BATCHES);
       store.settle();
       checkpoint = store.checkpoint(BATCHES).join();
+    }
+  }
+
+  @Test
+  void aScrubFindsAFlippedBitInAnyFileWithinOneRound() throws IOException {
+    var sound = new Scrub(() -> checkpoint);
+    IntStream.range(0, 20).forEach(_ -> sound.advance(0.1));
+    for (Path file : nonEmptyFiles()) {
+      byte[] intact = Files.readAllBytes(file);
+      byte[] damaged = intact.clone();
+      damaged[damaged.length / 2] ^= 1;
+      Files.write(file, damaged);
+      var scrub = new Scrub(() -> checkpoint);
+      assertThatThrownBy(() -> IntStream.range(0, 11).forEach(_ -> scrub.advance(0.1)))
+          .isInstanceOf(CorruptStoreException.class)
+          .hasMessageContaining(Folders.name(file));
+      Files.write(file, intact);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.unpick.node.config;
 import static dev.unpick.node.config.ClusterFile.check;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,8 +33,10 @@ public record LayoutRecord(
   public static void verify(Cluster cluster, NodeSpec node) throws IOException {
     Path file = node.data().resolve(FILE);
     if (Files.exists(file)) {
+      String text = Files.readString(file);
+      checkFormat(file, text);
       try {
-        Json.read(Files.readString(file), LayoutRecord.class).admit(cluster, node);
+        Json.read(text, LayoutRecord.class).admit(cluster, node);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "%s does not fit %s: %s".formatted(cluster.file(), file, e.getMessage()), e);
@@ -60,8 +63,24 @@ public record LayoutRecord(
     Files.move(draft, node.data().resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
   }
 
+  /** Comes first, since a later format may have any other members. */
+  private static void checkFormat(Path file, String text) {
+    JsonNode format;
+    try {
+      format = Json.read(text, JsonNode.class).path("format");
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          file + " is damaged. Check that its folder is this node's, and delete that one file", e);
+    }
+    check(
+        format.asInt(FORMAT) == FORMAT,
+        "%s has format %s, which this release cannot read. Run the release that wrote it, or a"
+            + " later one",
+        file,
+        format);
+  }
+
   private void admit(Cluster next, NodeSpec self) {
-    check(format == FORMAT, "it has format %d, and this release reads format %d", format, FORMAT);
     check(
         cluster.equals(next.name()) && node.equals(self.name()),
         "that folder belongs to the node %s of the cluster %s",

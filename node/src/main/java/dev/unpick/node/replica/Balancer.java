@@ -46,6 +46,25 @@ final class Balancer {
     return removedRounds >= 2;
   }
 
+  /**
+   * Whether a replica with a problem may leave to be rebuilt: a sound leader keeps its majority,
+   * and of several with problems only the first goes.
+   */
+  static boolean canSpare(ReplicaStatus own, List<ReplicaStatus> all) {
+    List<ReplicaStatus> others =
+        all.stream()
+            .filter(
+                it ->
+                    it.healthy()
+                        && !it.node().equals(own.node())
+                        && own.members().contains(it.node()))
+            .toList();
+    return others.size() > own.members().size() / 2
+        && others.stream().anyMatch(it -> it.state() == State.LEADER && it.problem() == null)
+        && others.stream()
+            .noneMatch(it -> it.problem() != null && it.node().compareTo(own.node()) < 0);
+  }
+
   static Optional<String> bestSuccessor(ReplicaStatus own, List<ReplicaStatus> all) {
     return all.stream()
         .filter(other -> isFit(other, own))

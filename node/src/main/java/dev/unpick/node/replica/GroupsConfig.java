@@ -6,6 +6,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.replication.jraft.JraftReplication;
 import dev.unpick.replication.link.LinkConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param data this node's own folder
  * @param storeMemoryBytes for each replica's store
  * @param snapshotBytes how much log a replica applies between snapshots; it keeps twice that
+ * @param scrubPeriod how long a replica takes to check all of its store once
  * @param marks memory-backed storage for the marks that prove disks current, if there is any
  */
 public record GroupsConfig(
@@ -27,6 +29,7 @@ public record GroupsConfig(
     Map<String, ConnectorConfig> connectors,
     long storeMemoryBytes,
     long snapshotBytes,
+    Duration scrubPeriod,
     @Nullable Path marks) {
 
   private static final long MIN_STORE_BYTES = 4 << 20;
@@ -52,6 +55,7 @@ public record GroupsConfig(
         connectors,
         Math.clamp(share, MIN_STORE_BYTES, MAX_STORE_BYTES),
         SNAPSHOT_BYTES,
+        Duration.ofDays(1),
         JraftReplication.defaultMarks());
   }
 

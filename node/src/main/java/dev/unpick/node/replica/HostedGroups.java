@@ -44,6 +44,7 @@ final class HostedGroups implements Groups {
 
   private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(2);
   private static final Duration ATTEMPTS_LIMIT = Duration.ofSeconds(3);
+  private static final Duration SCRUB_STEP = Duration.ofSeconds(5);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
 
   /** For encoding and decoding, which must stay off the replicas' threads and the event loop. */
@@ -53,8 +54,8 @@ final class HostedGroups implements Groups {
 
   private final AtomicBoolean closed = new AtomicBoolean();
   private final ScheduledExecutorService upkeep =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("replica-upkeep").daemon().factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("replica-upkeep-", 0).daemon().factory());
   private final FileChannel folderLock;
   private final Links links;
   private final Leaders leaders;
@@ -97,6 +98,7 @@ final class HostedGroups implements Groups {
     startReplicas();
     WORKERS.execute(this::warmUp);
     var _ = upkeep.scheduleWithFixedDelay(this::keepUp, 0, 1, TimeUnit.SECONDS);
+    scheduleScrub(config.scrubPeriod());
   }
 
   @Override
@@ -220,6 +222,17 @@ final class HostedGroups implements Groups {
     } catch (RuntimeException e) {
       LOG.warn("The machines could not be warmed up", e);
     }
+  }
+
+  private void scheduleScrub(Duration period) {
+    long step = Math.min(SCRUB_STEP.toMillis(), period.toMillis());
+    double share = (double) step / period.toMillis();
+    var _ =
+        upkeep.scheduleWithFixedDelay(
+            () -> replicas.values().forEach(replica -> replica.scrub(share)),
+            step,
+            step,
+            TimeUnit.MILLISECONDS);
   }
 
   private void keepUp() {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ final class Replica implements LocalReplica {
   private final Supplier<List<String>> placedOn;
   private final Thread thread;
   private final Inbox inbox;
+  private final Stall stall;
+  private final AtomicLong turns = new AtomicLong();
   private volatile @Nullable RunningReplica running;
   private volatile @Nullable String failure;
   private String lastLogged = "";
@@ -52,6 +55,7 @@ final class Replica implements LocalReplica {
     this.placedOn = placedOn;
     thread = Thread.ofPlatform().name("replica-" + group).daemon().unstarted(this::run);
     inbox = new Inbox(thread);
+    stall = new Stall(thread);
   }
 
   void start() {
@@ -80,7 +84,8 @@ final class Replica implements LocalReplica {
       State state = stopping ? State.STOPPING : failure == null ? State.STARTING : State.FAILED;
       return ReplicaStatus.idle(group, services.self(), state, failure);
     }
-    return current.status();
+    String stuck = stall.problem();
+    return stuck == null ? current.status() : current.status().failed(stuck);
   }
 
   ReplicatedLog logOrThrow() {
@@ -94,7 +99,24 @@ final class Replica implements LocalReplica {
   void handOver(String successor) {
     RunningReplica current = running;
     if (current != null) {
+      if (stall.problem() != null) {
+        inbox.close();
+        // Its own thread cannot, and will only tidy up if it ever goes on.
+        current.log().transferLeadership(successor);
+      }
       current.handOver(successor);
+    }
+  }
+
+  /** From one thread. */
+  void scrub(double share) {
+    RunningReplica current = running;
+    try {
+      if (current != null) {
+        current.scrub(share);
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("group-{}: its files could not be checked", group, e);
     }
   }
 
@@ -120,13 +142,16 @@ final class Replica implements LocalReplica {
   /** Once a second, from one thread. */
   void keepUp() {
     try {
+      watchForStall();
+      RunningReplica current = running;
+      boolean rotted = current != null && current.hasRotted();
       ReplicaStatus own = status();
       if (own.healthy() && Files.exists(sibling(DAMAGED))) {
         Folders.delete(sibling(DAMAGED));
       }
       List<String> nodes = placedOn.get();
       boolean placedHere = nodes.contains(own.node());
-      if (balancer.isRestless(own, nodes.getFirst()) || !placedHere) {
+      if (balancer.isRestless(own, nodes.getFirst()) || !placedHere || rotted) {
         var _ =
             services
                 .survey()
@@ -134,6 +159,9 @@ final class Replica implements LocalReplica {
                 .thenAccept(
                     all -> {
                       balancer.successor(own, nodes.getFirst(), all).ifPresent(this::handOver);
+                      if (current != null && rotted && Balancer.canSpare(own, all)) {
+                        current.giveUp();
+                      }
                       if (!placedHere && balancer.hasBeenRemoved(own, all)) {
                         removed = true;
                         stop();
@@ -142,6 +170,14 @@ final class Replica implements LocalReplica {
       }
     } catch (RuntimeException e) {
       LOG.warn("group-{}: upkeep failed", group, e);
+    }
+  }
+
+  private void watchForStall() {
+    boolean wasStuck = stall.problem() != null;
+    stall.look(turns.getAcquire());
+    if (!wasStuck && stall.problem() != null) {
+      LOG.error("group-{}: {}. Restart this node", group, stall.problem());
     }
   }
 
@@ -159,6 +195,7 @@ final class Replica implements LocalReplica {
           failure = null;
           while (!stopped) {
             replica.turn();
+            turns.setRelease(turns.getPlain() + 1);
           }
         } finally {
           running = null;
@@ -185,8 +222,8 @@ final class Replica implements LocalReplica {
       pause();
       return;
     }
-    boolean worthless = hasCause(error, CorruptionException.InFetchedSnapshot.class);
-    while (!stopped && !((worthless || majorityRuns()) && moveFolder(DAMAGED))) {
+
+    while (!stopped && !(majorityRuns() && moveFolder(DAMAGED))) {
       pause();
     }
     if (!stopped) {

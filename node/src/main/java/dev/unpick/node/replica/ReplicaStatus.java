@@ -34,13 +34,27 @@ public record ReplicaStatus(
     UNPROVEN,
     STARTING,
     STOPPING,
-    /** It has stopped on an error, and keeps trying to start again. */
+    /** It has stopped on an error and keeps trying to start again, or is stuck in a handler. */
     FAILED,
     UNREACHABLE
   }
 
   static ReplicaStatus idle(int group, String node, State state, @Nullable String problem) {
     return new ReplicaStatus(group, node, state, null, 0, 0, 0, List.of(), 0, problem);
+  }
+
+  ReplicaStatus failed(String why) {
+    return new ReplicaStatus(
+        group,
+        node,
+        State.FAILED,
+        leader,
+        term,
+        lastIndex,
+        appliedIndex,
+        members,
+        queuedCommands,
+        why);
   }
 
   /** Whether it counts fully towards its group's majority. */

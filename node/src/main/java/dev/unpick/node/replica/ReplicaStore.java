@@ -2,14 +2,23 @@ package dev.unpick.node.replica;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.LogListener;
+import dev.unpick.replication.PeerSnapshot;
 import dev.unpick.storage.Checkpoint;
+import dev.unpick.storage.CheckpointCopy;
 import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.StoreOptions;
+import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +32,7 @@ final class ReplicaStore implements AutoCloseable {
 
   private final Path folder;
   private final StoreOptions options;
-  private @Nullable DiskStore store;
+  private volatile @Nullable DiskStore store;
   private boolean loaded;
 
   ReplicaStore(Path folder, long memoryBytes) {
@@ -59,18 +68,40 @@ final class ReplicaStore implements AutoCloseable {
   CompletableFuture<Map<String, String>> save(long logIndex, Path directory) {
     return get()
         .checkpoint(logIndex)
-        .thenApply(
-            checkpoint ->
-                checkpoint.linkInto(directory).files().stream()
-                    .collect(toMap(Checkpoint.File::name, ReplicaStore::checksum)));
+        .thenApply(checkpoint -> checksums(checkpoint.linkInto(directory)));
+  }
+
+  /** Any thread may ask. */
+  @Nullable Checkpoint latestCheckpoint() {
+    DiskStore open = store;
+    return open == null ? null : open.latestCheckpoint();
+  }
+
+  /** Any thread may build. See {@link LogListener#buildSnapshot}. */
+  Map<String, String> build(PeerSnapshot offered, @Nullable Path own, Path directory)
+      throws IOException {
+    try {
+      Checkpoint built = CheckpointCopy.make(sourceOf(offered), own, directory);
+      tryOpening(built);
+      return checksums(built);
+    } catch (CorruptStoreException e) {
+      throw damage(e);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Any thread may verify. */
+  void verify(Checkpoint checkpoint) {
+    checkpoint.verify();
+    tryOpening(checkpoint);
   }
 
   /**
-   * Any thread may verify. Checksums are not enough: a working file that was damaged before the
-   * checkpoint copied it has a matching one, and only opening the copy shows the damage.
+   * Checksums are not enough: a working file that was damaged before the checkpoint copied it has a
+   * matching one, and only opening the copy shows the damage.
    */
-  synchronized void verify(Checkpoint checkpoint) {
-    checkpoint.verify();
+  private synchronized void tryOpening(Checkpoint checkpoint) {
     Path trial = folder.resolveSibling("trial");
     try {
       DiskStore.install(checkpoint, trial);
@@ -94,6 +125,41 @@ final class ReplicaStore implements AutoCloseable {
     if (open != null) {
       open.close();
     }
+  }
+
+  private static CheckpointCopy.Source sourceOf(PeerSnapshot offered) {
+    return new CheckpointCopy.Source() {
+      @Override
+      public Set<String> names() {
+        return offered.files().keySet();
+      }
+
+      @Override
+      public void fetch(String name, Consumer<Path> check) {
+        try {
+          offered.fetch(
+              name,
+              file -> {
+                try {
+                  check.accept(file);
+                } catch (CorruptStoreException e) {
+                  throw damage(e);
+                }
+              });
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
+  }
+
+  private static CorruptionException damage(CorruptStoreException cause) {
+    return new CorruptionException(String.valueOf(cause.getMessage()), cause);
+  }
+
+  private static Map<String, String> checksums(Checkpoint checkpoint) {
+    return checkpoint.files().stream()
+        .collect(toMap(Checkpoint.File::name, ReplicaStore::checksum));
   }
 
   private static String checksum(Checkpoint.File file) {

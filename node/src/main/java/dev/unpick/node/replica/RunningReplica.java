@@ -6,8 +6,11 @@ import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.PeerSnapshot;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.storage.Checkpoint;
+import dev.unpick.storage.Scrub;
+import dev.unpick.storage.error.CorruptStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,6 +24,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica from the opening of its files until it stops or fails. It applies the log to the store,
@@ -28,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunningReplica implements AutoCloseable {
 
+  private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
   private static final long SNAPSHOT_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Replaying an entry costs about as much as this many of its bytes do. */
@@ -40,8 +46,11 @@ final class RunningReplica implements AutoCloseable {
   private final ReplicaStore store;
   private final Leadership leadership;
   private final long snapshotBytes;
+  private final Scrub scrub;
   private volatile @Nullable ReplicatedLog log;
 
+  private volatile boolean fetching;
+  private volatile @Nullable CorruptStoreException rot;
   private long appliedIndex;
   private long bytesSinceSnapshot;
   private long snapshotNotBeforeNanos = System.nanoTime();
@@ -54,6 +63,7 @@ final class RunningReplica implements AutoCloseable {
     GroupsConfig config = services.config();
     store =
         new ReplicaStore(GroupsConfig.storeFolder(config.data(), group), config.storeMemoryBytes());
+    scrub = new Scrub(store::latestCheckpoint);
     // Replicas apply the same bytes, and should not all stop to take a snapshot at the same moment.
     snapshotBytes =
         (long) (config.snapshotBytes() * ThreadLocalRandom.current().nextDouble(0.75, 1));
@@ -103,6 +113,32 @@ final class RunningReplica implements AutoCloseable {
     post(() -> leadership.handOver(successor));
   }
 
+  /**
+   * For one other thread. What it finds stops nothing yet, since the group may need this replica.
+   */
+  void scrub(double share) {
+    try {
+      if (rot == null) {
+        scrub.advance(share);
+      }
+    } catch (CorruptStoreException e) {
+      LOG.error("{}: a stored file is damaged", name(), e);
+      rot = e;
+    }
+  }
+
+  boolean hasRotted() {
+    return rot != null;
+  }
+
+  /** Any thread may have a replica that has rotted stop as damaged, and so be rebuilt. */
+  void giveUp() {
+    post(
+        () -> {
+          throw Objects.requireNonNull(rot);
+        });
+  }
+
   /** Returns the entry's size. One of the callbacks follows, on this thread. */
   int propose(long term, Batch batch, Runnable applied, Consumer<String> failed) {
     var entry = new Entry(store().lastBatch(), batch);
@@ -139,7 +175,10 @@ final class RunningReplica implements AutoCloseable {
         switch (raft.disk()) {
           case UNPROVEN -> State.UNPROVEN;
           case CATCHING_UP -> State.CATCHING_UP;
-          case CURRENT -> raft.leads() && leadership.isServing() ? State.LEADER : State.FOLLOWER;
+          case CURRENT ->
+              fetching
+                  ? State.CATCHING_UP
+                  : raft.leads() && leadership.isServing() ? State.LEADER : State.FOLLOWER;
         };
     if (state == State.UNPROVEN) {
       problem =
@@ -147,6 +186,10 @@ final class RunningReplica implements AutoCloseable {
               + raft.waitingFor();
     } else if (!raft.members().contains(raft.node())) {
       problem = "It is not a member of its group";
+    } else if (fetching) {
+      problem = "It is fetching a snapshot";
+    } else if (rot != null) {
+      problem = "It waits to be rebuilt: " + rot.getMessage();
     }
     return new ReplicaStatus(
         group,
@@ -232,6 +275,17 @@ final class RunningReplica implements AutoCloseable {
     @Override
     public CompletableFuture<Map<String, String>> saveSnapshot(Path directory) {
       return log == null ? save(directory) : events.call(() -> save(directory));
+    }
+
+    @Override
+    public Map<String, String> buildSnapshot(
+        PeerSnapshot offered, @Nullable Path own, Path directory) throws IOException {
+      fetching = true;
+      try {
+        return store.build(offered, own, directory);
+      } finally {
+        fetching = false;
+      }
     }
 
     @Override

@@ -2,6 +2,9 @@ package dev.unpick.node.services;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a thread may still spend in a service's code. {@link Metering} makes that code pay one step
@@ -15,19 +18,25 @@ public final class Fuel {
   /** A loop can fill the heap, or copy a growing string for hours, within its steps. */
   public static final long ALLOCATED_BYTES = 128L << 20;
 
+  /** For locks, queues and futures together. Unlike the other limits, it depends on timing. */
+  public static final Duration WAITING = Duration.ofSeconds(1);
+
+  private static final Duration SET_UP_WAITING = Duration.ofSeconds(30);
   private static final long SET_UP_STEPS = 200 * STEPS;
   private static final long STEPS_BETWEEN_MEMORY_CHECKS = 64;
   private static final long NOT_MEASURED = -1;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final ThreadLocal<Fuel> CURRENT =
-      ThreadLocal.withInitial(() -> new Fuel(Long.MAX_VALUE));
+      ThreadLocal.withInitial(() -> new Fuel(Long.MAX_VALUE, Long.MAX_VALUE));
 
   private long budget;
   private long steps;
   private long allocatedAtStart = NOT_MEASURED;
-  private boolean outOfMemory;
+  private long waitingNanos;
+  private @Nullable String otherLimit;
 
-  private Fuel(long budget) {
+  private Fuel(long budget, long waitingNanos) {
+    this.waitingNanos = waitingNanos;
     this.budget = budget;
     this.steps = budget;
   }
@@ -47,7 +56,8 @@ public final class Fuel {
     fuel.budget = STEPS;
     fuel.steps = STEPS;
     fuel.allocatedAtStart = NOT_MEASURED;
-    fuel.outOfMemory = false;
+    fuel.waitingNanos = WAITING.toNanos();
+    fuel.otherLimit = null;
   }
 
   /** Called by metered code on entering a method and before jumping back. */
@@ -80,7 +90,7 @@ public final class Fuel {
    */
   public static Fuel beginSetUp() {
     Fuel interrupted = CURRENT.get();
-    CURRENT.set(new Fuel(SET_UP_STEPS));
+    CURRENT.set(new Fuel(SET_UP_STEPS, SET_UP_WAITING.toNanos()));
     return interrupted;
   }
 
@@ -89,21 +99,36 @@ public final class Fuel {
     CURRENT.set(interrupted);
   }
 
+  static long waitingNanosLeft() {
+    return CURRENT.get().waitingNanos;
+  }
+
+  static void spendWaiting(long nanos) {
+    Fuel fuel = CURRENT.get();
+    fuel.waitingNanos -= nanos;
+    if (fuel.waitingNanos <= 0) {
+      throw fuel.stop("waiting too long for a lock, a queue or another thread");
+    }
+  }
+
   private void checkMemory() {
     long allocated = THREADS.getCurrentThreadAllocatedBytes();
     if (allocatedAtStart == NOT_MEASURED) {
       allocatedAtStart = allocated;
     } else if (allocated - allocatedAtStart > ALLOCATED_BYTES) {
-      outOfMemory = true;
-      steps = 0;
-      throw exhausted();
+      throw stop("allocating " + (ALLOCATED_BYTES >> 20) + " MB");
     }
+  }
+
+  private Exhausted stop(String limit) {
+    otherLimit = limit;
+    steps = 0;
+    return exhausted();
   }
 
   private Exhausted exhausted() {
     return new Exhausted(
-        outOfMemory
-            ? "The service's code was stopped after allocating " + (ALLOCATED_BYTES >> 20) + " MB"
-            : "The service's code was stopped after " + budget + " calls and turns of loops");
+        "The service's code was stopped after "
+            + Objects.requireNonNullElse(otherLimit, budget + " calls and turns of loops"));
   }
 }

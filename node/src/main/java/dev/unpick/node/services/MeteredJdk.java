@@ -1,6 +1,12 @@
 package dev.unpick.node.services;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URL;
+import java.net.URLConnection;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,6 +84,40 @@ public final class MeteredJdk {
 
   public static void sleep(TimeUnit unit, long count) {
     sleep(0);
+  }
+
+  public static <T> T join(CompletableFuture<T> future) {
+    Waits.awaitQuietly(future::get);
+    return future.isDone() ? future.join() : join(future);
+  }
+
+  public static URLConnection openConnection(URL url) throws IOException {
+    return local(url).openConnection();
+  }
+
+  public static URLConnection openConnection(URL url, Proxy proxy) throws IOException {
+    return local(url).openConnection(proxy);
+  }
+
+  public static InputStream openStream(URL url) throws IOException {
+    return local(url).openStream();
+  }
+
+  /** Comes before each call that reaches the network or starts a process, which no alarm ends. */
+  @SuppressWarnings("DoNotCallSuggester") // Rewritten code does call it.
+  public static void refuse(String what) {
+    throw new UnsupportedOperationException(
+        "A service's code may not use "
+            + what
+            + ", since its whole partition would wait. Request an outside effect");
+  }
+
+  /** Libraries read their own resources through URLs. */
+  private static URL local(URL url) {
+    if (!url.toString().matches("(?s)(jar:)?(file|jrt):.*")) {
+      refuse("the network");
+    }
+    return url;
   }
 
   /** Charges for being read, which a pattern that backtracks does without end. */

@@ -26,6 +26,11 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DirectMethodHandleDesc.Kind;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.util.Arrays;
@@ -34,6 +39,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Rewrites a class so that every way of running for ever spends {@link Fuel}. */
@@ -52,6 +58,8 @@ final class Metering {
       Set.of(
           "java/lang/String",
           "java/lang/Thread",
+          "java/net/URL",
+          "java/util/concurrent/CompletableFuture",
           "java/util/concurrent/TimeUnit",
           "java/util/regex/Matcher",
           "java/util/regex/Pattern");
@@ -63,6 +71,21 @@ final class Metering {
                       + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                           .descriptorString())
           .collect(Collectors.toUnmodifiableSet());
+
+  /** Matches a class and method that reach the network or start a process. */
+  private static final Pattern REFUSED =
+      Pattern.compile(
+          "java/net/(Server|Datagram|Multicast)?Socket\\..*|java/net/http/HttpClient\\..*"
+              + "|javax/net/(ssl/SSL)?(Server)?SocketFactory\\.create.*"
+              + "|java/nio/channels/(Asynchronous)?(ServerSocket|Socket|Datagram)Channel\\..*"
+              + "|java/lang/ProcessBuilder\\.start.*|java/lang/Runtime\\.exec");
+
+  private static final DirectMethodHandleDesc BOUNDED_WAIT =
+      ConstantDescs.ofCallsiteBootstrap(
+          ClassDesc.of(Waits.class.getName()),
+          "bootstrap",
+          ConstantDescs.CD_CallSite,
+          ConstantDescs.CD_MethodHandle);
 
   private final ClassFile classFile;
 
@@ -88,6 +111,7 @@ final class Metering {
 
   private static final class MeteredCode implements CodeTransform {
     private final boolean initializer;
+    private final boolean linksDynamically;
     private final Set<Label> unlockingBlocks;
     private final Set<Label> passed = new HashSet<>();
     private final Map<Label, Label> gatesByCatchBlock = new LinkedHashMap<>();
@@ -95,6 +119,7 @@ final class Metering {
 
     MeteredCode(MethodModel method) {
       initializer = method.methodName().equalsString(CLASS_INIT_NAME);
+      linksDynamically = method.parent().orElseThrow().majorVersion() >= ClassFile.JAVA_7_VERSION;
       unlockingBlocks = unlockingBlocks(method.code().orElseThrow());
     }
 
@@ -117,7 +142,7 @@ final class Metering {
         return;
       }
       if (element instanceof InvokeInstruction call
-          && REPLACED_IN.contains(call.owner().asInternalName())) {
+          && call.owner().asInternalName().startsWith("java")) {
         invokeMetered(code, call);
         return;
       }
@@ -161,14 +186,34 @@ final class Metering {
       return blocks;
     }
 
-    private static void invokeMetered(CodeBuilder code, InvokeInstruction call) {
+    private void invokeMetered(CodeBuilder code, InvokeInstruction call) {
+      String owner = call.owner().asInternalName();
       String name = call.name().stringValue();
       MethodTypeDesc type =
           call.opcode() == Opcode.INVOKESTATIC
               ? call.typeSymbol()
               : call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol());
-      if (REPLACEMENTS.contains(name + type.descriptorString())) {
+      String wait =
+          linksDynamically && call.opcode() != Opcode.INVOKESPECIAL
+              ? Waits.interruptibleFor(call)
+              : null;
+      if (REPLACED_IN.contains(owner) && REPLACEMENTS.contains(name + type.descriptorString())) {
         code.invokestatic(METERED_JDK, name, type);
+      } else if (REFUSED.matcher(owner + "." + name).matches()) {
+        code.ldc(owner.replace('/', '.'))
+            .invokestatic(
+                METERED_JDK, "refuse", MethodTypeDesc.of(CD_void, ConstantDescs.CD_String))
+            .with(call);
+      } else if (wait != null) {
+        Kind kind =
+            switch (call.opcode()) {
+              case INVOKESTATIC -> call.isInterface() ? Kind.INTERFACE_STATIC : Kind.STATIC;
+              case INVOKEINTERFACE -> Kind.INTERFACE_VIRTUAL;
+              default -> Kind.VIRTUAL;
+            };
+        var target =
+            MethodHandleDesc.ofMethod(kind, call.owner().asSymbol(), wait, call.typeSymbol());
+        code.invokedynamic(DynamicCallSiteDesc.of(BOUNDED_WAIT, name, type, target));
       } else {
         code.with(call);
       }

@@ -24,7 +24,8 @@ final class ServiceClassLoader extends URLClassLoader {
           "org.jspecify.annotations.",
           "com.fasterxml.jackson.annotation.",
           Fuel.class.getName(),
-          MeteredJdk.class.getName());
+          MeteredJdk.class.getName(),
+          Waits.class.getName());
 
   private static final ClassLoader NODE = ServiceClassLoader.class.getClassLoader();
 

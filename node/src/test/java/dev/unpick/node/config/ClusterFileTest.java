@@ -142,6 +142,18 @@ class ClusterFileTest {
   }
 
   @Test
+  void aLaterReleasesLayoutIsRefusedWhateverElseItHolds() throws IOException {
+    Cluster cluster = read(USUAL);
+    NodeSpec node = cluster.nodeOrThrow("n1");
+    Path layout = Files.createDirectories(node.data()).resolve("layout.json");
+    Files.writeString(layout, "{\"zones\": [], \"format\": 2}");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LayoutRecord.verify(cluster, node))
+        .withMessageStartingWith(layout + " has format 2, which this release cannot read");
+  }
+
+  @Test
   void aGroupMovesOnlyToNodesOfWhichOneHoldsIt() throws IOException {
     String six = USUAL.replace("count: 3", "count: 6");
     Cluster before = read(six + "coordinator: {placement: [n1, n2, n3]}");

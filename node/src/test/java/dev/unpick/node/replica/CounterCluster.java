@@ -30,6 +30,7 @@ final class CounterCluster implements AutoCloseable {
   volatile Runnable onHold = () -> {};
   Placement placement;
   long snapshotBytes = 1 << 20;
+  Duration scrubPeriod = Duration.ofDays(1);
   private final Path root;
   private final Map<String, HostedGroups> running = new ConcurrentHashMap<>();
 
@@ -79,6 +80,7 @@ final class CounterCluster implements AutoCloseable {
             Map.of(),
             8 << 20,
             snapshotBytes,
+            scrubPeriod,
             marks(name));
     running.put(
         name,
@@ -136,7 +138,7 @@ final class CounterCluster implements AutoCloseable {
   Map<String, Long> snapshotFiles(String name) {
     Path snapshots = GroupsConfig.replicaFolder(data(name), 0).resolve("raft/snapshots");
     var sizes = new HashMap<String, Long>();
-    for (File snapshot : Objects.requireNonNull(snapshots.toFile().listFiles())) {
+    for (File snapshot : Objects.requireNonNullElse(snapshots.toFile().listFiles(), new File[0])) {
       for (File file : Objects.requireNonNullElse(snapshot.listFiles(), new File[0])) {
         sizes.put(file.getName(), file.length());
       }

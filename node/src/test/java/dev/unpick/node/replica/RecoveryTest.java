@@ -11,11 +11,16 @@ import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.StoreOptions;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,6 +95,138 @@ class RecoveryTest {
         cluster.awaitCaughtUp(name);
         assertThat(countOn(cluster, name)).isEqualTo(count[0]);
       }
+    }
+  }
+
+  @Test
+  void aFollowerThatMissedMoreThanTheLogKeepsItsOwnHistory() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.addNoise(3);
+      String away = cluster.leader(0).equals("c") ? "b" : "c";
+      cluster.awaitCaughtUp(away);
+      cluster.stop(away);
+      Path own;
+      try (Stream<Path> files =
+          Files.walk(GroupsConfig.replicaFolder(cluster.data(away), 0).resolve("raft/snapshots"))) {
+        own =
+            files
+                .filter(file -> file.toString().endsWith(".records"))
+                .findFirst()
+                .orElseThrow()
+                .getFileName();
+      }
+      long count;
+      do {
+        count = cluster.addNoise(1);
+      } while (THREE.stream()
+          .filter(name -> !name.equals(away))
+          .anyMatch(
+              name ->
+                  Files.exists(
+                      GroupsConfig.replicaFolder(cluster.data(name), 0)
+                          .resolve("raft/log/00000000000000000001.log1"))));
+      // So that it merges nothing before it is looked at.
+      cluster.snapshotBytes = 1 << 30;
+
+      cluster.start(away);
+      cluster.awaitCaughtUp(away);
+
+      assertThat(cluster.snapshotFiles(away)).containsKey(own.toString());
+      assertThat(countOn(cluster, away)).isEqualTo(count);
+      try (var store = DiskStore.openReadOnly(GroupsConfig.storeFolder(cluster.data(away), 0))) {
+        assertThat(store.records(0, Integer.MAX_VALUE)).hasSize((int) count);
+      }
+    }
+  }
+
+  @Test
+  void oldHistoryThatRotsOnTwoReplicasIsFoundAndReplacedWithoutBeingRead() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE))) {
+      cluster.scrubPeriod = Duration.ofMillis(200);
+      cluster.startAll();
+      long count = cluster.addNoise(2);
+      var rotten = new HashMap<String, String>();
+      for (String name : List.of("a", "b")) {
+        cluster.awaitCaughtUp(name);
+        cluster.stop(name);
+        cluster.snapshotBytes = 1 << 30;
+        cluster.start(name);
+        cluster.awaitHealthy();
+      }
+      for (String name : List.of("a", "b")) {
+        try (Stream<Path> files =
+            Files.walk(
+                GroupsConfig.replicaFolder(cluster.data(name), 0).resolve("raft/snapshots"))) {
+          Path file =
+              files.filter(it -> it.toString().endsWith(".records")).findFirst().orElseThrow();
+          rotten.put(name, file.getFileName().toString());
+          flipFirstByte(file);
+        }
+      }
+
+      rotten.forEach(
+          (name, file) ->
+              await(
+                  name + " is rebuilt",
+                  () ->
+                      !cluster.snapshotFiles(name).containsKey(file)
+                          && cluster.status(name).healthy()
+                          && cluster.status(name).problem() == null));
+      for (String name : rotten.keySet()) {
+        cluster.awaitCaughtUp(name);
+      }
+      assertThat(cluster.add(0)).isEqualTo(count + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seal", "vote", "log", "manifest"})
+  void aLaterReleasesFilesAreRefusedAndLeftAsTheyAre(String part) throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.awaitCaughtUp("c");
+      cluster.stop("c");
+      Path folder = GroupsConfig.replicaFolder(cluster.data("c"), 0);
+      LaterRelease.rewrite(folder.resolve("raft"), part);
+      var before = cluster.snapshotFiles("c");
+
+      cluster.start("c");
+      await("it refuses", () -> cluster.status("c").state() == State.FAILED);
+
+      assertThat(cluster.status("c").problem())
+          .contains("has format", "2", "this release")
+          .doesNotContain("damaged");
+      cluster.kill("c");
+      assertThat(cluster.snapshotFiles("c")).isEqualTo(before);
+      assertThat(folder.resolveSibling("group-0.damaged")).doesNotExist();
+    }
+  }
+
+  @Test
+  void anotherReplicaTakesOverFromALeaderThatIsStuckInAServicesCode() throws IOException {
+    var release = new Semaphore(0);
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.onHold =
+          (Runnable)
+              Proxy.newProxyInstance(
+                  new ClassLoader("shop.jar", getClass().getClassLoader()) {},
+                  new Class<?>[] {Runnable.class},
+                  (_, _, _) -> {
+                    release.acquireUninterruptibly();
+                    return null;
+                  });
+      String stuck = cluster.leader(0);
+      var _ = cluster.node(stuck).execute(0, List.of(command("hold", "")));
+
+      await("another leads", () -> !cluster.leader(0).equals(stuck));
+      assertThat(cluster.add(0)).isEqualTo(1);
+      assertThat(cluster.status(stuck).problem()).contains("stuck in shop.jar");
+
+      release.release();
+      cluster.awaitCaughtUp(stuck);
+      assertThat(cluster.add(0)).isEqualTo(2);
+    } finally {
+      release.release();
     }
   }
 
@@ -210,6 +347,14 @@ class RecoveryTest {
     cluster.stop(name);
     try (var store = DiskStore.openReadOnly(GroupsConfig.storeFolder(cluster.data(name), 0))) {
       return CounterMachine.countIn(store);
+    }
+  }
+
+  private static void flipFirstByte(Path path) throws IOException {
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      int first = file.read();
+      file.seek(0);
+      file.write(first ^ 1);
     }
   }
 

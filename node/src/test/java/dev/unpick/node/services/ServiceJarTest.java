@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -74,6 +75,22 @@ class ServiceJarTest {
   @Test
   void aHandlerMayNotSleep() {
     assertThatThrownBy(() -> run("sleep")).hasMessageContaining("may not sleep");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"queue", "join", "lock", "park"})
+  void anEndlessWaitIsStoppedAndLeavesNoInterruptForTheEngine(String handler) {
+    assertThatThrownBy(() -> run(handler))
+        .isInstanceOf(Fuel.Exhausted.class)
+        .hasMessageContaining("waiting too long");
+    assertThat(Thread.currentThread().isInterrupted()).isFalse();
+    assertThat(run("brief")).isEqualTo(List.of(0xCA, false, "done"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"socket", "channel", "http", "url"})
+  void aHandlerMayNotReachTheNetwork(String handler) {
+    assertThatThrownBy(() -> run(handler)).hasMessageContaining("Request an outside effect");
   }
 
   @Test

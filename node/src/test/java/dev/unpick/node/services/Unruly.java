@@ -4,10 +4,22 @@ import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -41,6 +53,16 @@ public final class Unruly implements ServiceProvider {
     bodies.put("find", () -> Pattern.compile("\\s+$").matcher(BLANKS).find());
     bodies.put("patterns", Unruly::patterns);
     bodies.put("sleep", Unruly::sleep);
+    bodies.put("queue", () -> swallowing(() -> new LinkedBlockingQueue<>().take()));
+    bodies.put("join", () -> new CompletableFuture<>().join());
+    bodies.put("lock", Unruly::upgradeALock);
+    bodies.put("park", Unruly::park);
+    bodies.put("brief", () -> unchecked(Unruly::waitBriefly));
+    bodies.put("socket", () -> unchecked(() -> new Socket()));
+    bodies.put("channel", () -> unchecked(() -> SocketChannel.open()));
+    bodies.put("http", () -> HttpClient.newHttpClient());
+    bodies.put(
+        "url", () -> unchecked(() -> URI.create("http://127.0.0.1:0").toURL().openConnection()));
     bodies.forEach(
         (name, body) ->
             service.handler(
@@ -71,6 +93,54 @@ public final class Unruly implements ServiceProvider {
       Thread.currentThread().interrupt();
     }
     return "slept";
+  }
+
+  private static Object swallowing(Callable<?> wait) {
+    try {
+      return wait.call();
+    } catch (Exception _) {
+      return "carried on";
+    }
+  }
+
+  private static Object unchecked(Callable<?> body) {
+    try {
+      return body.call();
+    } catch (Exception e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
+  /** A reader that asks to write waits for itself. */
+  @SuppressWarnings("LockNotBeforeTry")
+  private static Object upgradeALock() {
+    var lock = new ReentrantReadWriteLock();
+    lock.readLock().lock();
+    lock.writeLock().lock();
+    return "locked";
+  }
+
+  private static Object park() {
+    while (true) {
+      LockSupport.parkNanos(50_000_000);
+    }
+  }
+
+  @SuppressWarnings("WaitNotInLoop")
+  private static Object waitBriefly() throws Exception {
+    var monitor = new Object();
+    synchronized (monitor) {
+      monitor.wait(1);
+    }
+    var permits = new Semaphore(2);
+    permits.acquireUninterruptibly(2);
+    try (var resource =
+        Objects.requireNonNull(Unruly.class.getResource("Unruly.class")).openStream()) {
+      return List.of(
+          resource.read(),
+          permits.tryAcquire(1, TimeUnit.MILLISECONDS),
+          CompletableFuture.completedFuture("done").join());
+    }
   }
 
   private static Object loop() {

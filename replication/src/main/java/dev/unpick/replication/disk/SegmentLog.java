@@ -1,5 +1,6 @@
 package dev.unpick.replication.disk;
 
+import dev.unpick.replication.LaterFormatException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -166,7 +167,7 @@ public final class SegmentLog implements Closeable {
         if (name.endsWith(Segment.SUFFIX)) {
           files.add(file);
         } else if (name.matches("\\d{20}\\.log\\d+")) {
-          throw new IOException(file + " has a format that this version cannot read");
+          throw new LaterFormatException(file.toString(), name.replaceFirst(".*log", ""));
         }
       }
     }

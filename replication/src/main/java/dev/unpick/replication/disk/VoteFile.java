@@ -3,6 +3,7 @@ package dev.unpick.replication.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.LaterFormatException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -55,11 +56,12 @@ public final class VoteFile {
 
   private Vote decode(byte[] bytes) throws IOException {
     ByteBuffer sector = ByteBuffer.wrap(bytes);
-    if (bytes.length != SECTOR_BYTES || sector.getInt() != checksum(bytes)) {
+    if (bytes.length < SECTOR_BYTES || sector.getInt() != checksum(bytes)) {
       throw new CorruptionException(path + " fails its checksum");
     }
-    if (sector.getInt() != VERSION) {
-      throw new IOException(path + " has a format that this version cannot read");
+    int version = sector.getInt();
+    if (version != VERSION) {
+      throw new LaterFormatException(path.toString(), Integer.toString(version));
     }
     long term = sector.getLong();
     int length = sector.getInt();
@@ -68,7 +70,7 @@ public final class VoteFile {
 
   private static int checksum(byte[] sector) {
     var crc = new CRC32C();
-    crc.update(sector, Integer.BYTES, SECTOR_BYTES - Integer.BYTES);
+    crc.update(sector, Integer.BYTES, sector.length - Integer.BYTES);
     return (int) crc.getValue();
   }
 }

@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.Position;
 import java.io.IOException;
@@ -97,6 +96,8 @@ final class Applier extends StateMachineAdapter {
             .whenComplete(
                 (_, error) -> {
                   if (error == null) {
+                    // JRaft starts no fetch while it saves.
+                    group.dropStaged();
                     done.run(Status.OK());
                   } else {
                     LOG.warn("{}: no snapshot was saved: {}", group.name(), error.getMessage());
@@ -110,10 +111,8 @@ final class Applier extends StateMachineAdapter {
   public boolean onSnapshotLoad(SnapshotReader reader) {
     boolean fetched = group.isStarted();
     try {
-      if (fetched) {
-        verifyFetched(reader);
-      } else {
-        SnapshotFiles.checkSeal(reader);
+      SnapshotFiles.checkSeal(reader);
+      if (!fetched) {
         group.checkLogFollows(reader.load().getLastIncludedIndex());
       }
       SnapshotFiles.deleteUnlisted(reader);
@@ -133,14 +132,5 @@ final class Applier extends StateMachineAdapter {
   @Override
   public void onError(RaftException error) {
     group.fail(new IOException(error.getStatus().getErrorMsg(), error));
-  }
-
-  private void verifyFetched(SnapshotReader reader) throws CorruptionException {
-    try {
-      SnapshotFiles.checkSeal(reader);
-      listener.verifySnapshot(Path.of(reader.getPath()));
-    } catch (IOException | RuntimeException e) {
-      throw new CorruptionException.InFetchedSnapshot(e);
-    }
   }
 }

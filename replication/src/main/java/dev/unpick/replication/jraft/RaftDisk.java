@@ -5,11 +5,14 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.Position;
@@ -22,19 +25,32 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One replica's folder, as JRaft's storage: {@code vote}, {@code log/} and {@code snapshots/}. */
+/**
+ * One replica's folder, as JRaft's storage: {@code vote}, {@code log/}, {@code snapshots/}, and
+ * {@code fetching/} for what has arrived of a leader's snapshot.
+ */
 final class RaftDisk implements JRaftServiceFactory, Closeable {
+  /** Prepares to fetch the snapshot at a leader's address. */
+  interface Fetcher {
+    SnapshotCopier create(SnapshotStorage storage, String uri, Path staging);
+  }
+
   private final Path snapshots;
+  private final Path staging;
+  private final Fetcher fetcher;
   private final Mark mark;
   private final VoteStore votes;
   private final LogStore log;
   private final boolean provenCurrent;
   private volatile @Nullable SnapshotStorage storage;
 
-  RaftDisk(Path directory, @Nullable Path marks, Consumer<IOException> onFailure)
+  RaftDisk(Path directory, @Nullable Path marks, Fetcher fetcher, Consumer<IOException> onFailure)
       throws IOException {
+    this.fetcher = fetcher;
+    staging = directory.resolve("fetching");
     snapshots = directory.resolve("snapshots");
     Durable.createDirectories(snapshots);
+    SnapshotFiles.checkFormats(snapshots);
     mark = new Mark(marks, directory);
     Mark.Promises promised = mark.read();
     votes = new VoteStore(directory, mark, onFailure);
@@ -83,6 +99,11 @@ final class RaftDisk implements JRaftServiceFactory, Closeable {
     }
   }
 
+  /** For a replica that has caught up by other means than the fetch that it once began. */
+  void dropStaged() throws IOException {
+    StagedSnapshot.clear(staging);
+  }
+
   void trust() throws IOException {
     mark.arm();
   }
@@ -116,7 +137,15 @@ final class RaftDisk implements JRaftServiceFactory, Closeable {
 
   @Override
   public SnapshotStorage createSnapshotStorage(NodeOptions options) {
-    var created = new SnapshotFolder(snapshots, options.getRaftOptions());
+    var created =
+        new LocalSnapshotStorage(snapshots.toString(), null, options.getRaftOptions()) {
+          @Override
+          public SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions copying) {
+            SnapshotCopier fetch = fetcher.create(this, uri, staging);
+            fetch.start();
+            return fetch;
+          }
+        };
     storage = created;
     return created;
   }

@@ -73,7 +73,14 @@ final class RaftGroup implements ReplicatedLog {
     this.host = host;
     this.listener = listener;
     node = new NodeImpl(name, Peers.of(host.self()));
-    disk = new RaftDisk(directory, host.marks(), this::fail);
+    disk =
+        new RaftDisk(
+            directory,
+            host.marks(),
+            (storage, uri, staging) ->
+                new SnapshotFetch(
+                    this, listener, storage, new Downloads(host.client(), uri), staging),
+            this::fail);
     applier = new Applier(this, listener);
     membership = new Membership(node, host.self(), host.workers());
     pace = new ElectionPace(node, this::turn);
@@ -162,6 +169,14 @@ final class RaftGroup implements ReplicatedLog {
       throw new CorruptionException(
           "The log of %s lacks the entries from %s to %s"
               .formatted(name, snapshotIndex + 1, disk.firstIndex() - 1));
+    }
+  }
+
+  void dropStaged() {
+    try {
+      disk.dropStaged();
+    } catch (IOException e) {
+      LOG.warn("{}: an unfinished fetch could not be deleted", name, e);
     }
   }
 

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.LaterFormatException;
 import dev.unpick.replication.disk.Durable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,11 +26,14 @@ import java.util.stream.Stream;
 /** The folders in which JRaft keeps snapshots. */
 final class SnapshotFiles {
   /** Repeats what JRaft's own description of a snapshot says, since that has no checksum. */
-  private static final String SEAL = "raft-seal-1";
+  static final String SEAL = "raft-seal-1";
+
+  /** A follower's answer to a snapshot that it found damaged. */
+  static final RaftError DAMAGED = RaftError.UNKNOWN;
 
   private SnapshotFiles() {}
 
-  /** Lists the listener's files. JRaft skips one that a follower has only if it has a checksum. */
+  /** Lists the listener's files. A follower skips one that it has under the same checksum. */
   static void seal(SnapshotWriter writer, SnapshotMeta meta, Map<String, String> checksums) {
     checksums.forEach(
         (name, checksum) ->
@@ -45,19 +50,44 @@ final class SnapshotFiles {
 
   static void checkSeal(SnapshotReader reader) throws IOException {
     Path seal = Path.of(reader.getPath(), SEAL);
-    if (!Files.exists(seal)
-        || !Arrays.equals(Files.readAllBytes(seal), describe(reader.load(), reader.listFiles()))) {
-      throw new CorruptionException(
-          "The snapshot in " + reader.getPath() + " does not match its seal");
+    byte[] stored = Files.exists(seal) ? Files.readAllBytes(seal) : new byte[0];
+    checkSeal("The snapshot in " + reader.getPath(), stored, reader.load(), reader.listFiles());
+  }
+
+  static void checkSeal(String subject, byte[] seal, SnapshotMeta meta, Set<String> files)
+      throws CorruptionException {
+    if (!Arrays.equals(seal, describe(meta, files))) {
+      throw new CorruptionException(subject + " does not match its seal");
+    }
+  }
+
+  /** Call it before JRaft opens the folder, which deletes what it takes for leftovers. */
+  static void checkFormats(Path snapshots) throws IOException {
+    for (Path snapshot : children(snapshots)) {
+      if (isSnapshot(snapshot) && Files.isDirectory(snapshot)) {
+        List<String> names =
+            children(snapshot).stream().map(file -> file.getFileName().toString()).toList();
+        checkFormat("The snapshot in " + snapshot, names);
+      }
+    }
+  }
+
+  /** A later release's snapshot is not damaged, and must never be set aside as if it were. */
+  static void checkFormat(String subject, Collection<String> files) throws IOException {
+    for (String name : files) {
+      if (name.matches("raft-seal-\\d+") && !name.equals(SEAL)) {
+        throw new LaterFormatException(subject, name.substring(name.lastIndexOf('-') + 1));
+      }
     }
   }
 
   /** JRaft answers -1 when a follower cannot load a snapshot, and EIO when it cannot fetch it. */
   static boolean suggestsDamage(ErrorResponse refusal) {
-    return refusal.getErrorCode() == -1 || refusal.getErrorCode() == RaftError.EIO.getNumber();
+    return refusal.getErrorCode() == DAMAGED.getNumber()
+        || refusal.getErrorCode() == RaftError.EIO.getNumber();
   }
 
-  /** JRaft fetches into the folder that an interrupted snapshot left behind, leftovers and all. */
+  /** Release 0.1.0 fetched into the folder that an interrupted snapshot left, leftovers and all. */
   static void deleteUnlisted(SnapshotReader reader) throws IOException {
     for (Path file : children(Path.of(reader.getPath()))) {
       String name = file.getFileName().toString();
@@ -68,8 +98,11 @@ final class SnapshotFiles {
   }
 
   static boolean anyIn(Path snapshots) throws IOException {
-    return children(snapshots).stream()
-        .anyMatch(path -> path.getFileName().toString().startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX));
+    return children(snapshots).stream().anyMatch(SnapshotFiles::isSnapshot);
+  }
+
+  private static boolean isSnapshot(Path path) {
+    return path.getFileName().toString().startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX);
   }
 
   private static byte[] describe(SnapshotMeta meta, Set<String> files) {

@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** JRaft's settings. Its defaults suit one big process on a machine, and are not all safe. */
 final class Tuning {
-  private static final int CHUNK_BYTES = 1 << 20;
+  static final int CHUNK_BYTES = 1 << 20;
 
   private static final Map<String, Integer> PROPERTIES =
       Map.ofEntries(
@@ -38,7 +38,7 @@ final class Tuning {
   static void apply(NodeOptions node) {
     node.setElectionTimeoutMs(ElectionPace.ROUND_MILLIS);
     node.setSnapshotIntervalSecs(0);
-    node.setFilterBeforeCopyRemote(true);
+
     node.setCatchupMargin(100);
     node.setDisableCli(true);
     node.setRpcProcessorThreadPoolSize(1);

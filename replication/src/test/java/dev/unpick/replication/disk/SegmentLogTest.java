@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.LaterFormatException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -94,7 +95,7 @@ class SegmentLogTest {
   void aNewerFormatIsRefusedAndNotTakenForDamage() throws IOException {
     Files.createFile(folder.resolve("00000000000000000001.log2"));
     assertThatThrownBy(() -> open(1000))
-        .isExactlyInstanceOf(IOException.class)
+        .isExactlyInstanceOf(LaterFormatException.class)
         .hasMessageContaining("format");
   }
 

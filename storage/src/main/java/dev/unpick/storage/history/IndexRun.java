@@ -1,5 +1,6 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.storage.file.FrameReader;
 import dev.unpick.storage.file.Hashing;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,6 +35,13 @@ final class IndexRun extends HistoryFile {
           expireBefore);
     } finally {
       readers.forEach(RunReader::close);
+    }
+  }
+
+  /** Writes a run of the postings above a clock value. */
+  static Part after(Path folder, Part whole, long clock) {
+    try (var reader = new RunReader(FrameReader.sequential(folder.resolve(whole.name())))) {
+      return RunWriter.write(folder, reader::cursor, clock + 1, whole.lastClock(), clock + 1);
     }
   }
 

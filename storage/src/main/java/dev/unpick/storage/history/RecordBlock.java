@@ -1,6 +1,7 @@
 package dev.unpick.storage.history;
 
 import dev.unpick.storage.file.Decoder;
+import dev.unpick.storage.file.Encoder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,21 @@ record RecordBlock(long firstClock, byte[] bytes, int length) {
       clock += in.number();
       if (clock == wanted) {
         return in.sized();
+      }
+    }
+    return null;
+  }
+
+  /** The records above a clock value, or null if there are none. */
+  @Nullable RecordBlock after(long afterClock) {
+    var in = new Decoder(bytes, 0, length);
+    for (long clock = firstClock; in.hasMore(); in.skipSized()) {
+      clock += in.number();
+      if (clock > afterClock) {
+        var rest = new Encoder();
+        rest.number(0);
+        rest.raw(bytes, in.position(), in.remaining());
+        return new RecordBlock(clock, rest.array(), rest.size());
       }
     }
     return null;

@@ -16,7 +16,7 @@ final class Segment extends HistoryFile {
 
   /** Joins neighbours that share a dictionary, without decompressing them. */
   static Part merge(Path folder, List<Segment> inputs) {
-    try (var writer = new SegmentWriter(folder, inputs.getFirst().part.firstClock())) {
+    try (var writer = new SegmentWriter(folder)) {
       byte[] dictionary = {};
       for (Segment input : inputs) {
         try (var reader = new SegmentReader(input.readThrough())) {
@@ -33,6 +33,40 @@ final class Segment extends HistoryFile {
       }
       Part last = inputs.getLast().part;
       return writer.finish(last.lastClock(), dictionary, last.family());
+    }
+  }
+
+  /** Reads one record, without keeping the file open. */
+  byte @Nullable [] readOne(long clock) {
+    try (var opened = new SegmentReader(readThrough())) {
+      return opened.blockOf(clock).record(clock);
+    }
+  }
+
+  /**
+   * Writes a segment of the records above a clock value that is within this one, and not its last.
+   */
+  Part after(Path folder, long clock) {
+    try (var whole = new SegmentReader(readThrough());
+        var compressor = new BlockCompressor(whole.dictionary);
+        var writer = new SegmentWriter(folder)) {
+
+      whole.visitBlocks(
+          whole.root,
+          clock,
+          (blockClock, pointer) -> {
+            if (blockClock > clock) {
+              Decoder stored = whole.stored(pointer);
+              writer.addBlock(blockClock, stored.array(), stored.position(), stored.remaining());
+            } else {
+              RecordBlock rest = whole.block(blockClock, pointer).after(clock);
+              if (rest != null) {
+                compressor.add(rest, writer);
+              }
+            }
+            return true;
+          });
+      return writer.finish(part.lastClock(), whole.dictionary, part.family());
     }
   }
 

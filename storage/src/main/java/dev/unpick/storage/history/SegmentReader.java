@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.unpick.storage.file.Decoder;
 import dev.unpick.storage.file.FrameReader;
 import dev.unpick.storage.file.Frames;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** An open segment, for one thread. */
@@ -52,6 +53,13 @@ final class SegmentReader implements AutoCloseable {
     decompressor.decompressByteArray(
         bytes, 0, bytes.length, stored.array(), stored.position(), stored.remaining());
     return new RecordBlock(firstClock, bytes, bytes.length);
+  }
+
+  /** The block that may hold a clock value, which must be within the segment's. */
+  RecordBlock blockOf(long clock) {
+    var found = new ArrayList<RecordBlock>();
+    visitBlocks(root, clock, (firstClock, pointer) -> !found.add(block(firstClock, pointer)));
+    return found.getFirst();
   }
 
   /** Visits the blocks under a node, from the one that may hold a clock value. */

@@ -1,11 +1,8 @@
 package dev.unpick.storage.history;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
 import dev.unpick.storage.file.Background;
-import dev.unpick.storage.file.Encoder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * steps, since a service's first records are seldom typical.
  */
 final class SegmentSealer {
-  private static final int LEVEL = -1;
+
   private static final int DICTIONARY_BYTES = 16 << 10;
   private static final int MIN_SAMPLE_BYTES = 4 * DICTIONARY_BYTES;
   private static final int MAX_SAMPLE_BYTES = 16 * DICTIONARY_BYTES;
@@ -46,24 +43,9 @@ final class SegmentSealer {
 
   Part seal(List<RecordBlock> blocks, long lastClock, List<Segment> earlier) {
     renewDictionary(blocks, earlier);
-    try (var compressor = new ZstdCompressCtx();
-        var writer = new SegmentWriter(folder, blocks.getFirst().firstClock())) {
-      compressor.setLevel(LEVEL).setMagicless(true).setDictID(false).setContentSize(false);
-      compressor.loadDict(dictionary);
-      var stored = new Encoder();
-      byte[] compressed = {};
-      for (RecordBlock block : blocks) {
-        if (compressed.length < 2L * block.length() + 64) {
-          compressed = new byte[2 * (int) Zstd.compressBound(block.length())];
-        }
-        int length =
-            compressor.compressByteArray(
-                compressed, 0, compressed.length, block.bytes(), 0, block.length());
-        stored.clear();
-        stored.number(block.length());
-        stored.raw(compressed, 0, length);
-        writer.addBlock(block.firstClock(), stored.array(), 0, stored.size());
-      }
+    try (var compressor = new BlockCompressor(dictionary);
+        var writer = new SegmentWriter(folder)) {
+      blocks.forEach(block -> compressor.add(block, writer));
       return writer.finish(lastClock, dictionary, family);
     }
   }
@@ -108,7 +90,7 @@ final class SegmentSealer {
   }
 
   private static byte[] train(List<byte[]> sample) {
-    var trainer = new ZstdDictTrainer(MAX_SAMPLE_BYTES, DICTIONARY_BYTES, LEVEL);
+    var trainer = new ZstdDictTrainer(MAX_SAMPLE_BYTES, DICTIONARY_BYTES, BlockCompressor.LEVEL);
     sample.forEach(trainer::addSample);
     try {
       return trainer.trainSamples();

@@ -5,6 +5,8 @@ import dev.unpick.storage.file.Folders;
 import dev.unpick.storage.file.FrameWriter;
 import dev.unpick.storage.file.Frames;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a segment.
@@ -21,31 +23,33 @@ final class SegmentWriter implements AutoCloseable {
   private static final long ANY_MASK = 1;
 
   private final String name = Folders.uniqueName(".records");
-  private final long firstClock;
   private final FrameWriter file;
   private final FrameWriter.Region frames;
-  private final NodeCodec codec;
-  private final TreeWriter tree;
+  private @Nullable Blocks blocks;
 
-  SegmentWriter(Path folder, long firstClock) {
-    this.firstClock = firstClock;
+  private record Blocks(long firstClock, NodeCodec codec, TreeWriter tree) {}
+
+  SegmentWriter(Path folder) {
     file = new FrameWriter(folder.resolve(name));
     frames = file.regionAt(0);
-    codec = new NodeCodec(firstClock);
-    tree = new TreeWriter(codec, frames::append);
   }
 
   void addBlock(long blockClock, byte[] stored, int start, int length) {
-    tree.add(1, blockClock, ANY_MASK, frames.append(stored, start, length));
+    if (blocks == null) {
+      var codec = new NodeCodec(blockClock);
+      blocks = new Blocks(blockClock, codec, new TreeWriter(codec, frames::append));
+    }
+    blocks.tree().add(1, blockClock, ANY_MASK, frames.append(stored, start, length));
   }
 
   Part finish(long lastClock, byte[] dictionary, long family) {
+    Blocks all = Objects.requireNonNull(blocks, "A segment cannot be empty");
     var footer = new Encoder();
-    footer.number(tree.finish().pointers[0]);
-    codec.write(footer);
+    footer.number(all.tree().finish().pointers[0]);
+    all.codec().write(footer);
     footer.sized(dictionary);
     long bytes = file.finish(frames, footer, Frames.Kind.SEGMENT);
-    return new Part(name, bytes, firstClock, lastClock, family);
+    return new Part(name, bytes, all.firstClock(), lastClock, family);
   }
 
   @Override

@@ -1,0 +1,25 @@
+package dev.unpick.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** A leader's snapshot, of which a replica fetches as much as it needs. */
+public interface PeerSnapshot {
+  /** Judges a file that has arrived. */
+  interface Check {
+    void accept(Path file) throws IOException;
+  }
+
+  /** Each file's name and checksum. */
+  Map<String, String> files();
+
+  /**
+   * Puts a file, durably, into the folder of the snapshot that is being built. What an interrupted
+   * fetch got of it is not fetched again.
+   *
+   * @param check if it throws a {@link CorruptionException}, the file is dropped and the leader is
+   *     told to check its own
+   */
+  void fetch(String name, Check check) throws IOException;
+}
