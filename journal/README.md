@@ -30,6 +30,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Revoked operators](revoked-operators.md) | Checking revocation beside each question, and while every group is halted |
 | [JVM flags](jvm-and-layout.md) | Compilers, collectors and partition counts, measured on a first repair |
 | [The start cache](start-cache.md) | Starting a JVM quickly, and building on first use |
+| [Scaling out](scaling-out.md) | The curve on separate machines, and what held it back |
 
 | Checks | |
 |---|---|
