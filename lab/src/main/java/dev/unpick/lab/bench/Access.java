@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Access {
   static final Duration CONNECT_PATIENCE = Duration.ofSeconds(60);
 
+  private static final String OPERATOR = "night-operator";
   private static final Duration TOKEN_LIFETIME = Duration.ofDays(1);
 
   private final Cluster cluster;
@@ -34,7 +35,11 @@ final class Access {
   }
 
   String operatorToken() {
-    return minted.computeIfAbsent("night-operator", name -> mint(name, Role.OPERATOR));
+    return minted.computeIfAbsent(OPERATOR, _ -> freshOperatorToken());
+  }
+
+  String freshOperatorToken() {
+    return mint(OPERATOR, Role.OPERATOR);
   }
 
   UnpickClient.Builder connect() {

@@ -272,6 +272,11 @@ public final class Testbed implements AutoCloseable {
     return operator;
   }
 
+  /** A cluster with no leader at all takes orders only under a new token. */
+  public String freshOperatorToken() {
+    return access.freshOperatorToken();
+  }
+
   public String operatorToken() {
     return access.operatorToken();
   }

@@ -82,7 +82,7 @@ final class FaultRun implements AutoCloseable {
     logbook =
         new Logbook(Files.newBufferedWriter(bed.folder().resolve("logbook.txt")), terminal::warn);
     api = new NodeApi(bed.cluster());
-    health = new Health(api, bed.operatorToken(), logbook);
+    health = new Health(api, bed, logbook);
     machines = options.site.isElsewhere() ? null : new Machines(bed, logbook);
     Checker.ERRORS.forEach(name -> figures.error(name, 0));
   }

@@ -2,6 +2,7 @@ package dev.unpick.lab.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Span;
 import dev.unpick.model.Json;
 import dev.unpick.node.config.GroupSpec;
@@ -27,13 +28,15 @@ final class Health {
   private static final String REASON = "A fault run";
 
   private final NodeApi api;
+  private final Testbed bed;
   private final String token;
   private final Logbook logbook;
   private final Map<Integer, Long> outageEndMicros = new ConcurrentHashMap<>();
 
-  Health(NodeApi api, String token, Logbook logbook) {
+  Health(NodeApi api, Testbed bed, Logbook logbook) {
     this.api = api;
-    this.token = token;
+    this.bed = bed;
+    this.token = bed.operatorToken();
     this.logbook = logbook;
   }
 
@@ -78,7 +81,7 @@ final class Health {
     var order = Json.MAPPER.<JsonNode>valueToTree(new Orders.Resume(List.of(gone.name()), REASON));
     BooleanSupplier isLed = () -> statuses(group).stream().anyMatch(Health::leads);
     return isLed.getAsBoolean()
-        || (api.post(asked, adminPath(group, "resume"), token, order).isOk()
+        || (api.post(asked, adminPath(group, "resume"), bed.freshOperatorToken(), order).isOk()
             && Loops.await(isLed, RECOVERY_PATIENCE));
   }
 
