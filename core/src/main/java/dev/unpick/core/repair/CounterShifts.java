@@ -28,8 +28,7 @@ final class CounterShifts {
   private final Drafts drafts;
 
   /** For each cell, the sum of the changed adds before some positions. Only a cache. */
-  private final Map<RemoteValues.Cell, TreeMap<Position, Long>> sums =
-      new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Cell, TreeMap<Position, Long>> sums = new LinkedHashMap<>(16, 0.75f, true);
 
   CounterShifts(long epoch, Parts parts, Drafts drafts) {
     this.epoch = epoch;
@@ -80,8 +79,7 @@ final class CounterShifts {
   }
 
   private long shift(RowRef row, int cell, Position position, Runnable step) {
-    TreeMap<Position, Long> known =
-        sums.computeIfAbsent(new RemoteValues.Cell(parts.id(), row, cell), _ -> new TreeMap<>());
+    TreeMap<Position, Long> known = sums.computeIfAbsent(new Cell(row, cell), _ -> new TreeMap<>());
     if (sums.size() > MAX_CELLS) {
       sums.remove(sums.keySet().iterator().next());
     }
@@ -107,7 +105,7 @@ final class CounterShifts {
 
   void redrafted(RowRef row, long cells, Position position) {
     for (long rest = sums.isEmpty() ? 0 : cells; rest != 0; rest &= rest - 1) {
-      var known = sums.get(new RemoteValues.Cell(parts.id(), row, Cells.first(rest)));
+      var known = sums.get(new Cell(row, Cells.first(rest)));
       if (known != null) {
         known.tailMap(position, false).clear();
       }

@@ -108,7 +108,7 @@ final class DraftSource implements Source {
         recorded = read.values().get(cell);
       }
     }
-    Value value = desk.remote().at(new RemoteValues.Cell(partition, row, cell), point, recorded);
+    Value value = desk.remote().at(partition, new Cell(row, cell), point, recorded);
     if (value == null) {
       desk.messenger().send(partition, new Message.Ask(position, row, Cells.bit(cell), point));
       throw new Suspended();
@@ -209,10 +209,7 @@ final class DraftSource implements Source {
               Value recorded = read.values().get(cell);
               return Objects.requireNonNullElse(
                   desk.remote()
-                      .at(
-                          new RemoteValues.Cell(read.partition(), read.row(), cell),
-                          read.point(),
-                          recorded),
+                      .at(read.partition(), new Cell(read.row(), cell), read.point(), recorded),
                   recorded);
             }));
   }

@@ -35,8 +35,6 @@ final class DraftValues {
   private final Map<Cell, Trail> trails = new LinkedHashMap<>(16, 0.75f, true);
   private int stepsLeft = Integer.MAX_VALUE;
 
-  private record Cell(RowRef row, int number) {}
-
   private record Checkpoint(Value value, int distance) {}
 
   /** A walk back from a position: how far it got, and the adds that it passed. */
@@ -125,17 +123,17 @@ final class DraftValues {
 
   /** The value of the first set that the walk meets, or null if it reaches the stop. */
   private @Nullable Value walkBack(Cell cell, Retreat walk, Position stop) {
-    long term = Terms.row(cell.row);
+    long term = Terms.row(cell.row());
     while (stop.isBefore(walk.reached)) {
-      Position at = history.previous(term, Terms.writes(Cells.bit(cell.number)), walk.reached);
+      Position at = history.previous(term, Terms.writes(Cells.bit(cell.number())), walk.reached);
       if (at == null || at.isBefore(stop)) {
         break;
       }
-      Write write = drafts.write(at, cell.row);
-      if (write != null && write.sets(cell.number)) {
-        return write.values().get(cell.number);
+      Write write = drafts.write(at, cell.row());
+      if (write != null && write.sets(cell.number())) {
+        return write.values().get(cell.number());
       }
-      walk.added += write == null ? 0 : write.values().get(cell.number).count();
+      walk.added += write == null ? 0 : write.values().get(cell.number()).count();
       walk.reached = at;
       if (++walk.steps >= SHORT_WALK && --stepsLeft <= 0) {
         trail(cell).back = walk;
@@ -150,7 +148,7 @@ final class DraftValues {
     PastValues.Walk walk =
         trail != null && trail.ahead != null && trail.ahead.start().equals(position)
             ? trail.ahead
-            : past.new Walk(cell.row, cell.number, position);
+            : past.new Walk(cell.row(), cell.number(), position);
     Value value = trail == null ? walk.resume(SHORT_WALK, null) : null;
     if (value != null) {
       return value;

@@ -24,7 +24,7 @@ final class Notices {
   /**
    * Counters changed in this slice, and from where. One notice covers all of a counter's changes.
    */
-  private final Map<RemoteValues.Cell, Position> counters = new LinkedHashMap<>();
+  private final Map<Cell, Position> counters = new LinkedHashMap<>();
 
   Notices(Desk desk) {
     this.desk = desk;
@@ -38,7 +38,7 @@ final class Notices {
     for (long rest = cells; rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
       if (parts.schema().isCounter(row.table(), cell)) {
-        counters.merge(new RemoteValues.Cell(parts.id(), row, cell), position, Position::min);
+        counters.merge(new Cell(row, cell), position, Position::min);
       } else {
         Write write = desk.drafts().write(position, row);
         Value value =
@@ -98,7 +98,8 @@ final class Notices {
     long cell = Cells.bit(notice.cell());
     desk.remote()
         .assign(
-            new RemoteValues.Cell(from, row, notice.cell()),
+            from,
+            new Cell(row, notice.cell()),
             notice.position().successor(),
             notice.until(),
             notice.value());
@@ -134,7 +135,8 @@ final class Notices {
       int cell = Cells.first(rest);
       desk.remote()
           .assign(
-              new RemoteValues.Cell(from, answer.row(), cell),
+              from,
+              new Cell(answer.row(), cell),
               answer.point(),
               answer.point(),
               answer.values().get(cell));

@@ -74,7 +74,7 @@ final class Pace {
     int percent = 100 * repeats / visits;
     boolean stuck = percent > WASTEFUL && width == narrowest;
     if (percent > WASTEFUL && !stuck) {
-      width = Math.max(narrowest, width == FREE ? FIRST_SLICES * slice : width / SHRINK);
+      width = width == FREE ? SHRINK * narrowest : Math.max(narrowest, width / SHRINK);
       shrinks++;
     } else if (percent < THRIFTY && heldUp) {
       width = width >= WIDEST_SLICES * slice ? FREE : 2 * width;

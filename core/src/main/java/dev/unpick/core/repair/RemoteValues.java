@@ -6,7 +6,6 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
-import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -19,9 +18,19 @@ final class RemoteValues {
   private static final long UNKNOWN = 2;
   private static final long KNOWN = 4;
 
-  private final Timelines<Cell, Value> steps;
+  private final Timelines<Key, Value> steps;
 
-  record Cell(int partition, RowRef row, int number) {}
+  private record Key(int partition, Cell cell) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key that && partition == that.partition && cell.equals(that.cell);
+    }
+
+    @Override
+    public int hashCode() {
+      return cell.hashCode() * 31 + partition;
+    }
+  }
 
   RemoteValues(Staging staging, int space) {
     steps =
@@ -29,7 +38,7 @@ final class RemoteValues {
             staging,
             space,
             'f',
-            (out, cell) -> out.number(cell.partition).row(cell.row).number(cell.number),
+            (out, key) -> out.number(key.partition).row(key.cell.row()).number(key.cell.number()),
             new Codec<>(Encoder::value, Decoder::value));
   }
 
@@ -38,8 +47,8 @@ final class RemoteValues {
    *
    * @param recorded what a published run saw there, which holds unless a notice says otherwise
    */
-  @Nullable Value at(Cell cell, Position point, @Nullable Value recorded) {
-    var step = steps.previous(cell, point.successor(), Cells.ALL);
+  @Nullable Value at(int partition, Cell cell, Position point, @Nullable Value recorded) {
+    var step = steps.previous(new Key(partition, cell), point.successor(), Cells.ALL);
     if (step == null || step.mask() == UNCHANGED) {
       return recorded;
     }
@@ -47,17 +56,18 @@ final class RemoteValues {
   }
 
   /** Sets the value for the read points from one to another, both included. Null is unknown. */
-  void assign(Cell cell, Position first, Position last, @Nullable Value value) {
+  void assign(int partition, Cell cell, Position first, Position last, @Nullable Value value) {
+    var key = new Key(partition, cell);
     Position end = last.successor();
-    var beyond = steps.previous(cell, end.successor(), Cells.ALL);
-    for (var step = steps.next(cell, first, Cells.ALL);
+    var beyond = steps.previous(key, end.successor(), Cells.ALL);
+    for (var step = beyond == null ? null : steps.next(key, first, Cells.ALL);
         step != null && step.position().isBefore(end);
-        step = steps.next(cell, first, Cells.ALL)) {
-      steps.remove(cell, step.position());
+        step = steps.next(key, first, Cells.ALL)) {
+      steps.remove(key, step.position());
     }
-    steps.put(cell, first, value == null ? UNKNOWN : KNOWN, value == null ? ABSENT : value);
+    steps.put(key, first, value == null ? UNKNOWN : KNOWN, value == null ? ABSENT : value);
     steps.put(
-        cell,
+        key,
         end,
         beyond == null ? UNCHANGED : beyond.mask(),
         beyond == null ? ABSENT : beyond.value());

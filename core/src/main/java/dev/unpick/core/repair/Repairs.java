@@ -199,17 +199,17 @@ public final class Repairs {
     var taints = new ArrayList<Taint>(1);
     for (Workspace workspace : open.values()) {
       Taint taint = workspace.inspect(run.reads(), told);
-      if (workspace.isApplying() && (taint.wrong || taint.awaited || amended)) {
-        if (taint.wrong && !workspace.isActive()) {
+      if (workspace.isApplying() && (taint.isWrong() || taint.isAwaited() || amended)) {
+        if (taint.isWrong() && !workspace.isActive()) {
           // The frontier may already have passed this partition's clock.
           return new Admission(
-              taint.staleReceipt ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR, List.of());
+              taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR, List.of());
         }
         if (workspace.isFenced(now) || (origin instanceof Origin.Request && !run.isDone())) {
           return new Admission(Problem.UNDER_REPAIR, List.of());
         }
       }
-      if (taint.wrong) {
+      if (taint.isWrong()) {
         taints.add(taint);
       }
     }
@@ -234,7 +234,7 @@ public final class Repairs {
 
     /** Queues the action in each epoch in which it saw wrong values. */
     public void committed(Position position) {
-      taints.forEach(taint -> taint.workspace.join(position, taint));
+      taints.forEach(taint -> taint.join(position));
     }
   }
 

@@ -2,7 +2,6 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
-import dev.unpick.core.history.Terms;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
@@ -10,10 +9,8 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.scout.Signal;
 import dev.unpick.core.state.Register;
-import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -218,56 +215,7 @@ public final class Workspace {
   }
 
   Taint inspect(Reads reads, Function<Reads.Remote, List<Frame.Suspicion>> told) {
-    var taint = new Taint(this);
-    reads.rows().forEach(read -> inspect(taint, read.row(), read.mask()));
-    reads.guards().forEach(guard -> inspect(taint, guard.row(), Cells.bit(guard.cell())));
-    reads
-        .scans()
-        .forEach(scan -> inspect(taint, Terms.range(scan.table(), scan.from()), Cells.EXISTENCE));
-    for (Reads.Remote read : reads.remotes()) {
-      for (Frame.Suspicion suspicion : told.apply(read)) {
-        if (suspicion.epoch() == desk.epoch()) {
-          taint.awaited |= (suspicion.awaited() & read.mask()) != 0;
-          if ((suspicion.wrong() & read.mask()) != 0) {
-            taint.wrong = true;
-            taint.doubted.add(read.with(suspicion.wrong() & read.mask(), read.values()));
-          }
-        }
-      }
-      for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
-        Value seen = read.values().get(Cells.first(rest));
-        if (!seen.equals(
-            desk.remote()
-                .at(
-                    new RemoteValues.Cell(read.partition(), read.row(), Cells.first(rest)),
-                    read.point(),
-                    seen))) {
-          taint.wrong = true;
-          taint.staleReceipt |= read.cited();
-        }
-      }
-    }
-    return taint;
-  }
-
-  private void inspect(Taint taint, RowRef row, long cells) {
-    taint.wrong = taint.wrong || desk.drafts().wrongCells(row, cells, Position.END) != 0;
-    taint.awaited |= (desk.queue().awaitedCells(row) & cells) != 0;
-  }
-
-  /** Takes in a live action that saw wrong values. */
-  void join(Position position, Taint taint) {
-    for (Reads.Remote read : taint.doubted) {
-      for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
-        desk.remote()
-            .assign(
-                new RemoteValues.Cell(read.partition(), read.row(), Cells.first(rest)),
-                read.point(),
-                read.point(),
-                null);
-      }
-    }
-    desk.queue().add(position, Visit.PLAIN);
+    return new Taint(desk, reads, told);
   }
 
   /** Returns whether the coordinator should hear of this epoch soon. */

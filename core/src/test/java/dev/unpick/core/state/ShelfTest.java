@@ -1,0 +1,52 @@
+package dev.unpick.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.MemoryStore;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class ShelfTest {
+  private static final int SPACE = 40;
+  private static final int KEYS = 5000;
+
+  /** The first leader's filter fills a level, and the second has none. */
+  @Property(tries = 20)
+  void aPackedShelfThatBeganEmptyAgreesWithAMapAcrossLateCommitsAndLeaders(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var store = new MemoryStore();
+    var expected = new HashMap<Long, Long>();
+    for (int term = 1; term <= 2; term++) {
+      var staging = new Staging(store, term, 16);
+      if (term == 1) {
+        staging.begin(SPACE);
+      }
+      PackedShelf<Long, Long> shelf =
+          staging.packedShelf(SPACE, key -> Keys.of(key.longValue()), Codec.NUMBER);
+      var proposed = new ArrayDeque<Batch>();
+      for (long step = 0; step < 4 * KEYS; step++) {
+        long key = random.nextLong(random.nextLong(KEYS) + 1);
+        assertThat(shelf.get(key)).isEqualTo(expected.get(key));
+        Long value = random.nextInt(4) == 0 ? null : step;
+        shelf.put(key, value);
+        expected.put(key, value);
+        if (random.nextInt(16) == 0) {
+          Optional.ofNullable(staging.seal()).ifPresent(proposed::add);
+        }
+        while (proposed.size() > 3 + random.nextInt(5)) {
+          assertThat(store.apply(proposed.getFirst())).isTrue();
+          staging.committed(proposed.removeFirst().id());
+        }
+      }
+      Optional.ofNullable(staging.seal()).ifPresent(proposed::add);
+      proposed.forEach(store::apply);
+    }
+  }
+}
