@@ -50,8 +50,8 @@ public interface Machine {
 
   /**
    * Takes messages that may be sent at once, since their receivers do not rely on them. A host that
-   * asks after each slice takes the commit out of each hop of a chain. Others get them from the
-   * drain.
+   * asks after each slice takes the commit out of each question that a scout asks. Others get them
+   * from the drain.
    */
   default List<Output.Send> hints() {
     return List.of();

@@ -160,6 +160,7 @@ public final class ControlCodec {
         .number(drive.clock())
         .number(drive.fence())
         .number(drive.fenceMicros())
+        .flag(drive.siege())
         .map(drive.reported(), Encoder::count, Encoder::number);
   }
 
@@ -173,6 +174,7 @@ public final class ControlCodec {
         in.number(),
         in.count(),
         in.number(),
+        in.flag(),
         in.map(Decoder::count, Decoder::number));
   }
 }

@@ -50,6 +50,7 @@ public record Directive(
    * @param clock the furthest clock among the partitions at work, so that none waits for its own
    * @param fence the number of the latest fence, which lasts {@code fenceMicros} from when it is
    *     heard
+   * @param siege fences also cover the cells that the repair keeps changing
    * @param reported by peer, the last of this partition's packets that the peer has reported
    */
   public record Drive(
@@ -61,6 +62,7 @@ public record Directive(
       long clock,
       int fence,
       long fenceMicros,
+      boolean siege,
       Map<Integer, Long> reported) {}
 
   /**

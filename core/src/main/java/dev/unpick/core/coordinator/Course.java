@@ -58,13 +58,13 @@ final class Course {
       return true;
     }
     issued = overLimit ? issued : Position.max(issued, position);
-    // Damage from before the repair is finite, so a fence cannot hurry it.
+
     boolean futile =
         overLimit
-            || position.clock() < repair.createdMicros
             || computed.holders().keySet().stream()
                 .anyMatch(partition -> reports.isSilent(partition, now));
-    repair.fences += fence.consider(issued.clock(), futile, now) ? 1 : 0;
+    boolean old = position.clock() < repair.createdMicros;
+    repair.fences += fence.consider(issued.clock(), futile, old, now) ? 1 : 0;
     return false;
   }
 
@@ -126,6 +126,7 @@ final class Course {
         isApplying() ? reports.furthestClock() : 0,
         fence.number(),
         fence.remainingMicros(now),
+        fence.isSiege(),
         reported);
   }
 

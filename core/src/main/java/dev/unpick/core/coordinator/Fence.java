@@ -2,7 +2,9 @@ package dev.unpick.core.coordinator;
 
 /**
  * Pauses live actions on rows under repair while the frontier gains too little on the clock. Leases
- * grow up to a cap, and then the gaps between them shrink. Losing a fence is always safe.
+ * grow up to a cap, and then the gaps between them shrink. If the damage still spreads as fast as
+ * it is repaired, a siege follows: leases without gaps, over every cell in which the damage is *
+ * circulating. Losing a fence is always safe.
  */
 final class Fence {
   private static final long FIRST_LEASE_MICROS = 20_000;
@@ -10,18 +12,26 @@ final class Fence {
   private static final long FIRST_GAP_MICROS = 100_000;
   private static final long LEAST_GAP_MICROS = 12_000;
 
-  /** After this many fences in a row, only longer ones can end the repair. */
-  private static final int PATIENCE = 40;
-
-  private static final long LAST_CAP_MICROS = 700_000;
+  /** A siege begins when the frontier has gained less than a quarter of this, in this time. */
+  private static final long PATIENCE_MICROS = 5_000_000;
 
   private long lease = FIRST_LEASE_MICROS;
   private long gap = FIRST_GAP_MICROS;
-  private int inARow;
   private int number;
   private long until;
-  private long lookedAt;
-  private long frontierThen;
+  private boolean siege;
+  private Sighting last = Sighting.NONE;
+  private Sighting longAgo = Sighting.NONE;
+
+  /** Where the frontier was at a time. */
+  private record Sighting(long frontierClock, long at) {
+    static final Sighting NONE = new Sighting(0, 0);
+
+    /** How much the frontier has gained on the clock since. */
+    long gainBy(Sighting later) {
+      return (later.frontierClock - frontierClock) - (later.at - at);
+    }
+  }
 
   /** The last fence's number, or 0. */
   int number() {
@@ -32,30 +42,52 @@ final class Fence {
     return Math.max(0, until - now);
   }
 
+  boolean isSiege() {
+    return siege;
+  }
+
   /**
    * Returns whether a fence begins.
    *
    * @param futile the frontier waits for something that no fence can hurry, such as a silent
    *     partition
+   * @param old the frontier is still before the repair began. That damage is finite, so only a
+   *     siege helps, by keeping a backlog from growing
    */
-  boolean consider(long frontierClock, boolean futile, long now) {
-    if (now < Math.max(lookedAt, until) + gap) {
+  boolean consider(long frontierClock, boolean futile, boolean old, long now) {
+    var sighting = new Sighting(frontierClock, now);
+    if (futile || longAgo.frontierClock == 0) {
+      siege = false;
+      longAgo = sighting;
+    } else if (now - longAgo.at >= PATIENCE_MICROS) {
+      boolean losing =
+          frontierClock > longAgo.frontierClock && longAgo.gainBy(sighting) < PATIENCE_MICROS / 4;
+      // Among live actions, gaining again may be the siege's own doing.
+      siege = losing || (siege && !old);
+      longAgo = sighting;
+    }
+    if (siege) {
+      return remainingMicros(now) < LEASE_CAP_MICROS / 2 && begin(LEASE_CAP_MICROS, now);
+    }
+    if (now < Math.max(last.at, until) + gap) {
       return false;
     }
     boolean slow =
-        !futile && frontierThen != 0 && frontierClock - frontierThen < 2 * (now - lookedAt);
-    lookedAt = now;
-    frontierThen = frontierClock;
+        !futile && !old && last.frontierClock != 0 && last.gainBy(sighting) < now - last.at;
+    last = sighting;
     if (!slow) {
-      inARow = 0;
       gap = FIRST_GAP_MICROS;
       return false;
     }
-    number++;
-    until = now + lease;
-    long cap = ++inARow > PATIENCE ? LAST_CAP_MICROS : LEASE_CAP_MICROS;
+    long length = lease;
     gap = lease >= LEASE_CAP_MICROS ? Math.max(LEAST_GAP_MICROS, gap / 2) : gap;
-    lease = Math.min(cap, 2 * lease);
+    lease = Math.min(LEASE_CAP_MICROS, 2 * lease);
+    return begin(length, now);
+  }
+
+  private boolean begin(long length, long now) {
+    number++;
+    until = now + length;
     return true;
   }
 }

@@ -17,8 +17,8 @@ final class ChainSigns {
   /** With more deep visits than this for each move of the frontier, the chains run side by side. */
   private static final int NARROW_VISITS = 16;
 
-  /** How many refuted predictions are forgiven for each scout that comes to its end. */
-  private static final int FORGIVEN = 16;
+  /** A scout that goes wrong after this many confirmed predictions was still worth sending. */
+  private static final int WORTHWHILE_CONFIRMATIONS = 32;
 
   private static final int REMEMBERED_CALLS = 256;
 
@@ -27,7 +27,7 @@ final class ChainSigns {
   private int deepVisits;
   private int evidence;
   private int needed = FIRST_EVIDENCE;
-  private int refutations;
+  private long confirmations;
 
   boolean isChain() {
     return evidence >= needed;
@@ -54,14 +54,16 @@ final class ChainSigns {
     add(FIRST_EVIDENCE);
   }
 
+  void confirmed() {
+    confirmations++;
+  }
+
   void refuted() {
-    if (++refutations == FORGIVEN) {
-      scouted(false);
-    }
+    scouted(confirmations >= WORTHWHILE_CONFIRMATIONS);
   }
 
   void scouted(boolean fruitful) {
-    refutations = 0;
+    confirmations = 0;
     needed = fruitful ? FIRST_EVIDENCE : Math.min(MAX_EVIDENCE, 2 * needed);
     evidence = fruitful ? needed : 0;
   }

@@ -20,10 +20,12 @@ record Desk(
     Messenger messenger,
     Tallies tallies,
     Pace pace,
-    ChainSigns signs) {
+    ChainSigns signs,
+    Fencing fencing) {
   static Desk open(long epoch, Parts parts) {
     int space = Spaces.ofEpoch(epoch);
     var drafts = new Drafts(parts, space);
+
     return new Desk(
         epoch,
         parts,
@@ -35,7 +37,8 @@ record Desk(
         new Messenger(parts, space, epoch),
         new Tallies(parts.staging(), space),
         new Pace(parts.settings().sliceSteps()),
-        new ChainSigns());
+        new ChainSigns(),
+        new Fencing(drafts));
   }
 
   /** The action at a position, which may so far exist only in this epoch. */

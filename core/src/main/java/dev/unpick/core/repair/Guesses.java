@@ -91,11 +91,12 @@ final class Guesses {
     Guess guess = open.get(position);
     if (guess == null) {
       queue(position, offer);
+    } else if (Objects.equals(guess.input, offer.input())) {
+      set(position, null);
+      desk.signs().confirmed();
     } else {
-      // Another input may be an earlier draft's, with the predicted one still to come.
-      set(
-          position,
-          Objects.equals(guess.input, offer.input()) ? null : new Guess(guess.input, offer));
+      // It may be an earlier draft's, with the predicted one still to come.
+      set(position, new Guess(guess.input, offer));
     }
   }
 

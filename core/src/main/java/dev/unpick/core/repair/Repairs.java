@@ -199,7 +199,9 @@ public final class Repairs {
     var taints = new ArrayList<Taint>(1);
     for (Workspace workspace : open.values()) {
       Taint taint = workspace.inspect(run.reads(), told);
-      if (workspace.isApplying() && (taint.isWrong() || taint.isAwaited() || amended)) {
+      boolean awaited =
+          taint.isAwaited() || (taint.isBesieged() && origin instanceof Origin.Request);
+      if (workspace.isApplying() && (taint.isWrong() || awaited || amended)) {
         if (taint.isWrong() && !workspace.isActive()) {
           // The frontier may already have passed this partition's clock.
           return new Admission(

@@ -20,6 +20,7 @@ final class Taint {
 
   private boolean wrong;
   private boolean awaited;
+  private boolean besieged;
   private boolean staleReceipt;
 
   /** The function gives what the source of each remote read said against it. */
@@ -52,6 +53,11 @@ final class Taint {
     return awaited;
   }
 
+  /** It read a cell under siege. That stops only requests: the repair may need a call to run. */
+  boolean isBesieged() {
+    return besieged;
+  }
+
   /** A notice has overtaken one of its receipts. */
   boolean hasStaleReceipt() {
     return staleReceipt;
@@ -60,6 +66,7 @@ final class Taint {
   private void inspect(RowRef row, long cells) {
     wrong = wrong || desk.drafts().wrongCells(row, cells, Position.END) != 0;
     awaited |= (desk.queue().awaitedCells(row) & cells) != 0;
+    besieged |= desk.fencing().besiegedCells(row, cells) != 0;
   }
 
   private void inspect(Reads.Remote read) {
@@ -75,7 +82,9 @@ final class Taint {
 
   private void heed(Frame.Suspicion suspicion, Reads.Remote read) {
     if (suspicion.epoch() == desk.epoch()) {
-      awaited |= (suspicion.awaited() & read.mask()) != 0;
+      boolean named = (suspicion.awaited() & read.mask()) != 0;
+      besieged |= named && desk.fencing().isSiege();
+      awaited |= named && !desk.fencing().isSiege();
       if ((suspicion.wrong() & read.mask()) != 0) {
         wrong = true;
         doubted.add(read.with(suspicion.wrong() & read.mask(), read.values()));

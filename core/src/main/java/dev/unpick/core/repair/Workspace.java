@@ -40,8 +40,6 @@ public final class Workspace {
   /** The latest notice that the frontier has not passed, or the start. */
   private final Register<Position> latestNotice;
 
-  private int fence;
-  private long fencedUntil;
   private boolean news = true;
 
   Workspace(long epoch, Parts parts, Outbox outbox) {
@@ -83,7 +81,7 @@ public final class Workspace {
   }
 
   boolean isFenced(long now) {
-    return now < fencedUntil;
+    return desk.fencing().isUp(now);
   }
 
   /** Once a partition has been seen idle, only a repair message may make it active again. */
@@ -117,10 +115,7 @@ public final class Workspace {
     if (drive.applying() && isActive()) {
       parts.clock().advance(drive.clock());
     }
-    if (drive.fence() != fence) {
-      fence = drive.fence();
-      fencedUntil = now + drive.fenceMicros();
-    }
+    desk.fencing().drive(drive, now);
   }
 
   void receive(int from, Frame.Packet packet) {
@@ -210,7 +205,8 @@ public final class Workspace {
     } else {
       wrong = desk.drafts().wrongCells(row, cells & parts.schema().cells(row.table()), point);
     }
-    long awaited = desk.queue().awaitedCells(row) & cells;
+    long awaited =
+        (desk.queue().awaitedCells(row) & cells) | desk.fencing().besiegedCells(row, cells);
     return (wrong | awaited) == 0 ? null : new Frame.Suspicion(desk.epoch(), wrong, awaited);
   }
 

@@ -1,0 +1,58 @@
+package dev.unpick.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class FenceTest {
+  private static final long STEP_MICROS = 10_000;
+
+  private final Fence fence = new Fence();
+  private long now = 1_000_000_000;
+  private long frontier = 1;
+
+  /** Returns the share of the time for which a fence was up. */
+  private double run(int seconds, double speed, boolean futile, boolean old) {
+    long steps = seconds * 1_000_000L / STEP_MICROS;
+    int up = 0;
+    for (int step = 0; step < steps; step++) {
+      now += STEP_MICROS;
+      frontier += (long) (speed * STEP_MICROS);
+      fence.consider(frontier, futile, old, now);
+      up += fence.remainingMicros(now) > 0 ? 1 : 0;
+    }
+    return (double) up / steps;
+  }
+
+  @Test
+  void aFrontierThatKeepsLosingGetsASiegeWithoutGaps_whichStaysOnceItHelps() {
+    assertThat(run(4, 0.5, false, false)).isBetween(0.3, 0.99);
+    assertThat(fence.isSiege()).isFalse();
+
+    run(2, 0.5, false, false);
+
+    assertThat(run(20, 10, false, false)).isEqualTo(1);
+    assertThat(fence.isSiege()).isTrue();
+  }
+
+  @Test
+  void oldDamageIsBesiegedOnlyWhileItIsRepairedAboutAsSlowlyAsItWasDone() {
+    assertThat(run(20, 1.5, false, true)).isZero();
+
+    run(11, 0.5, false, true);
+    assertThat(fence.isSiege()).isTrue();
+
+    run(11, 10, false, true);
+    assertThat(fence.isSiege()).isFalse();
+  }
+
+  @Test
+  void aFrontierThatStandsStillOrWaitsForASilentPartitionGetsNoSiege() {
+    run(20, 0, false, false);
+    assertThat(fence.isSiege()).isFalse();
+
+    run(11, 0.5, false, false);
+    run(1, 0, true, false);
+    assertThat(run(20, 0.5, true, false)).isZero();
+  }
+}
