@@ -86,6 +86,20 @@ The pacing saw none of it, because it counted repeated drafts and these visits c
 | No pacing | The frontier never reaches the present |
 | No visit more than 100 ms of history past what is drafted everywhere | Passes |
 
+`repair.Pace` now bounds wasteful run-ahead, and the seed passed. **That was luck, and it is not fixed.** A change of timing elsewhere
+(`03a52d4`) made it fail again, so we ran its application under 24 other streams of faults and orders. The repair now covers
+0.6 to 0.7 s of history a second, over links of up to 15 ms, which is still slower than the traffic.
+
+| Tried at `03a52d4`, none kept | Of 24, not ended |
+|---|---|
+| Nothing | 7 |
+| Slices of 8 steps instead of 1; a narrowest bound of 64; no scout | 6; 6; 7 |
+| 64 messages a slice instead of 2, which changes nothing at a node's slice size | 3 |
+| From the 15th fence, no gaps, over every cell that the repair has changed | 11: a fenced call with a kept amendment holds its partition active for ever |
+| The same, lifted once the frontier has caught up; or from the 40th fence | 7; 7. A repair then ends after some 3 s of refusals, but those behind it meet the burst |
+
+Refusing only defers the load of clients that never give up. Ending such repairs takes a faster replay, or shedding load for good.
+
 ## Two easings taken back
 
 Hot rows had gone from 6% of seeds to 2%, and healed links kept their order. The second rested on a wrong belief.
@@ -156,3 +170,6 @@ Two more were planted and are not in the folder, because the simulator does not 
 two directed tests, but the generated traffic is slow enough for repairs to end anyway. Running a waiting call in its
 amended form before the amendment is final gave no wrong value, since a later amendment corrects it again. It broke
 `why` in one seed of the first 942, and no test aims at it.
+
+A sweep that forgets graves too early is caught by `SweepTest`, and was not by 4,000 seeds: the simulator rarely has a row that
+is deleted above the horizon before the sweep runs.
