@@ -21,7 +21,10 @@ public final class Timelines<K, V> {
   /** The value of lists that need only positions and masks. */
   public static final Codec<Boolean> NO_VALUE = new Codec<>((_, _) -> {}, _ -> true);
 
-  private static final int PAGE_ITEMS = 64;
+  /** A change rewrites its whole page, and most lists take one change a batch. */
+  private static final int LEAF_ITEMS = 16;
+
+  private static final int BRANCH_ITEMS = 32;
   private static final long ROOT = 0;
 
   private final char tag;
@@ -64,6 +67,16 @@ public final class Timelines<K, V> {
         mask |= entry.mask;
       }
       return new Item<>(entries().getFirst().position(), mask, number);
+    }
+
+    boolean isOverfull() {
+      return isLeaf() ? items.size() > LEAF_ITEMS : children.size() > BRANCH_ITEMS;
+    }
+
+    /** Lists mostly grow at their ends, so a split there leaves the lower page full. */
+    Page<V> splitFor(Position added) {
+      int last = entries().size() - 1;
+      return split(added.isBefore(entries().get(last).position()) ? (last + 1) / 2 : last);
     }
 
     /** Moves the entries from an index on into a new page. */
@@ -189,9 +202,9 @@ public final class Timelines<K, V> {
   private void change(K list, Position position, @Nullable Item<V> item) {
     Page<V> root = Objects.requireNonNullElseGet(root(list), Page::new);
     change(list, root, ROOT, root, position, item);
-    if (root.entries().size() > PAGE_ITEMS) {
+    if (root.isOverfull()) {
       Page<V> whole = root.split(0);
-      Page<V> upper = whole.split(PAGE_ITEMS / 2);
+      Page<V> upper = whole.splitFor(position);
       root.children = new ArrayList<>(List.of(adopt(list, root, whole), adopt(list, root, upper)));
     }
   }
@@ -216,9 +229,9 @@ public final class Timelines<K, V> {
       if (child.entries().isEmpty()) {
         page.children.remove(index);
       } else {
-        boolean full = child.entries().size() > PAGE_ITEMS;
+        boolean full = child.isOverfull();
         if (full) {
-          page.children.add(index + 1, adopt(list, root, child.split(PAGE_ITEMS / 2)));
+          page.children.add(index + 1, adopt(list, root, child.splitFor(position)));
         }
         boolean grew =
             item != null
@@ -282,9 +295,11 @@ public final class Timelines<K, V> {
   }
 
   private static <T> void writeItems(Encoder out, List<Item<T>> items, Codec<T> values) {
-    out.list(
-        items,
-        (o, item) -> values.writer().accept(o.position(item.position).mask(item.mask), item.value));
+    out.number(items.size());
+    for (int i = 0; i < items.size(); i++) {
+      Item<T> item = items.get(i);
+      values.writer().accept(out.position(item.position).mask(item.mask), item.value);
+    }
   }
 
   private static <V> Page<V> read(Decoder in, Codec<V> values) {
