@@ -122,7 +122,7 @@ final class Probes {
       NodeApi.Answer answer = api.post(node, "/v1/insert", blocked, body);
       if (answer.isOk()) {
         logbook.violation(Violation.WRITES_WHILE_BLOCKED, node.name() + " saved " + body);
-      } else if (answer.body().path("error").asText().equals("revoked")) {
+      } else if (answer.body().path("type").asText().endsWith(":revoked")) {
         blockedWrites.increment();
       }
     }
