@@ -8,8 +8,9 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The repair protocol](repair-protocol.md) | Why drafts are private and published behind a frontier, and where the engine left its model |
 | [Past values](past-values.md) | Finding a cell's value at an old position, hot counters included |
 | [Counters](counters.md) | Making a changed counter cost nothing for the adds and guards that it leaves alone |
-| [The night's speed](night-speed.md) | The baseline, where a repair's time goes, and why 3 s was missed |
-| [Deep chains](deep-chains.md) | Hints and waves, for a chain that the first engine never finished |
+| [The night's speed](night-speed.md) | The baseline, where a repair's time goes, and what was done about it |
+| [Deep chains](deep-chains.md) | Hints that lost to a scout, for a chain that the first engine never finished |
+| [Ending under load](ending-under-load.md) | Bounded run-ahead and the siege, for damage that spreads as fast as it is repaired |
 | [The outbox](outbox.md) | One reconciling function for every state of an outside effect |
 | [Inspection](inspection.md) | Queries between live writes, and deciding a group that is still growing |
 

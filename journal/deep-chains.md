@@ -7,7 +7,7 @@ twentieth of the size its frontier moved about 25 hops a second while live traff
 executions for 19,740 drafts. Two things were wrong. Each hop waited for a commit. And each partition ran ahead along its hot row with
 inputs that were about to be amended, so the whole chain was redrafted once for every hop.
 
-## Designs
+## First designs: a hint for each hop
 
 All runs are `--shape compact --rate 1000` on 8 to 16 cores of a busy machine, one run a row.
 
@@ -27,22 +27,54 @@ and travels down the whole chain one hop in front of the right one. Nothing ever
 another. Numbering the waves lets the one behind kill the one in front within a lap.
 
 That is not the whole story. The full-size run again made nearly nine executions an action, with drafts never more than a hundred hops ahead
-of the frontier. So repeats still survive somehow, and the 6.0 that we blamed on the simpler rule may have been the same thing. We have not found how.
+of the frontier. So repeats still survive somehow, and the 6.0 that we blamed on the simpler rule may have been the same thing. We never found how, and
+replaced the design.
 
-## Why a hint is safe
+## Second design: a scout
+
+Even without repeats a hinted hop cost 350 to 600 µs, against the 100 µs that the target allows. It crosses three thread wake-ups and a
+socket, and a real network would add its own delay. Calls that appear only in the replay got no hints at all, and made about 30 hops a second.
+
+We had dismissed drafting coupled partitions in one process, because each service should repair its own data. The way round is that
+**the one process only predicts**. A scout starts at the frontier, asks partitions for the recorded actions of the rows that it changes,
+replays them in memory, and sends each partition the inputs that its calls will get. The partitions draft thousands of hops on those at once, and
+their real amendments confirm each other. Every action is executed twice, and nothing that the scout says is relied on.
+
+`--shape compact --rate 2000` on 16 cores of a busy machine, full size, one run a row, each right.
+
+| Scenario | Design | Commit | Executions an action | `repair_s` |
+|---|---|---|---|---|
+| `chain` | Hints and waves (20 cores) | `73a9410` | 8.8 | 37.7 |
+| `chain` | Scout, asking for one page at a time | `68bea5e` | 2.1 | 8.8 |
+| `vanishing-chain` | Scout, asking ahead | `c5af8f7` | 0.2 | 2.9 |
+| `appearing-chain` | Hints and waves, at scale 0.03 | `06fb8f0` | 50 | not ended after 100 s |
+| `appearing-chain` | Scout, asking ahead | `c5af8f7` | 2.1 | 18.1 |
+| `appearing-chain` | The same, remembering gaps | `73d63fa` | 2.2 | 6.0 |
+
+The 18.1 was not the scout's fault. To publish a write we look for the row's next published write, and that search walked over every later
+draft. So any repair that newly sets one cell many times was quadratic, and only the scout got far enough ahead to show it. `history.Gaps`
+remembers such stretches.
+
+Choices that were argued and not built:
+
+- **The coordinator as the scout.** It would run services' code, on the one group that every repair needs.
+- **Sending all recent actions to the scout.** Its cost would follow unrelated history. Asking by row follows the closure.
+- **Starting a scout wherever a chain is noticed.** It starts from inputs that may be stale, so it needs a search upstream and restarts. Holding
+  the low mark makes the frontier stop at one final action, which also elects the scout.
+
+## Why a prediction is safe
 
 We first designed hints as uncommitted state that the receiver must undo when the sender's term ends. That needs an undo log, and
 has a hole: the receiver's last report may say "idle", so the frontier can pass a draft that rests on a hint that was never committed.
 
-What we built does not trust the sender at all. A hint is a guess at a call's input. It is taken only at or above the receiver's
-own low mark, holds that mark until the committed amendment arrives, and is taken back after 500 ms otherwise. To every other
-partition, the receiver merely looks slow. The simulator sends false hints to check this.
+What we built does not trust the sender at all. A prediction is a guess at a call's input. It is taken only at or above the receiver's
+own low mark, and holds that mark until an amendment says the same. If the frontier reaches it first, it was wrong. That replaced a timeout, packet
+numbers and waves. To every other partition, the receiver merely looks slow. The simulator sends false predictions to check this.
 
-## What is left
+## What it costs elsewhere
 
-A hop now costs 350 to 500 µs, against the 100 µs that 10 s for 100,000 hops allows. It crosses three thread wake-ups and a socket,
-and the same threads also commit and publish. The design that would remove that is drafting tightly coupled partitions in one
-process. It was not built: that process needs the others' history, which breaks "each service repairs its own data".
-
-The cost elsewhere: a partition that waits holds up all its other drafting, since the queue is in position order. The night never
-enters this mode (0.75 executions an action before and after).
+- The night never starts a scout: 0.74 executions an action before and after.
+- A partition that follows a scout drafts no further than the scout has got. In a simulated application with look-ups, which a scout cannot
+  follow, wrong scouts took 6 s of a 26 s repair. A scout refuted before 32 confirmations now doubles the evidence that the next one needs.
+- A chain that never visits a row twice costs the scout a round trip a hop, where a hint cost half of one. Not measured.
+- Chains through look-ups still cost a commit a hop. See [ending-under-load.md](ending-under-load.md).

@@ -1,0 +1,32 @@
+# Making a repair end under endless traffic
+
+## Problem
+
+Simulator seed 331793286516 never ended. Its services read each other's hot rows over slow links, and clients never stop. The repair
+replayed 0.2 s of history a second, so it fell behind for ever. No scenario had shown this, because theirs outrun live traffic many times over.
+
+Counters showed two causes. Each notice sent a cursor over all later readers, and the next notice sent it again: 4,800 visits for 80
+executions. And the fences did nothing. They covered the cells known to be wrong, while the damage wandered between cells, and retrying
+clients all passed in the 12 ms gaps. The rate of live actions was the same with 700 ms leases as with none.
+
+## What we tried
+
+All on that seed, in simulated time.
+
+| Design | Commit | Result |
+|---|---|---|
+| Calls wait for their parents once most drafts are repeats | `ace7a37` | 0.2 s of history a second |
+| Count repeated visits, not drafts, and bound the positions visited above the frontier, down to 2 | not kept | 0.65; never ends |
+| The same, down to 16 | `68bea5e` | Passes in 4 s. We took that for the fix, and it was luck: with other faults and orders, 7 runs of 24 failed |
+| A siege: no gaps, and every cell that the repair changed lately | not kept | The first repair ends. The second starts 13 s behind, because fences waited for the frontier to reach the revocation |
+| Begin a siege in old history too | not kept | Hangs when caught up. A waiting call with an amendment keeps its partition active, and the siege kept that call waiting |
+| The siege stops requests only | `63c71f5` | Repairs end, in 13 to 20 s each |
+
+## The choice
+
+Bounded run-ahead removes the quadratic cost, and adapts, so that wide damage is not slowed: `half` makes 1.2 executions an action, with
+bounds between 512 and 8,192. The night never leaves the unbounded state.
+
+If history is still replayed more slowly than it is written, only refusing writes can end the repair, and the later that starts, the longer it lasts.
+A siege breaks the 250 ms limit on refusals, so it is narrow. It needs 5 s of evidence from a frontier that moves, and covers only cells that
+the repair has changed at least twice lately. A bad tariff or a bulk import is changed once, and is never besieged.
