@@ -8,8 +8,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Write;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +26,7 @@ final class CounterShifts {
   private final Drafts drafts;
 
   /** For each cell, the sum of the changed adds before some positions. Only a cache. */
-  private final Map<Cell, TreeMap<Position, Long>> sums = new LinkedHashMap<>(16, 0.75f, true);
+  private final CellCache<TreeMap<Position, Long>> sums = new CellCache<>(MAX_CELLS, TreeMap::new);
 
   CounterShifts(long epoch, Parts parts, Drafts drafts) {
     this.epoch = epoch;
@@ -79,10 +77,7 @@ final class CounterShifts {
   }
 
   private long shift(RowRef row, int cell, Position position, Runnable step) {
-    TreeMap<Position, Long> known = sums.computeIfAbsent(new Cell(row, cell), _ -> new TreeMap<>());
-    if (sums.size() > MAX_CELLS) {
-      sums.remove(sums.keySet().iterator().next());
-    }
+    TreeMap<Position, Long> known = sums.findOrAdd(new Cell(row, cell));
     var from = known.floorEntry(position);
     long sum = from == null ? 0 : from.getValue();
     Position at =
@@ -104,11 +99,6 @@ final class CounterShifts {
   }
 
   void redrafted(RowRef row, long cells, Position position) {
-    for (long rest = sums.isEmpty() ? 0 : cells; rest != 0; rest &= rest - 1) {
-      var known = sums.get(new Cell(row, Cells.first(rest)));
-      if (known != null) {
-        known.tailMap(position, false).clear();
-      }
-    }
+    sums.forEach(row, cells, known -> known.tailMap(position, false).clear());
   }
 }

@@ -11,10 +11,8 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Write;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +30,7 @@ final class DraftValues {
   private final Drafts drafts;
   private final Schema schema;
   private final CounterShifts shifts;
-  private final Map<Cell, Trail> trails = new LinkedHashMap<>(16, 0.75f, true);
+  private final CellCache<Trail> trails = new CellCache<>(MAX_TRAILS, Trail::new);
   private int stepsLeft = Integer.MAX_VALUE;
 
   private record Checkpoint(Value value, int distance) {}
@@ -79,7 +77,7 @@ final class DraftValues {
 
   Value before(RowRef row, int number, Position position) {
     var cell = new Cell(row, number);
-    Trail trail = trails.isEmpty() ? null : trails.get(cell);
+    Trail trail = trails.find(cell);
     var checkpoint = trail == null ? null : trail.checkpoints.floorEntry(position);
     if (schema.isCounter(row.table(), number)) {
       Value shifted =
@@ -91,7 +89,7 @@ final class DraftValues {
               this::step);
       if (shifted != null) {
         if (shifts.isRecent(row, position)) {
-          remember(trail(cell), null, position, shifted, 0);
+          remember(trails.findOrAdd(cell), null, position, shifted, 0);
         }
         return shifted;
       }
@@ -110,7 +108,7 @@ final class DraftValues {
     }
     Value value = base.plus(walk.added);
     if (trail != null || walk.steps >= SHORT_WALK) {
-      remember(trail(cell), checkpoint, position, value, walk.steps);
+      remember(trails.findOrAdd(cell), checkpoint, position, value, walk.steps);
     }
     return value;
   }
@@ -136,7 +134,7 @@ final class DraftValues {
       walk.added += write == null ? 0 : write.values().get(cell.number()).count();
       walk.reached = at;
       if (++walk.steps >= SHORT_WALK && --stepsLeft <= 0) {
-        trail(cell).back = walk;
+        trails.findOrAdd(cell).back = walk;
         throw new Suspended();
       }
     }
@@ -144,7 +142,7 @@ final class DraftValues {
   }
 
   private Value published(Cell cell, Position position, Retreat back) {
-    Trail trail = trails.get(cell);
+    Trail trail = trails.find(cell);
     PastValues.Walk walk =
         trail != null && trail.ahead != null && trail.ahead.start().equals(position)
             ? trail.ahead
@@ -153,7 +151,7 @@ final class DraftValues {
     if (value != null) {
       return value;
     }
-    trail = trail(cell);
+    trail = trails.findOrAdd(cell);
     value = walk.resume(Math.max(stepsLeft, SHORT_WALK), trail.published);
     if (value == null) {
       trail.ahead = walk;
@@ -185,17 +183,10 @@ final class DraftValues {
     trail.checkpoints.put(position, new Checkpoint(value, distance));
   }
 
-  private Trail trail(Cell cell) {
-    if (trails.size() >= MAX_TRAILS && !trails.containsKey(cell)) {
-      trails.remove(trails.keySet().iterator().next());
-    }
-    return trails.computeIfAbsent(cell, _ -> new Trail());
-  }
-
   /** The draft at a position now writes some cells differently. */
   void redrafted(RowRef row, long cells, Position position) {
     shifts.redrafted(row, cells, position);
-    forEachTrail(
+    trails.forEach(
         row,
         cells,
         trail -> {
@@ -206,7 +197,7 @@ final class DraftValues {
 
   /** History now writes some cells differently. */
   void republished(RowRef row, long cells) {
-    forEachTrail(
+    trails.forEach(
         row,
         cells,
         trail -> {
@@ -214,14 +205,5 @@ final class DraftValues {
           trail.ahead = null;
           trail.back = null;
         });
-  }
-
-  private void forEachTrail(RowRef row, long cells, Consumer<Trail> visitor) {
-    for (long rest = trails.isEmpty() ? 0 : cells; rest != 0; rest &= rest - 1) {
-      Trail trail = trails.get(new Cell(row, Cells.first(rest)));
-      if (trail != null) {
-        visitor.accept(trail);
-      }
-    }
   }
 }
