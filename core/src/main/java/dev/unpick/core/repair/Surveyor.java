@@ -22,7 +22,6 @@ final class Surveyor {
   private static final int FIRST_STEPS = 8;
   private static final int ROWS_PER_ACTION = 4;
   private static final int MAX_WALK_STEPS = 1024;
-  private static final int MAX_STEP_CHARS = 4096;
   private static final int MAX_STEP_ROWS = 32;
   private static final long TOUCHES = Terms.reads(Cells.ALL) | Terms.writes(Cells.ALL);
 
@@ -69,7 +68,8 @@ final class Surveyor {
                     Cells.gather(
                         parts.schema().cells(row.table()),
                         cell -> desk.values().before(row, cell, from)));
-    if (values == null) {
+    if (values == null
+        || parts.staging().scratch().clear().cells(values).size() > Signal.MAX_PIECE_BYTES) {
       found.pages().add(new Signal.Page(row, Cells.EMPTY, from, from, true));
       return;
     }
@@ -92,17 +92,16 @@ final class Surveyor {
       return true;
     }
     Run run = stored.current();
-    Reads reads = isSmall(run) ? withinReach(() -> new DraftSource(desk, stored).peek()) : null;
-    if (reads != null) {
-      found
-          .steps()
-          .add(
-              new Signal.Step(
-                  desk.parts().id(),
-                  stored.action().with(run.withReads(run.input(), reads)),
-                  inputOf(stored.action())));
+    Reads reads = hasFewRows(run) ? withinReach(() -> new DraftSource(desk, stored).peek()) : null;
+    if (reads == null) {
+      return false;
     }
-    return reads != null;
+    var step =
+        new Signal.Step(
+            desk.parts().id(),
+            stored.action().with(run.withReads(run.input(), reads)),
+            inputOf(stored.action()));
+    return step.isSmall(desk.parts().staging().scratch()) && found.steps().add(step);
   }
 
   private @Nullable String inputOf(Action action) {
@@ -113,9 +112,8 @@ final class Surveyor {
     return run.isDone() && !desk.rulings().revokes(action) ? run.input() : null;
   }
 
-  private static boolean isSmall(Run run) {
-    return run.input().length() <= MAX_STEP_CHARS
-        && run.reads().rows().size() + run.writes().size() + run.calls().size() <= MAX_STEP_ROWS;
+  private static boolean hasFewRows(Run run) {
+    return run.reads().rows().size() + run.writes().size() + run.calls().size() <= MAX_STEP_ROWS;
   }
 
   private <T> @Nullable T withinReach(Supplier<T> search) {

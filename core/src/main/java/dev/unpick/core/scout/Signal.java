@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Signal {
   Codec<Signal> CODEC = new Codec<>(Signal::write, Signal::read);
 
+  /**
+   * Of one step, and of one page's values. A scout holds thousands, and does without larger ones.
+   */
+  int MAX_PIECE_BYTES = 8192;
+
   /** Where the scout began, which also names it. A later scout replaces an earlier one. */
   Position scout();
 
@@ -44,7 +49,12 @@ public sealed interface Signal {
    * @param action with its published run, whose reads have their drafted values
    * @param offered its input so far; null if it is not to run
    */
-  record Step(int partition, Action action, @Nullable String offered) {}
+  record Step(int partition, Action action, @Nullable String offered) {
+    public boolean isSmall(Encoder scratch) {
+      writeStep(scratch.clear(), this);
+      return scratch.size() <= MAX_PIECE_BYTES;
+    }
+  }
 
   /**
    * A row's values before a position. The steps that come with it are all that touch the row from
