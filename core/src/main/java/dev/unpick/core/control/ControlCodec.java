@@ -5,6 +5,8 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The binary forms of reports and directives, which cross the cluster every few milliseconds. */
 public final class ControlCodec {
@@ -125,6 +127,8 @@ public final class ControlCodec {
     out.optional(directive.blocked(), (o, names) -> o.list(names, Encoder::text))
         .number(directive.followUpsTaken())
         .list(directive.drafts(), ControlCodec::writeDrive);
+    // Last, where release 0.1.0 does not look.
+    directive.drafts().forEach(drive -> out.flag(drive.siege()));
   }
 
   private static Directive readDirective(Decoder in) {
@@ -134,7 +138,13 @@ public final class ControlCodec {
         readStanding(in),
         in.optional(i -> i.list(Decoder::text)),
         in.number(),
-        in.list(ControlCodec::readDrive));
+        readDrives(in));
+  }
+
+  private static List<Directive.Drive> readDrives(Decoder in) {
+    var drives = new ArrayList<>(in.list(ControlCodec::readDrive));
+    drives.replaceAll(drive -> in.hasMore() && in.flag() ? drive.withSiege() : drive);
+    return drives;
   }
 
   private static void writeStanding(Encoder out, Directive.Standing standing) {
@@ -160,7 +170,6 @@ public final class ControlCodec {
         .number(drive.clock())
         .number(drive.fence())
         .number(drive.fenceMicros())
-        .flag(drive.siege())
         .map(drive.reported(), Encoder::count, Encoder::number);
   }
 
@@ -174,7 +183,7 @@ public final class ControlCodec {
         in.number(),
         in.count(),
         in.number(),
-        in.flag(),
+        false,
         in.map(Decoder::count, Decoder::number));
   }
 }

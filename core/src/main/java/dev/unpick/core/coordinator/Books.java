@@ -32,8 +32,6 @@ final class Books {
   /** The approved ones among them. The first is being applied, or is next. */
   List<Long> approved = new ArrayList<>();
 
-  PlansTurn plansTurn = new PlansTurn();
-
   TreeMap<Integer, Long> followUpsTaken = new TreeMap<>();
 
   Directive.Standing standing() {

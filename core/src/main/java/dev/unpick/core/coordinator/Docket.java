@@ -22,11 +22,13 @@ final class Docket {
   private static final int MAX_PLANS = 8;
 
   private final Register<Books> books;
+  private final Register<PlansTurn> plansTurn;
   private final Shelf<Long, Repair> stored;
   private final Map<Long, Repair> open = new TreeMap<>();
 
   Docket(Staging staging) {
     books = staging.register(Spaces.META, 'B', Codec.json(Books.class), new Books());
+    plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
     stored = staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Codec.json(Repair.class));
     books.get().open.forEach(id -> open.put(id, Objects.requireNonNull(stored.get(id))));
   }
@@ -136,7 +138,8 @@ final class Docket {
       next.order = ++amend().lastOrder;
       save(next);
       if (!plans().isEmpty()) {
-        amend().plansTurn.overtaken();
+        plansTurn.get().overtaken();
+        plansTurn.set(plansTurn.get());
       }
     }
   }
@@ -146,17 +149,17 @@ final class Docket {
     if (isPlansTurn()) {
       List<Repair> plans = plans();
       long lastWaiting = books().lastOrder + books().approved.size();
-      if (books()
-          .plansTurn
+      if (plansTurn
+          .get()
           .advance(!plans.isEmpty(), plans.stream().allMatch(isReady), lastWaiting, now)) {
-        amend();
+        plansTurn.set(plansTurn.get());
       }
     }
   }
 
   private boolean isPlansTurn() {
     Repair next = applying();
-    return (next == null || next.order == 0) && books().plansTurn.precedes(books().lastOrder + 1);
+    return (next == null || next.order == 0) && plansTurn.get().precedes(books().lastOrder + 1);
   }
 
   /** The unapproved repairs that are drafted whenever none is publishing. */

@@ -3,7 +3,7 @@ package dev.unpick.core.coordinator;
 /**
  * Pauses live actions on rows under repair while the frontier gains too little on the clock. Leases
  * grow up to a cap, and then the gaps between them shrink. If the damage still spreads as fast as
- * it is repaired, a siege follows: leases without gaps, over every cell in which the damage is *
+ * it is repaired, a siege follows: leases without gaps, over every cell in which the damage is
  * circulating. Losing a fence is always safe.
  */
 final class Fence {

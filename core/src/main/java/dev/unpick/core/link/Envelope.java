@@ -3,19 +3,50 @@ package dev.unpick.core.link;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The frames from one group to another in one drain. */
 public record Envelope(int from, List<Frame> frames) {
   private static final int FORMAT = 1;
+  private static final int RETIRED_HINT = 5;
 
-  public static final Codec<Envelope> CODEC =
-      new Codec<>(
-          (out, envelope) ->
-              out.number(FORMAT).number(envelope.from).list(envelope.frames, Envelope::write),
-          in -> new Envelope(in.expectFormat("message", FORMAT).count(), in.list(Envelope::read)));
+  public static final Codec<Envelope> CODEC = new Codec<>(Envelope::write, Envelope::read);
 
-  private static void write(Encoder out, Frame frame) {
+  /** Hints follow the counted frames, where release 0.1.0, whose hints differ, does not look. */
+  private static void write(Encoder out, Envelope envelope) {
+    var counted = new ArrayList<>(envelope.frames);
+    counted.removeIf(Frame.Hint.class::isInstance);
+    out.number(FORMAT).number(envelope.from).list(counted, Envelope::writeFrame);
+    for (Frame frame : envelope.frames) {
+      if (frame instanceof Frame.Hint) {
+        writeFrame(out, frame);
+      }
+    }
+  }
+
+  private static Envelope read(Decoder in) {
+    int from = in.expectFormat("message", FORMAT).count();
+    var frames = new ArrayList<Frame>();
+    for (int counted = in.length(); counted > 0 || in.hasMore(); counted--) {
+      int tag = in.count();
+      if (tag == RETIRED_HINT) {
+        skipRetiredHint(in);
+      } else {
+        frames.add(readFrame(tag, in));
+      }
+    }
+    return new Envelope(from, frames);
+  }
+
+  private static void skipRetiredHint(Decoder in) {
+    in.number();
+    in.number();
+    in.number();
+    in.bytes();
+  }
+
+  private static void writeFrame(Encoder out, Frame frame) {
     switch (frame) {
       case Frame.Packet f -> out.number(0).number(f.epoch()).number(f.number()).bytes(f.messages());
       case Frame.Ack f -> out.number(1).number(f.epoch()).number(f.number());
@@ -38,8 +69,7 @@ public record Envelope(int from, List<Frame> frames) {
     }
   }
 
-  private static Frame read(Decoder in) {
-    int tag = in.count();
+  private static Frame readFrame(int tag, Decoder in) {
     return switch (tag) {
       case 0 -> new Frame.Packet(in.number(), in.number(), in.bytes());
       case 1 -> new Frame.Ack(in.number(), in.number());
