@@ -20,7 +20,8 @@ All on that seed, in simulated time.
 | The same, down to 16 | `68bea5e` | Passes in 4 s. We took that for the fix, and it was luck: with other faults and orders, 7 runs of 24 failed |
 | A siege: no gaps, and every cell that the repair changed lately | not kept | The first repair ends. The second starts 13 s behind, because fences waited for the frontier to reach the revocation |
 | Begin a siege in old history too | not kept | Hangs when caught up. A waiting call with an amendment keeps its partition active, and the siege kept that call waiting |
-| The siege stops requests only | `63c71f5` | Repairs end, in 13 to 20 s each |
+| The siege stops requests only | `63c71f5` | Repairs end, in 13 to 26 s each, but the seed queues eight and runs out of its 60 s |
+| Begin after 2 s, not 5, so that less history piles up; take 64 messages a slice | see the simulator's journal | The seed passes |
 
 ## The choice
 
@@ -28,5 +29,5 @@ Bounded run-ahead removes the quadratic cost, and adapts, so that wide damage is
 bounds between 512 and 8,192. The night never leaves the unbounded state.
 
 If history is still replayed more slowly than it is written, only refusing writes can end the repair, and the later that starts, the longer it lasts.
-A siege breaks the 250 ms limit on refusals, so it is narrow. It needs 5 s of evidence from a frontier that moves, and covers only cells that
-the repair has changed at least twice lately. A bad tariff or a bulk import is changed once, and is never besieged.
+A siege breaks the 250 ms limit on refusals, so it is narrow. It needs 2 s of evidence from a frontier that moves, and covers only cells that
+the repair has changed at least twice lately and that clients still write. A bad tariff or a bulk import is changed once, and is never besieged.

@@ -13,7 +13,7 @@ final class Fence {
   private static final long LEAST_GAP_MICROS = 12_000;
 
   /** A siege begins when the frontier has gained less than a quarter of this, in this time. */
-  private static final long PATIENCE_MICROS = 5_000_000;
+  private static final long PATIENCE_MICROS = 2_000_000;
 
   private long lease = FIRST_LEASE_MICROS;
   private long gap = FIRST_GAP_MICROS;

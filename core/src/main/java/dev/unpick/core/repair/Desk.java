@@ -38,7 +38,7 @@ record Desk(
         new Tallies(parts.staging(), space),
         new Pace(parts.settings().sliceSteps()),
         new ChainSigns(),
-        new Fencing(drafts));
+        new Fencing(parts, drafts));
   }
 
   /** The action at a position, which may so far exist only in this epoch. */

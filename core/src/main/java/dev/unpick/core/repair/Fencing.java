@@ -1,6 +1,8 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.partition.Parts;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 
@@ -11,14 +13,17 @@ final class Fencing {
    */
   private static final long LATELY_MICROS = 5_000_000;
 
+  private final Parts parts;
   private final Drafts drafts;
   private int number;
   private long until;
+  private long siegeClock;
 
   /** The end, unless there is a siege. */
   private Position besiegedFrom = Position.END;
 
-  Fencing(Drafts drafts) {
+  Fencing(Parts parts, Drafts drafts) {
+    this.parts = parts;
     this.drafts = drafts;
   }
 
@@ -27,6 +32,7 @@ final class Fencing {
       number = drive.fence();
       until = now + drive.fenceMicros();
     }
+    siegeClock = isSiege() ? siegeClock : parts.clock().read();
     besiegedFrom =
         drive.siege() ? Position.before(drive.frontier().clock() - LATELY_MICROS) : Position.END;
   }
@@ -45,8 +51,15 @@ final class Fencing {
     for (long rest = isSiege() ? cells : 0; rest != 0; rest &= rest - 1) {
       long cell = Long.lowestOneBit(rest);
       Position change = drafts.nextChange(row, cell, besiegedFrom);
-      besieged |= drafts.nextChange(row, cell, change.successor()).equals(Position.END) ? 0 : cell;
+      boolean circulating = !drafts.nextChange(row, cell, change.successor()).equals(Position.END);
+      besieged |= circulating && isStillWritten(row, cell) ? cell : 0;
     }
     return besieged;
+  }
+
+  /** Dense damage is slow to repair too, but if nobody writes its cells now, it does not grow. */
+  private boolean isStillWritten(RowRef row, long cell) {
+    Position last = parts.history().previous(Terms.row(row), Terms.writes(cell), Position.END);
+    return last != null && last.clock() >= siegeClock - LATELY_MICROS;
   }
 }

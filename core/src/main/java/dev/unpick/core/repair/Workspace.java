@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One epoch of one repair in one partition. Until it is applied, it is a plan. */
 public final class Workspace {
-  /**
-   * How many drafts a slice may publish, and messages it may take, for each visit that it may make.
-   */
+  /** How many drafts a slice may publish for each visit that it may make. */
   private static final int PER_VISIT = 2;
+
+  /** About a full packet. */
+  private static final int MESSAGES_PER_SLICE = 64;
 
   private final Desk desk;
   private final Scouting scouting;
@@ -166,7 +167,7 @@ public final class Workspace {
     int steps = parts.settings().sliceSteps();
     // Messages go first: drafting without them would only have to be done again.
     Links<Message> links = desk.messenger().links();
-    for (int taken = 0; taken < PER_VISIT * steps && links.hasArrivals(); ) {
+    for (int taken = 0; taken < MESSAGES_PER_SLICE && links.hasArrivals(); ) {
       taken += links.take(this::take);
     }
     if (!links.hasArrivals()) {

@@ -26,7 +26,7 @@ class FenceTest {
 
   @Test
   void aFrontierThatKeepsLosingGetsASiegeWithoutGaps_whichStaysOnceItHelps() {
-    assertThat(run(4, 0.5, false, false)).isBetween(0.3, 0.99);
+    assertThat(run(1, 0.5, false, false)).isBetween(0.3, 0.99);
     assertThat(fence.isSiege()).isFalse();
 
     run(2, 0.5, false, false);
