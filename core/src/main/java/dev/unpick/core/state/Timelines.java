@@ -229,7 +229,9 @@ public final class Timelines<K, V> {
       if (child.entries().isEmpty()) {
         page.children.remove(index);
       } else {
-        boolean full = child.isOverfull();
+        // Only a page that has changed is stored again. One from release 0.1.0 may be large
+        // already.
+        boolean full = child.entries().size() > size && child.isOverfull();
         if (full) {
           page.children.add(index + 1, adopt(list, root, child.splitFor(position)));
         }

@@ -8,15 +8,21 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class TimelinesTest {
+  private static final int WIDE = 64;
+
   /** A tiny cache and late commits make every page pass through eviction and the store. */
   @Property(tries = 20)
   void agreesWithASortedMapAcrossBatchesAndLeaders(@ForAll long seed) {
@@ -55,6 +61,55 @@ class TimelinesTest {
       Optional.ofNullable(staging.seal()).ifPresent(proposed::add);
       proposed.forEach(store::apply);
     }
+  }
+
+  @Test
+  void theLargerPagesOfTheFirstReleaseStayWhole() {
+    var store = new MemoryStore();
+    storeWideBranch(store);
+
+    asNewLeader(store, lists -> lists.put(7L, Position.live(15, 1), 1, true));
+    asNewLeader(store, lists -> lists.remove(7L, Position.live(10 * WIDE, 1)));
+
+    asNewLeader(
+        store,
+        lists -> {
+          var clocks = new ArrayList<Long>();
+          for (var item = lists.next(7L, Position.START, 1);
+              item != null;
+              item = lists.next(7L, item.position(), 1)) {
+            clocks.add(item.position().clock());
+          }
+          assertThat(clocks).hasSize(WIDE).isSorted().contains(15L).endsWith(10L * (WIDE - 1));
+        });
+  }
+
+  /** A root over one branch, over as many leaves as that release allowed, with an item each. */
+  private static void storeWideBranch(MemoryStore store) {
+    var pages = new TreeMap<Integer, Encoder>();
+    int branch = WIDE + 1;
+    var children = new Encoder().number(0).number(0).number(WIDE);
+    for (int leaf = 1; leaf <= WIDE; leaf++) {
+      Position position = Position.live(10L * leaf, 1);
+      pages.put(leaf, new Encoder().number(0).number(1).position(position).mask(1).number(0));
+      children.position(position).mask(1).number(leaf);
+    }
+    pages.put(branch, children);
+    var root = new Encoder().number(branch).number(0).number(1);
+    pages.put(0, root.position(Position.live(10, 1)).mask(1).number(branch));
+    var puts = new ArrayList<Batch.Put>();
+    pages.forEach(
+        (number, page) -> {
+          byte[] key = Staging.tagged('t', new Encoder().number(number).number(7).toBytes());
+          puts.add(new Batch.Put(0, key, page.toBytes()));
+        });
+    store.apply(new Batch(1, 0, puts, List.of(), List.of(), 0));
+  }
+
+  private static void asNewLeader(MemoryStore store, Consumer<Timelines<Long, Boolean>> work) {
+    var staging = new Staging(store, 1, 2);
+    work.accept(new Timelines<>(staging, 0, 't', Encoder::number, Timelines.NO_VALUE));
+    Optional.ofNullable(staging.seal()).ifPresent(store::apply);
   }
 
   private static void assertFinds(
