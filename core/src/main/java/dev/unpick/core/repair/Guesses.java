@@ -43,10 +43,15 @@ final class Guesses {
   private final Desk desk;
   private final Shelf<Position, Visit.Offer> stored;
   private final Register<Long> count;
-  private final TreeMap<Position, Guess> open = new TreeMap<>();
 
-  /** The input is null for a withdrawn call. */
-  private record Guess(@Nullable String input, Visit.Offer real) {}
+  /** What the parents really offer, where that is not yet what was predicted. */
+  private final TreeMap<Position, Visit.Offer> open = new TreeMap<>();
+
+  /**
+   * Every predicted input above the frontier, confirmed or not. Amendments from earlier, wrong
+   * drafts may still be on their way, and following one would spoil the whole chain after it again.
+   */
+  private final TreeMap<Position, Signal.Prediction> predicted = new TreeMap<>();
 
   Guesses(Desk desk, int space) {
     this.desk = desk;
@@ -56,11 +61,7 @@ final class Guesses {
     if (count.get() > 0) {
       stored
           .all(TAG)
-          .forEach(
-              found ->
-                  open.put(
-                      Keys.position(Staging.untagged(found.key())),
-                      new Guess(null, found.value())));
+          .forEach(found -> open.put(Keys.position(Staging.untagged(found.key())), found.value()));
       withdrawAll();
     }
   }
@@ -73,43 +74,43 @@ final class Guesses {
       created = created.at(desk.parts().executor().latestVersion(created.handler()));
     }
     String offered = desk.offered(position);
-    if (desk.action(position, created) == null || Objects.equals(prediction.input(), offered)) {
+    if (desk.action(position, created) == null) {
+      return;
+    }
+    predicted.put(position, prediction);
+    if (Objects.equals(prediction.input(), offered)) {
       return;
     }
     desk.parts().clock().advance(position.clock());
-    Guess earlier = open.get(position);
-    set(
-        position,
-        new Guess(
-            prediction.input(),
-            earlier != null ? earlier.real : new Visit.Offer(offered, created)));
+    set(position, open.getOrDefault(position, new Visit.Offer(offered, created)));
     queue(position, new Visit.Offer(prediction.input(), created));
   }
 
   /** Queues what a parent offers a call, unless a guess stands in for it. */
   void amend(Position position, Visit.Offer offer) {
-    Guess guess = open.get(position);
-    if (guess == null) {
+    Signal.Prediction prediction = predicted.get(position);
+    if (prediction == null) {
       queue(position, offer);
-    } else if (Objects.equals(guess.input, offer.input())) {
+    } else if (!Objects.equals(prediction.input(), offer.input())) {
+      set(position, offer);
+    } else if (open.containsKey(position)) {
       set(position, null);
       desk.signs().confirmed();
-    } else {
-      // It may be an earlier draft's, with the predicted one still to come.
-      set(position, new Guess(guess.input, offer));
     }
   }
 
-  /** Whether a guess is still open although every amendment before a position has arrived. */
-  boolean isRefuted(Position safe) {
+  /** Every amendment before a position has arrived. Returns whether that refutes a guess. */
+  boolean refutedBy(Position safe) {
+    predicted.headMap(safe).clear();
     return !open.isEmpty() && !safe.isBefore(open.firstKey());
   }
 
   void withdrawAll() {
+    predicted.clear();
     while (!open.isEmpty()) {
       var first = open.firstEntry();
       set(first.getKey(), null);
-      queue(first.getKey(), first.getValue().real);
+      queue(first.getKey(), first.getValue());
     }
   }
 
@@ -117,9 +118,9 @@ final class Guesses {
     desk.queue().add(position, new Visit(List.of(), offer));
   }
 
-  private void set(Position position, @Nullable Guess guess) {
-    stored.put(position, guess == null ? null : guess.real);
-    open.compute(position, (_, _) -> guess);
+  private void set(Position position, Visit.@Nullable Offer real) {
+    stored.put(position, real);
+    open.compute(position, (_, _) -> real);
     count.set((long) open.size());
   }
 

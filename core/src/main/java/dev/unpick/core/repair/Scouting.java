@@ -85,7 +85,7 @@ final class Scouting {
     if (own != null) {
       own.safeUpTo(position);
     }
-    if (guesses.isRefuted(position)) {
+    if (guesses.refutedBy(position)) {
       signs.refuted();
       guesses.withdrawAll();
       predictedThrough = Position.START;

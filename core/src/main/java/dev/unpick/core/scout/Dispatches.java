@@ -40,9 +40,10 @@ final class Dispatches {
     return unsent.computeIfAbsent(partition, _ -> new ArrayList<>());
   }
 
-  void predict(int partition, Signal.Prediction prediction) {
+  /** Only news counts towards what the scout has achieved. */
+  void predict(int partition, Signal.Prediction prediction, boolean news) {
     involve(partition).add(prediction);
-    predictions++;
+    predictions += news ? 1 : 0;
   }
 
   void passed(Position position) {

@@ -229,11 +229,12 @@ public final class Scout {
     Position position = action.position();
     terrain.removeFirst();
     dispatches.passed(position);
-    if (!Objects.equals(input, step.offered())) {
+    if (action.origin() instanceof Origin.Called call && madeCalls.containsKey(call.parent())) {
       dispatches.predict(
           step.partition(),
           new Signal.Prediction(
-              position, input, position.isLive() ? null : action.with(Run.CANCELLED)));
+              position, input, position.isLive() ? null : action.with(Run.CANCELLED)),
+          !Objects.equals(input, step.offered()));
     }
     for (Write write : run.writes()) {
       Terrain.Row row = terrain.row(step.partition(), write.row(), position);
