@@ -46,10 +46,15 @@ their real amendments confirm each other. Every action is executed twice, and no
 |---|---|---|---|---|
 | `chain` | Hints and waves (20 cores) | `73a9410` | 8.8 | 37.7 |
 | `chain` | Scout, asking for one page at a time | `68bea5e` | 2.1 | 8.8 |
+| `chain` | Scout, asking ahead | `515632c`, with a sooner siege | 3.4 | 6.7 |
+| `chain` | The same, keeping predictions after they are confirmed | `440778f` | 2.1 | 4.9 |
 | `vanishing-chain` | Scout, asking ahead | `c5af8f7` | 0.2 | 2.9 |
 | `appearing-chain` | Hints and waves, at scale 0.03 | `06fb8f0` | 50 | not ended after 100 s |
 | `appearing-chain` | Scout, asking ahead | `c5af8f7` | 2.1 | 18.1 |
 | `appearing-chain` | The same, remembering gaps | `73d63fa` | 2.2 | 6.0 |
+
+The 3.4 looked like the old repeats. By reading, an amendment from an early, wrong draft could arrive for a call with no open guess, and spoil
+the row from there on. A partition now holds to a prediction until the frontier passes it. We did not trace that run, so this cause is inferred.
 
 The 18.1 was not the scout's fault. To publish a write we look for the row's next published write, and that search walked over every later
 draft. So any repair that newly sets one cell many times was quadratic, and only the scout got far enough ahead to show it. `history.Gaps`
