@@ -21,7 +21,7 @@ All on that seed, in simulated time.
 | A siege: no gaps, and every cell that the repair changed lately | not kept | The first repair ends. The second starts 13 s behind, because fences waited for the frontier to reach the revocation |
 | Begin a siege in old history too | not kept | Hangs when caught up. A waiting call with an amendment keeps its partition active, and the siege kept that call waiting |
 | The siege stops requests only | `63c71f5` | Repairs end, in 13 to 26 s each, but the seed queues eight and runs out of its 60 s |
-| Begin after 2 s, not 5, so that less history piles up; take 64 messages a slice | `b8b9d5a` | The seed passes |
+| Begin after 2 s, not 5, so that less history piles up; take 64 messages a slice | `b8b9d5a` | The seed passes. With other faults and orders [2 runs of 24](simulator.md#four-fresh-seeds-in-60000) still fail, against 6 at `63c71f5` |
 
 ## The choice
 

@@ -86,7 +86,7 @@ The pacing saw none of it, because it counted repeated drafts and these visits c
 | No pacing | The frontier never reaches the present |
 | No visit more than 100 ms of history past what is drafted everywhere | Passes |
 
-`repair.Pace` now bounds wasteful run-ahead, and the seed passed. **That was luck, and it is not fixed.** A change of timing elsewhere
+`repair.Pace` now bounds wasteful run-ahead, and the seed passed. **That was luck.** A change of timing elsewhere
 (`03a52d4`) made it fail again, so we ran its application under 24 other streams of faults and orders. The repair now covers
 0.6 to 0.7 s of history a second, over links of up to 15 ms, which is still slower than the traffic.
 
@@ -98,7 +98,18 @@ The pacing saw none of it, because it counted repeated drafts and these visits c
 | From the 15th fence, no gaps, over every cell that the repair has changed | 11: a fenced call with a kept amendment holds its partition active for ever |
 | The same, lifted once the frontier has caught up; or from the 40th fence | 7; 7. A repair then ends after some 3 s of refusals, but those behind it meet the burst |
 
-Refusing only defers the load of clients that never give up. Ending such repairs takes a faster replay, or shedding load for good.
+Refusing only defers the load of clients that never give up. The engine now has a [siege](ending-under-load.md) as its last resort.
+
+| With the siege | The seed itself | Of 24, not ended |
+|---|---|---|
+| `63c71f5`: after 5 s | fails | 6 |
+| `cc6f659`: after 2 s, and 64 messages a slice | passes | 2 |
+
+**Those two remain**: streams 11 and 13, which pass the limit of 400,000 handler steps. A stream is the seed with its `faults` and `operator`
+dice drawn from that number instead. We asked whether the limit was the wrong check, since a refused retry counts against it: at `63c71f5` the seed had
+448,620 refusals and 180,752 other steps. But with refusals left out it still failed, with four repairs open after the minute allowed, so the check is unchanged.
+
+Fresh seeds, with both easings taken back: 12,000 at `03a52d4`, 10,000 at `2c6814b` and 9,000 at `515632c`, with no failure.
 
 ## Two easings taken back
 
@@ -129,33 +140,38 @@ repairs ended (139,699 to 74,777; the worst seed, 28,806 to 9,026).
 
 ## Planted faults
 
-`lab/planted-faults/run`, from seed 1, with the first seed that failed. The unpatched engine passed seeds 1 to 3,000.
+`lab/planted-faults/run` at `515632c`, from seed 1, with the first seed that failed.
 
 | Fault | Seed | Caught by |
 |---|---|---|
-| `clock-restarts` | 1 | `NoSavedWriteIsLost` |
-| `counter-overwritten` | 9 | `StateEqualsSerialReplay` |
-| `delegate-not-blocked` | 2 | `StateEqualsSerialReplay` |
-| `early-receipt-trusted` | 8 | `StateEqualsSerialReplay` |
-| `fresh-notice-is-idle` | 3 | `LiveWritesContinue` |
-| `frontier-ignores-messages` | 2 | `IllegalStateException` |
-| `guess-holds-nothing` | 39 | `IllegalStateException` |
-| `idle-accepts-taint` | 195 | `StateEqualsSerialReplay` |
-| `keep-holds-for-ever` | 49 | `StateEqualsSerialReplay` |
-| `live-scan-unchecked` | 12 | `StateEqualsSerialReplay` |
+| `clock-restarts` | 2 | `NoSavedWriteIsLost` |
+| `counter-overwritten` | 3 | `StateEqualsSerialReplay` |
+| `delegate-not-blocked` | 1 | `RevokedAgentsAreBlocked` |
+| `doubt-never-backs-off` | 6 | `EverythingEnds` |
+| `early-receipt-trusted` | 2 | `StateEqualsSerialReplay` |
+| `fresh-notice-is-idle` | 515 | `LiveWritesContinue` |
+| `frontier-ignores-messages` | 1 | `IllegalStateException` |
+| `gap-outlives-write` | 462 | `StateEqualsSerialReplay` |
+| `guess-holds-nothing` | 101 | `IllegalStateException` |
+| `idle-accepts-taint` | 129 | `StateEqualsSerialReplay` |
+| `keep-holds-for-ever` | 21 | `StateEqualsSerialReplay` |
+| `live-scan-unchecked` | 50 | `StateEqualsSerialReplay` |
 | `lost-guess-stands` | 101 | `StateEqualsSerialReplay` |
-| `message-leaves-clock` | 24 | `CausesSortFirst` |
-| `new-call-ignores-packets` | 141 | `StateEqualsSerialReplay` |
-| `new-call-jumps-queue` | 65 | `StateEqualsSerialReplay` |
-| `old-look-up-trusted` | 546 | `StateEqualsSerialReplay` |
-| `old-receipt-trusted` | 7 | `StateEqualsSerialReplay` |
+| `message-leaves-clock` | 1 | `CausesSortFirst` |
+| `new-call-ignores-packets` | 66 | `StateEqualsSerialReplay` |
+| `new-call-jumps-queue` | 53 | `StateEqualsSerialReplay` |
+| `newcomer-forgotten` | 127 | `StateEqualsSerialReplay` |
+| `newcomer-serves-at-once` | 49 | `RevokedAgentsAreBlocked` |
+| `old-look-up-trusted` | 57 | `StateEqualsSerialReplay` |
+| `old-receipt-trusted` | 16 | `StateEqualsSerialReplay` |
 | `packet-taken-twice` | 1 | `StateEqualsSerialReplay` |
-| `read-without-quorum` | 16 | `NoSavedWriteIsLost` |
-| `resend-on-a-guess` | 6 | `EffectsHappenOnce` |
+| `prediction-lowers-mark` | 1888 | `IllegalStateException` |
+| `read-without-quorum` | 6 | `NoSavedWriteIsLost` |
+| `resend-on-a-guess` | 168 | `EffectsHappenOnce` |
 | `retry-runs-again` | 1 | `NoSavedWriteIsLost` |
-| `suspect-receipt-trusted` | 6 | `StateEqualsSerialReplay` |
-| `unpublished-draft-is-idle` | 2 | `StateEqualsSerialReplay` |
-| `waiting-amendment-is-idle` | 10 | `StateEqualsSerialReplay` |
+| `suspect-receipt-trusted` | 7 | `StateEqualsSerialReplay` |
+| `unpublished-draft-is-idle` | 1 | `StateEqualsSerialReplay` |
+| `waiting-amendment-is-idle` | 2 | `StateEqualsSerialReplay` |
 
 The first attempt missed four of these in 2,500 seeds:
 
