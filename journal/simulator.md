@@ -109,7 +109,7 @@ Refusing only defers the load of clients that never give up. The engine now has 
 dice drawn from that number instead. We asked whether the limit was the wrong check, since a refused retry counts against it: at `63c71f5` the seed had
 448,620 refusals and 180,752 other steps. But with refusals left out it still failed, with four repairs open after the minute allowed, so the check is unchanged.
 
-Fresh seeds, with both easings taken back: 12,000 at `03a52d4`, 10,000 at `2c6814b` and 9,000 at `515632c`, with no failure.
+Fresh seeds, with both easings taken back: 12,000 at `03a52d4`, 10,000 at `2c6814b`, 9,000 at `515632c` and 3,000 at `cc6f659`, with no failure.
 
 ## Two easings taken back
 
