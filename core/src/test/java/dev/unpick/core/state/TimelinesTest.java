@@ -69,7 +69,7 @@ class TimelinesTest {
     storeWideBranch(store);
 
     asNewLeader(store, lists -> lists.put(7L, Position.live(15, 1), 1, true));
-    asNewLeader(store, lists -> lists.remove(7L, Position.live(10 * WIDE, 1)));
+    asNewLeader(store, lists -> lists.remove(7L, Position.live(330, 1)));
 
     asNewLeader(
         store,
@@ -80,7 +80,7 @@ class TimelinesTest {
               item = lists.next(7L, item.position(), 1)) {
             clocks.add(item.position().clock());
           }
-          assertThat(clocks).hasSize(WIDE).isSorted().contains(15L).endsWith(10L * (WIDE - 1));
+          assertThat(clocks).hasSize(WIDE).isSorted().contains(15L).doesNotContain(330L);
         });
   }
 
