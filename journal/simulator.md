@@ -105,9 +105,14 @@ Refusing only defers the load of clients that never give up. The engine now has 
 | `63c71f5`: after 5 s | fails | 6 |
 | `cc6f659`: after 2 s, and 64 messages a slice | passes | 2 |
 
-**Those two remain**: streams 11 and 13, which pass the limit of 400,000 handler steps. A stream is the seed with its `faults` and `operator`
+Those two were streams 11 and 13, which passed the limit of 400,000 handler steps. A stream is the seed with its `faults` and `operator`
 dice drawn from that number instead. We asked whether the limit was the wrong check, since a refused retry counts against it: at `63c71f5` the seed had
-448,620 refusals and 180,752 other steps. But with refusals left out it still failed, with four repairs open after the minute allowed, so the check is unchanged.
+448,620 refusals and 180,752 other steps. But with refusals left out it still failed, with four repairs open after the minute allowed, so the check stayed.
+
+A later change of timing made the seed itself pass that limit, 29 s in, while its repairs were each ending. The limit is meant to catch the engine
+looping, and it was counting clients that retry every 20 ms through a siege. Each refusal of a handler's request now takes two steps off the count, which
+is what one try costs. The minute allowed is unchanged. The seed then passes, and **3 of the 24 streams still fail** (11, 13 and 21): their queued repairs
+need more than the minute. No answer is wrong in them, and that application is simply replayed more slowly than it is written.
 
 Fresh seeds, with both easings taken back: 12,000 at `03a52d4`, 10,000 at `2c6814b`, 9,000 at `515632c` and 3,000 at `cc6f659`, with no failure.
 

@@ -5,7 +5,10 @@ import dev.unpick.core.link.Envelope;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
@@ -14,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /** One seed: traffic, orders and faults for a while, then healing, and then it must all end. */
 final class Simulation {
@@ -30,6 +32,13 @@ final class Simulation {
 
   /** A usual run enters handlers a thousand times. */
   private static final int MAX_HANDLER_STEPS = 400_000;
+
+  /**
+   * Decoding an input and running its handler once. Clients retry without backing off, so this much
+   * of each refusal is their work and not the engine's. How long they may be refused has its own
+   * limit.
+   */
+  private static final int STEPS_PER_REFUSAL = 2;
 
   /** What a run did, to show that it tested something. */
   record Coverage(long actions, long changedActions, long decisions, long repairs, long faults) {
@@ -90,9 +99,9 @@ final class Simulation {
             effects,
             new StatusesOnlyMoveForward(cluster, repairs),
             new ReportsAreExact(cluster, replicas, repairs));
-    Consumer<Checker.Exchange> observer =
-        exchange -> checkers.forEach(checker -> checker.answered(exchange));
-    clients = new Clients(new Dice(seed, "clients"), features, application, cluster, observer);
+
+    clients =
+        new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
     operator = new Operator(new Dice(seed, "operator"), features, cluster, repairs, clients);
     cluster.setConditions(weather);
     cluster.setReceiver(receivers);
@@ -113,6 +122,15 @@ final class Simulation {
         tiny ? dice.oneOf(1, 2, 8) : usual.cacheEntries(),
         dice.oneOf(1, 2, 8, usual.sliceSteps()),
         () -> handlerSteps++);
+  }
+
+  private void answered(Checker.Exchange exchange) {
+    checkers.forEach(checker -> checker.answered(exchange));
+    if (exchange.command() instanceof Command.Invoke
+        && exchange.reply() instanceof Reply.Refused refusal
+        && refusal.problem() == Problem.UNDER_REPAIR) {
+      handlerSteps -= STEPS_PER_REFUSAL;
+    }
   }
 
   private void sent(int from, int to, byte[] message) {
