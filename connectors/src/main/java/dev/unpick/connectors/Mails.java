@@ -1,5 +1,7 @@
 package dev.unpick.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.sdk.Mail;
@@ -10,6 +12,7 @@ import jakarta.mail.internet.AddressException;
 import jakarta.mail.internet.InternetAddress;
 import jakarta.mail.internet.MimeMessage;
 import jakarta.mail.internet.MimeUtility;
+import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -18,6 +21,12 @@ import java.util.stream.Collectors;
 final class Mails {
   private static final Pattern PRINTABLE = Pattern.compile("[ -~]+");
   private static final Pattern BREAKS = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]+");
+
+  /** What a reader would decode, or what cannot be folded into SMTP's lines of 998 characters. */
+  private static final Pattern UNFIT = Pattern.compile("=\\?|[^ ]{900}| {900}");
+
+  /** At four bytes each, these fit the 75 characters of an encoded word. */
+  private static final Pattern WORD = Pattern.compile("(?s).{1,11}");
 
   private Mails() {}
 
@@ -48,7 +57,7 @@ final class Mails {
         };
     message.setFrom(from);
     message.setRecipient(Message.RecipientType.TO, to);
-    message.setSubject(BREAKS.matcher(mail.subject()).replaceAll(" "), "UTF-8");
+    setSubject(message, BREAKS.matcher(mail.subject()).replaceAll(" "));
     message.setText(mail.body(), "UTF-8");
     message.setHeader("Unpick-Kind", attempt.kind());
     if (!attempt.amends().isEmpty()) {
@@ -60,5 +69,20 @@ final class Mails {
     }
     message.saveChanges();
     return message;
+  }
+
+  /** The library encodes only text that is not ASCII. */
+  private static void setSubject(MimeMessage message, String subject) throws MessagingException {
+    if (!UNFIT.matcher(subject).find()) {
+      message.setSubject(subject, "UTF-8");
+      return;
+    }
+    message.setHeader(
+        "Subject",
+        WORD.matcher(subject)
+            .results()
+            .map(word -> Base64.getEncoder().encodeToString(word.group().getBytes(UTF_8)))
+            .map(encoded -> "=?UTF-8?B?" + encoded + "?=")
+            .collect(Collectors.joining("\r\n ")));
   }
 }

@@ -15,6 +15,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -52,6 +53,22 @@ class SmtpConnectorTest {
     assertThat(received.getContent().toString().strip()).isEqualTo(mail.body());
     assertThat(received.getMessageID()).isEqualTo("<k1@example.com>");
     assertThat(received.getHeader("References")).containsExactly("<k0@example.com>");
+  }
+
+  @Test
+  void aSubjectIsNeverTakenForAnEncodedOne_norSentAsOneOverlongLine() throws Exception {
+    List<String> subjects = List.of("Re: =?UTF-8?B?UGFpZA==?= again", "x".repeat(1500));
+    try (Sender sender = to(SERVER.getSmtp().getPort())) {
+      for (String subject : subjects) {
+        sender.attempt(Attempt.Verb.SEND, "ann@example.com", new Mail(subject, "Hello"));
+      }
+    }
+
+    for (int index = 0; index < subjects.size(); index++) {
+      MimeMessage received = SERVER.getReceivedMessages()[index];
+      assertThat(received.getSubject()).isEqualTo(subjects.get(index));
+      assertThat(received.getHeader("Subject")[0].lines()).allMatch(line -> line.length() < 990);
+    }
   }
 
   @ParameterizedTest
