@@ -42,7 +42,9 @@ A handler that waits spends no steps, and held its partition for ever.
 | Set an alarm around each call that can wait | Chosen. Ordinary handlers make no such call, and pay nothing. |
 
 Such a call is found when its class is loaded: it declares `InterruptedException`, or has a twin that does. The second that
-a handler may wait is the one limit that depends on timing, but so does whatever it waits for.
+a handler may wait is the one limit that depends on timing, but so does whatever it waits for. The alarm first measured
+elapsed time, so a pause of the process could fail a handler that was only taking a logger's free lock, and a call would
+have been recorded as failed. It now counts the looks, 20 ms apart, at which the thread is waiting.
 
 That leaves `synchronized` deadlocks, files, reflection and long computation inside one JDK method. If a replica's thread
 is seen in a service's code three times without finishing a turn, the replica hands over from another thread. Ending the process

@@ -109,21 +109,34 @@ public final class Waits {
     }
   }
 
+  /**
+   * It counts the looks at which the thread was waiting, and not time. Otherwise a pause of the
+   * process would fail a handler that was only taking a free lock.
+   */
   private static final class Alarm {
+    private static final long LOOK_NANOS = 20_000_000;
+
+    private final long allowedNanos = Fuel.waitingNanosLeft();
     private final Thread thread = Thread.currentThread();
     private final long startNanos = System.nanoTime();
     private @Nullable ScheduledFuture<?> timer;
+    private long waitedNanos;
     private boolean rang;
     private boolean cleared;
 
     static Alarm set() {
       var alarm = new Alarm();
-      alarm.timer = ALARMS.schedule(alarm::ring, Fuel.waitingNanosLeft(), TimeUnit.NANOSECONDS);
+      alarm.timer =
+          ALARMS.scheduleWithFixedDelay(alarm::look, LOOK_NANOS, LOOK_NANOS, TimeUnit.NANOSECONDS);
       return alarm;
     }
 
-    private synchronized void ring() {
-      if (!cleared) {
+    private synchronized void look() {
+      if (cleared || thread.getState() == Thread.State.RUNNABLE) {
+        return;
+      }
+      waitedNanos += LOOK_NANOS;
+      if (waitedNanos >= allowedNanos) {
         rang = true;
         thread.interrupt();
       }
@@ -137,7 +150,7 @@ public final class Waits {
       if (rang) {
         var _ = Thread.interrupted();
       }
-      Fuel.spendWaiting(System.nanoTime() - startNanos);
+      Fuel.spendWaiting(Math.min(System.nanoTime() - startNanos, waitedNanos + LOOK_NANOS));
     }
   }
 }
