@@ -98,6 +98,7 @@ final class FaultRun implements AutoCloseable {
         terminal.warn("The cluster never came to rest, so its stores were not checked.");
       }
     }
+    NodeLogs.judge(bed.folder().resolve("logs"), logbook);
     logbook.report(figures);
     return figures;
   }

@@ -22,6 +22,8 @@ enum Violation {
   HANGS,
   /** A node's process that ended by itself. */
   UNEXPECTED_EXITS,
+  /** A bug that a node logged and survived. */
+  INTERNAL_ERRORS,
   DIVERGED_REPLICAS;
 
   String field() {
