@@ -61,4 +61,4 @@ discounts and so corrects some invoices again. The mail log of the one that we t
 when it was sent, but the check compared every correction with the final state alone. After a decision it now also knows what stood after each earlier repair, as
 the fault runs do. Those earlier states come from the engine's revisions, and the final one from the oracle.
 A review found what that lets through, in runs with a decision and in fault runs: a wrong correction that a later one puts right, corrections
-that go back to an earlier state, and a false withdrawal that is followed by a resend.
+that go back to an earlier state, and a false withdrawal that is followed by a resend. [All three are now caught](fault-checks.md#what-a-receiver-was-told-on-the-way).

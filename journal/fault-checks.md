@@ -11,7 +11,7 @@ Fields are those of `lab faults`. "Oracle" is the serial replay of the stores at
 |---|---|---|
 | An acknowledged write is in the record, and is never lost while a majority survives | promise 1 | `lost_writes`: every acknowledgement is found as the action that the client was told. `diverged_replicas` |
 | The same for revocations, approvals and decisions | promise 1 | `lost_orders` |
-| A retry gets its first answer, and a refusal means that nothing was saved | concepts | `duplicate_effects`, `wrong_refusals` |
+| A retry gets its first answer, and a refusal means that nothing was saved | concepts | `changed_answers`: saved writes are repeated some 25 s later. `duplicate_effects`, `wrong_refusals` |
 | Calls run exactly once and in order | concepts | `broken_calls` (oracle) |
 | Reads are linearizable | architecture | `nonlinearizable_reads` |
 | Nothing outside the closure changes | promise 2 | `changed_outside_closure` (oracle) |
@@ -21,13 +21,23 @@ Fields are those of `lab faults`. "Oracle" is the serial replay of the stores at
 | A status only moves forward, and nothing leaves a listing | promise 4 | `status_regressions`, from listings polled throughout |
 | Only what cannot be replayed waits for a person; only a mail's outcome can stay unknown | decisions, outside effects | `needless_decisions`, `missing_decisions` |
 | Live writes continue, through repairs and the loss of a minority | promise 5 | `stalled_writes`, `wrong_refusals` |
-| A revoked principal is refused once the block is confirmed | repair | `writes_while_blocked` |
+| A revoked principal is refused once the block is confirmed | repair | `writes_while_blocked`, from the traffic and from a revoked agent that tries every node |
 | A repair resumes after any crash. Wiped, old, damaged and full disks heal with no operator | runbook | `hangs`, `unexpected_exits` |
+| No receiver is told anything that was not right at the time, or is taken back to an earlier state | outside effects | `wrong_outside_effects`, and `wrong_records` from replays of [earlier repairs](#what-a-receiver-was-told-on-the-way) |
+| Decisions can replace an input, and be taken back | decisions | The operator does both; `lost_orders` and the oracle |
+| Five replicas survive the loss of two | cluster file | All of these, with `--replicas 5` |
+| A replica can be moved or replaced, and a group resized, while writes and repairs go on | runbook | All of these, under `move`, `replace` and `resize`. Every replica must name the new members |
+| A service can be added, and nodes restarted in turn | cluster file, runbook | All of these, under `add-service` and `rolling-restart` |
+| A halted group resumes without a replica that is gone, and loses nothing | runbook | `hangs` and `lost_writes`, under `gone-for-good` |
+| Large snapshots are fetched under load, also if the fetch is cut short | runbook | All of these, with `--history 30000000` |
+| Leadership returns to a group's first node | runbook | `hangs` |
+| Live writes need no coordinator, and one service's outage stalls no other | concepts | `stalled_writes` is judged for each partition, also while others are down |
+| Overload ends no node | runbook | `unexpected_exits`, `internal_errors` |
 | A node does not follow a jump of the clock | runbook | `wrong_refusals` and the oracle, under `clock-jump` |
 
-Not held by this check: five replicas, moving a replica and `replica resume` (the node's tests have those), snapshots of
-gigabytes, expiry of history, delegated grants, `replace` decisions, and providers that lose replies (the simulator has the
-last three).
+Not held by this check: expiry of history, delegated grants, a replacement that changes the input, and providers that lose
+replies (the simulator has those four); deep chains and hot rows (the benchmarks have those, with `--kill-every`); what
+`status` and `repair watch` say about a hold-up; and moves or new services on separate machines.
 
 ## Choices
 
@@ -41,8 +51,29 @@ last three).
 - **An old disk needs a trap.** Restored beside a healthy leader, it is simply refilled. So one follower is cut off first,
   and the restored replica wakes with only that follower to vote for.
 - **A damaged replica is wiped when its fault ends.** Damage that nothing has read would otherwise add up to a majority.
-- **Corrections sent on the way** are explained from the engine's own revisions, since a running cluster cannot be
-  replayed. What the providers hold at the end is held against the oracle alone.
+- **A move is undone before its fault ends.** The replica goes to a new node and back. That tests each move twice, and the
+  rest of the harness keeps one fixed layout.
+- **The nodes' logs are read too.** A node replaces a machine that throws, so bug 5 passed every check from outside.
+
+## What a receiver was told on the way
+
+The first check took what stood between repairs from the engine's revisions, in any order, and asked nothing of a send or
+a void but that the end was right. So it passed a wrong correction that a later one put right, one that went back, and a
+needless void with its resend.
+
+| Option | Why, or why not |
+|---|---|
+| Stop after each repair and replay, as the simulator does | Repairs overlap and traffic never rests, which is the point of a fault run |
+| Run each old revision's handler again on its recorded reads | Says nothing about whether those reads were right |
+| Afterwards, one replay for each repair | Right, but a run has up to 200 repairs |
+| **The same, only for repairs whose overtaken revisions explain some step** | 1 to 39 replays in the runs below |
+
+Only the last was built. Such a replay uses the rulings up to that repair, and judges only its revisions. Later actions are
+replayed too, into a world that never was. That is harmless, since nothing that the repair revised depends on them. Each
+effect then has a list of states, and its receiver's log must walk forwards through it.
+
+It does not see an action that an earlier repair should have revised and a later one did, if no receiver was told anything
+wrong. Nor does it compare times, so a correction that is sent before its repair would pass.
 
 ## Planted faults
 
@@ -53,6 +84,15 @@ last three).
 | An entry is acknowledged before it is synced | 418 `lost_writes`, 3 `nonlinearizable_reads`, 2 `lost_orders`. Missed once, before the cuts were made alike |
 | A replica votes from an old disk | 4,403 `lost_writes`, 63 `wrong_cells`, 10 `nonlinearizable_reads`, 4 `diverged_replicas`, and more |
 | A compensation is resent under a new key | 39 `wrong_outside_effects`, 39 `unreconciled_accounts` |
+| A posting that is right is reversed and posted again | 518 `wrong_outside_effects` |
+| A mail is withdrawn and sent afresh, not corrected | 513 `wrong_outside_effects`, 280 `duplicate_effects` |
+| Of five replicas, three count as everyone | 729 `lost_writes`, 2 `changed_answers`, 1 `nonlinearizable_reads`, and more |
+| A move leaves the old replica in its group | 12 `hangs` |
+
+The last four ran for less time, at 100 to 300 writes a second. An earlier plant for moves, which told no follower of the
+change, gave only one stall on a starved machine, which proves nothing. A wrong revision that a later repair replaces, and a
+correction that goes back, are planted in `OracleTest` and `EffectCheckTest`. Bugs 4 and 5 show that the checks of a new
+service's block and of the logs can fail.
 
 ## Bugs in the product
 
@@ -65,13 +105,13 @@ last three).
 3. **A gap in the log hung the start.** With a middle segment gone, JRaft threw on another thread while it loaded the
    snapshot, and the replica stayed `starting`. The gap now counts as damage, and the replica is rebuilt.
 
-Seen, and not mended:
-
-- **Small repairs can starve a large plan.** Each one that publishes restarts every draft. With one every second or two, a
-  plan of some 17,000 actions was still drafting after four minutes, and was ready once they stopped.
-- **Four of 60,000 fresh simulator seeds fail** on the last engine; see [below](#the-simulator). None is mended.
-- **`status` calls a slow node down.** On a fleet with no idle processor it said that 1 of 153 nodes was up, while the
-  cluster acknowledged some 10,000 writes a second.
+4. **A new service took writes from agents that were already revoked**, and no repair undid them: 165 in one run. Its
+   partition served before the coordinator had told it anything, and a coordinator that had not yet restarted could not.
+   Five runs with a new service missed it, since the client library learns of one late, and a look-up waited for other
+   nodes. A plain insert, sent to the new nodes themselves, met it at once. A partition now waits until it is directed.
+5. **A leader that had just been deposed tried to have its successor confirm a read.** JRaft forwards that request. Our
+   transport had no number for it and threw, so the machine was replaced. The answer's term is checked, so no read was
+   stale. It stood in one node's log, in a run that was right.
 
 ## Bugs in the checks
 
@@ -79,8 +119,78 @@ Seen, and not mended:
   mails. After revoke, reinstate, revoke, the middle one may be merged with other mails. It now compares by mail.
 - The final check waited for discarded plans to settle.
 - The operator's own small repairs starved the large ones, so runs before `7ab8642` may have had only one or two of those.
+  The operator was then held back, until the coordinator learnt to give an overtaken plan its turn.
+- Replays of earlier repairs read one store from several threads, which left three runs unchecked.
+- A posting whose reference alone had changed was rightly reversed, and the check called that needless. The simulator found it.
 
-## All runs
+## Checks of changed checks
+
+When the simulator stopped counting look-ups as activity, a fault was planted to compare the two: an effect in doubt that
+never backs off. The old check failed 13 of 300 seeds, and the new one none. It got a check of the back-off itself.
+
+## Runs since 0.1.0
+
+Every seed was fresh. Runs at up to 1,000 writes a second on the 32-core machine had what processor time others left.
+
+### On one machine
+
+The rate is what was acknowledged, on average, while faults came.
+
+| Commit | Shape | Cores | Minutes | Writes/s | Seed | Faults | Result |
+|---|---|---|---|---|---|---|---|
+| `ace7a37` | **fleet**, the full night | 32 | 2 | 26,122 | 6346811177226 | 134 | right |
+| before `930c1fc` | compact, new service | 32 | 1.2 | 503 | 26767311250822 | 3 | right |
+| before `930c1fc` | tidewell, moves, new service | 32 | 1.2 | 518 | 160438026683785 | 13 | right |
+| `930c1fc` | compact, moves | 32 | 2 | | 76913477147362 | 6 | Unchecked: the check's threads |
+| `930c1fc` | compact, five replicas | 32 | 2 | | 158107121209190 | 31 | Unchecked: the same |
+| `a9d11b8` | tidewell, new service | 32 | 0.6 | | 70041686511967 | | Unchecked: the same |
+| `b3a9c5e` | tidewell, resumes, new service | 32 | 1 | 529 | 244518974925093 | 17 | right |
+| `04e8093` | tidewell, new service | 32 | 0.7 | 502 | 212621379778986 | 7 | right |
+| `ee73e97` | tidewell, new service | 32 | 0.5 | 303 | 207292001531153 | 7 | WRONG: bug 4 |
+| `ee73e97` | compact, five replicas | 32 | 3 | 426 | 53722790043440 | 35 | right |
+| `f0fd5c1` | **fleet**, the full night | 32 | 2 | 25,305 | 13785008300027 | 116 | right |
+| before `24db409` | tidewell, kills and partitions | 32 | 3 | 1,024 | 252446419643907 | 70 | right |
+| `24db409` | tidewell, new service | 32 | 0.5 | 309 | 80768112125487 | 7 | right |
+| `2c6814b` | compact, five replicas | 4 | 2 | 1,066 | 230427236940955 | 27 | right |
+| `2c6814b` | compact | 4 | 2 | 1,078 | 240606783816535 | 33 | right |
+| `2c6814b` | compact, moves and refills | 4 | 2 | 1,004 | 52917204691410 | 6 | right |
+| `2c6814b` | tidewell | 4 | 2 | 1,046 | 18249234092656 | 77 | right |
+| `2c6814b` | compact, 30 million actions: 2.7 GB a node, 0.9 GB in the largest store | 8 | 5 | 1,008 | 223521823590671 | 11 moves and refills | right |
+| `d34153f` | compact | 4 | 4 | 1,093 | 3893544417661 | 44 | right |
+| `d34153f` | compact | 4 | 4 | 1,001 | 221432790508743 | 55 | right |
+| `d34153f` | compact, kills and power cuts | 4 | 4 | 1,002 | 235397434834248 | 26 | right |
+| `d34153f` | compact, disks | 4 | 4 | 1,004 | 137046105730094 | 14 | right |
+| `d34153f` | tidewell | 8 | 4 | 3,166 | 10284976197730 | 113 | right |
+| `d34153f` | tidewell, five replicas | 8 | 4 | 2,104 | 73018728133796 | 106 | right |
+| `d34153f` | tidewell, kills and pauses | 8 | 4 | 2,996 | 189073566850384 | 135 | right |
+| `d34153f` | tidewell, moves | 8 | 4 | 1,979 | 156738181587778 | 54 | right |
+| `d34153f` | tidewell, five replicas, TLS | 8 | 4 | 1,997 | 280117261140564 | 100 | right |
+
+The fleet holds its rate on average only. It leaves the machine no idle time, and p99 under faults was 7 to 16 s.
+
+### On separate machines
+
+With TLS, and one more machine for the clients. Partitions were real, and a power loss dropped unsynced writes.
+
+| Commit | Shape | Writes/s | Seed | Faults | Result |
+|---|---|---|---|---|---|
+| `2c6814b` | **fleet** on 7 × 8 cores | 25,195 | 7790621509963 | 93 or more: 88 kills and pauses, 2 partitions, a power loss of one machine and of all within 5 s, a machine destroyed and replaced | right |
+| `2c6814b` | compact on 3 × 4 cores | 3,000 asked | 98925411713710 | 5: 4 power losses (3 of all at once), a partition | Unchecked: the checker was given more heap than its machine had memory |
+| `e743e95` | **fleet** on 7 × 8 cores | 25,253 | 244852269720618 | 161: 154 kills and pauses, 2 partitions, power losses of one and of three machines, a paused machine, loss, a slow disk | right, but bug 5 is in its logs. One write waited 75 s, since `unpick up` kept ending all that it had started when one of them was killed |
+| `e743e95` | compact on 3 × 4 cores | 2,994 | 32480513437468 | 16: 12 kills and pauses, 4 power losses of all at once | right |
+
+### Benchmarks under kills
+
+On 8 cores, with `--rate 2000` and one whole service always restarting.
+
+| Commit | Scenario | `--kill-every` | Seed | Result |
+|---|---|---|---|---|
+| `d34153f` | `chain` | 2 | 255551058473853 | right, in 69 s |
+| `d34153f` | `appearing-chain` | 2 | 124144300593355 | right, in 103 s |
+| `d34153f` | `half`, at 0.3 | 2 | 150813457706097 | right, in 92 s |
+| `d34153f` | `hot-row` | 1 | 110382625396676 | FAILED: not ended after 240 s, about 100 actions behind the row's writers. Stores not checked |
+
+## Runs before 0.1.0
 
 `73a9410` and `7ab8642` have the same engine, the last. On it, 16 runs on one machine each, with 1,443 faults, were all right.
 Most runs shared an 8-core machine with another and kept it fully busy, so their times say nothing of speed. Some commits
@@ -140,8 +250,6 @@ Machines of 8 cores, with TLS, and one more for the clients. Partitions were rea
 | `42f3158` | fleet on 4, the full night | 25,000 asked, about 13,000 taken | 164161093375093 | 33 kills and pauses, 2 partitions, a slow disk, a power loss, a paused machine | WRONG, stores not checked: 5 `hangs`. The script that caused the faults had stopped those five processes by mistake. The machines had no idle time, and a block took a minute |
 | `89447e9` | fleet on 4, 0.3 of the night | 6,000 | 1997160915541 | 55: 51 kills and pauses, 2 partitions, a slow disk, a power loss of three machines at once | right; 1,287,014 writes, 22 repairs |
 | `7ab8642` | compact on 3 | 3,000 | 56078510435942 | 11: a machine replaced by an empty one, 5 power losses (3 of all at once), 3 partitions, loss, a slow disk | right; 593,309 writes, 143 repairs |
-
-No run on the fleet at 25,000 writes a second has been right: no more machines could be had.
 
 ### The simulator
 
