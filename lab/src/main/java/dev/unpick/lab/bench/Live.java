@@ -152,8 +152,9 @@ final class Live extends Scenario {
             sent.refusals().values().stream().mapToLong(Long::longValue).sum(),
             cpu(bed).minus(cpuBefore).toNanos() / 1000 / (rate * STEP.toSeconds()));
     terminal.say(
-        "%s writes a second: p50 %s ms, p99 %s ms, %d refused"
-            .formatted(Words.number(rate), step.p50Ms(), step.p99Ms(), step.refused()));
+        "%s writes a second: p50 %s ms, p99 %s ms, %d refused, %d µs of CPU a write"
+            .formatted(
+                Words.number(rate), step.p50Ms(), step.p99Ms(), step.refused(), step.cpuUs()));
     return step;
   }
 

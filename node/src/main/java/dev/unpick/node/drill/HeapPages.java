@@ -28,7 +28,9 @@ final class HeapPages {
 
   private HeapPages() {}
 
-  /** Changes no byte. Does nothing on other systems, or unless the whole heap is mapped. */
+  /**
+   * Changes no byte. It takes the first mapping that is large enough to hold the old generation.
+   */
   static void populate(Runnable afterStep) {
     if (!Files.isReadable(MAPPINGS)) {
       return;
@@ -39,7 +41,7 @@ final class HeapPages {
         if (mapping.matches()) {
           long from = Long.parseUnsignedLong(mapping.group(1), 16);
           long to = Long.parseUnsignedLong(mapping.group(2), 16);
-          if (to - from >= Runtime.getRuntime().maxMemory()) {
+          if (to - from >= Runtime.getRuntime().maxMemory() / 2) {
             populate(from, to, afterStep);
             return;
           }
