@@ -16,7 +16,7 @@ final class Pacer {
   static final long LONE_GAP_NANOS = 1_000_000;
   static final long BUSY_GAP_NANOS = 4_000_000;
   static final long USUAL_GAP_NANOS = 10_000_000;
-  static final long MAX_YIELD_NANOS = 20_000_000;
+  static final long MAX_YIELD_NANOS = 40_000_000;
 
   /** From this many inputs on, they cost more than the entry that carries them. */
   private static final int WORTHWHILE_INPUTS = 32;
@@ -41,9 +41,9 @@ final class Pacer {
 
   /** Zero or less if an entry may go out now. One with repair in it never yields. */
   long nanosUntilDue(long nowNanos, boolean repairing) {
-    double commit = quickestCommitNanos + meanDelayNanos;
-    double shortest = Math.clamp(commit, BUSY_GAP_NANOS, USUAL_GAP_NANOS);
-    double yielded = repairing ? 0 : Math.min(2 * meanDelayNanos, MAX_YIELD_NANOS);
+    double commit = Math.min(quickestCommitNanos, USUAL_GAP_NANOS) + meanDelayNanos;
+    double shortest = Math.max(commit, BUSY_GAP_NANOS);
+    double yielded = Math.min((repairing ? 1 : 3) * meanDelayNanos, MAX_YIELD_NANOS);
     double longest = patienceNanos < USUAL_GAP_NANOS ? patienceNanos : USUAL_GAP_NANOS + yielded;
     double gathering = WORTHWHILE_INPUTS * meanGapNanos / meanInputs;
     return lastNanos + (long) Math.min(Math.max(gathering, shortest), longest) - nowNanos;
