@@ -39,7 +39,7 @@ final class Pacer {
     lastNanos = nowNanos - USUAL_GAP_NANOS;
   }
 
-  /** Zero or less if an entry may go out now. One with repair in it never yields. */
+  /** Zero or less if an entry may go out now. One with repair in it yields less. */
   long nanosUntilDue(long nowNanos, boolean repairing) {
     double commit = Math.min(quickestCommitNanos, USUAL_GAP_NANOS) + meanDelayNanos;
     double shortest = Math.max(commit, BUSY_GAP_NANOS);

@@ -18,17 +18,20 @@ class PacerTest {
   }
 
   @Test
-  void aBusyGroupFollowsItsCommitsAndNeverYields() {
+  void aBusyGroupFollowsItsCommitsUpToALimit() {
     assertThat(gapAfter(200, 2)).isEqualTo(Pacer.BUSY_GAP_NANOS);
     assertThat(gapAfter(200, 7)).isBetween(6 * MILLISECOND, 8 * MILLISECOND);
-    assertThat(gapAfter(200, 90)).isEqualTo(Pacer.USUAL_GAP_NANOS);
+    assertThat(gapAfter(200, 90))
+        .isBetween(Pacer.MAX_YIELD_NANOS, Pacer.USUAL_GAP_NANOS + Pacer.MAX_YIELD_NANOS);
   }
 
   @Test
   void aQuietGroupYieldsOnlyWhileCommitsAreSlowerThanTheyCanBe() {
     assertThat(gapAfter(5, 30)).as("a slow network").isEqualTo(Pacer.USUAL_GAP_NANOS);
-    assertThat(gapAfter(5, 90)).isEqualTo(Pacer.USUAL_GAP_NANOS + Pacer.MAX_YIELD_NANOS);
-    assertThat(pacer.nanosUntilDue(now, true)).as("repair").isEqualTo(Pacer.USUAL_GAP_NANOS);
+    assertThat(gapAfter(2, 45)).isEqualTo(Pacer.USUAL_GAP_NANOS + Pacer.MAX_YIELD_NANOS);
+    assertThat(pacer.nanosUntilDue(now, true))
+        .as("repair")
+        .isBetween(24 * MILLISECOND, 26 * MILLISECOND);
     assertThat(gapAfter(5, 30)).isLessThan(Pacer.USUAL_GAP_NANOS + MILLISECOND);
   }
 
