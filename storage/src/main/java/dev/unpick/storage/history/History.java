@@ -36,6 +36,10 @@ public final class History implements AutoCloseable {
   private final List<HistoryBuffer> buffers = new ArrayList<>(List.of(new HistoryBuffer()));
 
   private final ArrayDeque<CompletableFuture<?>> seals = new ArrayDeque<>();
+
+  /** The last one sealed. Its arrays are used again, or they would soon fill the old generation. */
+  private @Nullable HistoryBuffer spare;
+
   private long recordCount;
   private long lastClock;
   private long expireBefore;
@@ -73,7 +77,7 @@ public final class History implements AutoCloseable {
     while (!seals.isEmpty() && (seals.size() > MAX_FROZEN_BUFFERS || seals.element().isDone())) {
       Background.await(seals.element());
       var _ = seals.remove();
-      buffers.removeFirst();
+      spare = buffers.removeFirst();
     }
     archive.deleteRetired();
   }
@@ -181,7 +185,8 @@ public final class History implements AutoCloseable {
   private void freeze() {
     if (!buffers.getLast().isEmpty()) {
       seals.add(archive.seal(buffers.getLast(), expireBefore));
-      buffers.add(new HistoryBuffer());
+      buffers.add(spare == null ? new HistoryBuffer() : spare.emptied());
+      spare = null;
     }
   }
 }

@@ -12,8 +12,12 @@ final class HistoryBuffer {
   /** Small, because a repair wants about one record of each block that it decompresses. */
   static final int BLOCK_BYTES = 1024;
 
+  /** Most blocks fit in this, with the record that fills them. */
+  private static final int ROOM_BYTES = BLOCK_BYTES * 5 / 4;
+
   final PostingBuffer postings = new PostingBuffer();
   private final List<RecordBlock> blocks = new ArrayList<>();
+  private final List<byte[]> freeRooms = new ArrayList<>();
   private final Encoder openBlock = new Encoder();
   private long[] blockClocks = new long[16];
   private long lastClock = -1;
@@ -45,6 +49,19 @@ final class HistoryBuffer {
       endBlock();
     }
     return blocks;
+  }
+
+  /** Forgets everything and keeps the arrays. It must have been sealed. */
+  HistoryBuffer emptied() {
+    blocks.stream()
+        .map(RecordBlock::bytes)
+        .filter(room -> room.length == ROOM_BYTES)
+        .forEach(freeRooms::add);
+    blocks.clear();
+    postings.clear();
+    lastClock = -1;
+    blockBytes = 0;
+    return this;
   }
 
   byte @Nullable [] record(long clock) {
@@ -87,9 +104,13 @@ final class HistoryBuffer {
 
   private void endBlock() {
     int length = openBlock.size();
-    byte[] bytes = Arrays.copyOf(openBlock.array(), length);
+    byte[] bytes =
+        length > ROOM_BYTES || freeRooms.isEmpty()
+            ? new byte[Math.max(length, ROOM_BYTES)]
+            : freeRooms.removeLast();
+    System.arraycopy(openBlock.array(), 0, bytes, 0, length);
     blocks.add(new RecordBlock(blockClocks[blocks.size()], bytes, length));
-    blockBytes += length;
+    blockBytes += bytes.length;
     openBlock.clear();
   }
 }

@@ -15,6 +15,7 @@ final class PostingBuffer {
   private static final int MAX_CHAIN = 12;
   private static final int INITIAL_CAPACITY = 256;
   private static final int BYTES_PER_POSTING = 28;
+  private static final int BYTES_PER_TERM = 36;
 
   /** Two words a slot: the key, then the chain's length and last link, or a list's complement. */
   private long[] table = new long[2 * INITIAL_CAPACITY];
@@ -82,8 +83,17 @@ final class PostingBuffer {
     return Store.NONE;
   }
 
+  void clear() {
+    Arrays.fill(table, 0);
+    lists.clear();
+    terms = 0;
+    postings = 0;
+    links = 1;
+  }
+
+  /** By its contents, since the arrays keep their size when it is cleared. */
   long bytes() {
-    return (long) table.length * Long.BYTES + postings * BYTES_PER_POSTING;
+    return (long) terms * BYTES_PER_TERM + postings * BYTES_PER_POSTING;
   }
 
   /** Cursors over a buffer that no longer changes. */

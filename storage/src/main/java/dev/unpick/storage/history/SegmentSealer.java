@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
 import dev.unpick.storage.file.Background;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -85,7 +86,7 @@ final class SegmentSealer {
     long stride = Math.ceilDiv(bytes, MAX_SAMPLE_BYTES);
     return IntStream.range(0, bytes < MIN_SAMPLE_BYTES ? 0 : blocks.size())
         .filter(index -> index % stride == 0)
-        .mapToObj(index -> blocks.get(index).bytes())
+        .mapToObj(index -> Arrays.copyOf(blocks.get(index).bytes(), blocks.get(index).length()))
         .toList();
   }
 

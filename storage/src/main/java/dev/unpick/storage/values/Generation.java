@@ -1,5 +1,6 @@
 package dev.unpick.storage.values;
 
+import dev.unpick.storage.file.BytePages;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +16,27 @@ final class Generation {
   /** Null until it is frozen. */
   @Nullable CompletableFuture<?> flush;
 
+  private final BytePages.Pool pool;
+
+  Generation(BytePages.Pool pool) {
+    this.pool = pool;
+  }
+
   SpaceBuffer space(int space) {
-    return spaces.computeIfAbsent(space, _ -> new SpaceBuffer(false));
+    SpaceBuffer known = spaces.get(space);
+    return known != null ? known : start(space, false);
+  }
+
+  /** Replaces what it knows about a space. */
+  SpaceBuffer start(int space, boolean clearedWhole) {
+    var buffer = new SpaceBuffer(pool, clearedWhole);
+    spaces.put(space, buffer);
+    return buffer;
+  }
+
+  /** It must have been flushed, and must not be used again. */
+  void release() {
+    spaces.values().forEach(space -> space.table.release());
   }
 
   boolean isFlushed() {

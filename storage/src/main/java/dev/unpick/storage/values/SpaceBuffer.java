@@ -1,5 +1,6 @@
 package dev.unpick.storage.values;
 
+import dev.unpick.storage.file.BytePages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +27,7 @@ final class SpaceBuffer {
   @SuppressWarnings("ArrayRecordComponent")
   record Change(byte[] key, byte @Nullable [] value) {}
 
-  final ValueTable table = new ValueTable();
+  final ValueTable table;
 
   /** Whether the whole space was cleared before any of the entries was put. */
   final boolean clearedWhole;
@@ -38,7 +39,8 @@ final class SpaceBuffer {
   private int[] unsorted = new int[32];
   private int unsortedCount;
 
-  SpaceBuffer(boolean clearedWhole) {
+  SpaceBuffer(BytePages.Pool pool, boolean clearedWhole) {
+    this.table = new ValueTable(pool);
     this.clearedWhole = clearedWhole;
   }
 

@@ -25,9 +25,18 @@ final class ValueTable {
   private static final int ABSENT = -1;
   private static final long HASH_BITS = -1L << Integer.SIZE;
 
-  private final BytePages pages = new BytePages();
+  private final BytePages pages;
   private long[] slots = new long[64];
   private int size;
+
+  ValueTable(BytePages.Pool pool) {
+    pages = new BytePages(pool);
+  }
+
+  /** It must not be used again. */
+  void release() {
+    pages.release();
+  }
 
   /** The address of a key's entry, or {@link #MISSING}. */
   int find(byte[] key, long hash) {

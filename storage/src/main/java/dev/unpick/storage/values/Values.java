@@ -3,6 +3,7 @@ package dev.unpick.storage.values;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.file.Background;
+import dev.unpick.storage.file.BytePages;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,9 @@ public final class Values implements AutoCloseable {
   private final long bytesPerGeneration;
 
   /** Newest first. All but the first are frozen. */
-  private final List<Generation> generations = new ArrayList<>(List.of(new Generation()));
+  private final List<Generation> generations = new ArrayList<>();
+
+  private final BytePages.Pool pool;
 
   /** How much reads have added to the newest generation since its size was last looked at. */
   private long cachedBytes;
@@ -38,6 +41,8 @@ public final class Values implements AutoCloseable {
     rocks = new RocksValues(folder, budget, readOnly);
     flushing = background.lane("flush", 1);
     bytesPerGeneration = budget.cacheBytes() / GENERATIONS;
+    pool = new BytePages.Pool(bytesPerGeneration);
+    generations.add(new Generation(pool));
   }
 
   /** Waits if flushing has fallen behind. */
@@ -48,7 +53,7 @@ public final class Values implements AutoCloseable {
     }
     while (generations.size() > GENERATIONS) {
       Background.await(Objects.requireNonNull(generations.getLast().flush));
-      generations.removeLast();
+      generations.removeLast().release();
     }
   }
 
@@ -60,7 +65,7 @@ public final class Values implements AutoCloseable {
     for (Batch.Clear clear : clears) {
       byte[] below = clear.below();
       if (below == null) {
-        newest.spaces.put(clear.space(), new SpaceBuffer(true));
+        newest.start(clear.space(), true);
       } else {
         newest.space(clear.space()).clearBelow(below);
       }
@@ -125,7 +130,7 @@ public final class Values implements AutoCloseable {
     Generation frozen = generations.getFirst();
     if (!frozen.spaces.isEmpty()) {
       frozen.flush = flushing.start(() -> rocks.write(frozen));
-      generations.addFirst(new Generation());
+      generations.addFirst(new Generation(pool));
     }
   }
 }
