@@ -30,6 +30,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Metering handlers](metering-handlers.md) | Stopping a handler that never returns |
 | [Revoked operators](revoked-operators.md) | Checking revocation beside each question, and while every group is halted |
 | [JVM flags](jvm-and-layout.md) | Compilers, collectors and partition counts, measured on a first repair |
+| [A first repair](first-repair.md) | Less inlining, the drill, collectors side by side, and what survived their pauses |
 | [The start cache](start-cache.md) | Starting a JVM quickly, and building on first use |
 | [Scaling out](scaling-out.md) | The curve on separate machines, and what held it back |
 

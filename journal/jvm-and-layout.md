@@ -1,5 +1,7 @@
 # JVM flags and the layout of partitions
 
+The flags have since changed: see [a first repair](first-repair.md).
+
 ## The problem
 
 In one process the engine repaired an action in 65 to 110 µs, and inside a node in 200 to 400. Each
