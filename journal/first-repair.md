@@ -25,7 +25,7 @@ CPU milliseconds for a round of the drill (below) in one process, the six side b
 
 In a cluster, less inlining cut a leader's C2 time from 13.0 to 4.9 s before the repair and from 8.5 to 2.6 s in it, and its replica's
 thread was no slower. We had expected that never speculating would pay, by sparing live code its deoptimisation when a repair
-starts. It showed no gain. Nor did turning off the start cache's profiles show a loss.
+starts. It showed no gain.
 
 ## The drill
 
@@ -37,7 +37,7 @@ benchmark has no part in it. `night --history 0`, alternating, three runs each:
 | Without (`ab45c0b`) | 9.7 (9.6 to 10.8) | 133 to 185 ms | 270 to 330 ms |
 | With (`4cc2995`) | 6.9 (6.7 to 8.6) | 67 to 82 ms | 69 to 100 ms |
 
-It costs each leader some 10 to 15 s of CPU, once. A node that is asked to repair within seconds of taking the lead, or on a machine that has
+It costs each leader about 10 s of CPU, once. A node that is asked to repair within seconds of taking the lead, or on a machine that has
 been over 90% busy ever since, gets the first row. The service's own handlers, the connectors and followers' flushes stay cold: C2 still
 takes about 1.2 s in each leader during the night.
 
