@@ -1,6 +1,6 @@
 # A stranger's review
 
-This review was made without having written any of Unpick: first from the docs alone, and then in the code.
+Two reviews, each made without having written any of Unpick: first from the docs alone, and then in the code.
 
 ## An auction house
 
@@ -51,10 +51,55 @@ reports itself healthy now fails every test. So it is as strict. It no longer no
 that it leads, which by a reading of the code is what had happened: a group of one elects itself with no vote, before its disk
 is marked as proven. With no other disk to ask, that loses nothing. Larger groups cannot ask for votes until then.
 
-## Still weak
+## Weak after the auction house
 
-- A revoked operator's token can still read history, and move or resume replicas, until its key is retired. Resuming has to
-  work without the coordinator, so the fix is a list of revoked names on each node, checked where tokens are.
+- A revoked operator's token can still read history, and move or resume replicas, until its key is retired.
+  [Since fixed](revoked-operators.md).
 - `why` does not follow a compensation into the handler that received it.
 - An exception that holds a problem and a detail is written five times.
 - `repair.Desk` and `partition.Parts` hand everything to everyone, so a class's needs cannot be read from its constructor.
+
+## A build farm
+
+The second review used three services in seven partitions, on three nodes of 512 MB.
+
+- `pkgs.build` looks up its team's compiler flags, scans its dependents and calls each, 50 deep. It charges a counter of
+  credits, and publishes two packages of each chain to an HTTP registry, whose answer comes back as a URL.
+- `pkgs.link` looks up a package of another team, which was linked from a third, and so on. It gets a second version by a
+  rolling restart between the damage and the repair.
+- `quota.submit` calls `pool.enqueue` only if a floor holds, and `pool.dispatch` scans for the first job and deletes it.
+
+A janitor hit three teams in four. It deleted an edge in mid-chain and zeroed the credits, or changed the flags and granted
+credits, or deleted a queued job. So the repair has to make 24 calls in a row appear, flip guards both ways, shift whole queues,
+and void and repeat publications. The live load went on linking and metering the damaged packages, so all of it spread the damage.
+A Python model replayed the clients' own log, and was compared with every row and with what the registry held.
+
+The service compiled and ran from the docs at the first try. Each time below is a single run of the whole command, at 473f474
+for the large farm and a little earlier for the small one. The machine was shared, and the small farm ran at idle priority.
+
+| Step | 8 teams, 200 to 300 live writes/s | 1,000 teams, 3,500 to 4,000 | Against the model |
+|---|---|---|---|
+| Revoke, up to the printed plan | 2.7 s, 1,652 actions | 20.7 s, 178,801 | |
+| Apply | 1.5 s, 3,242 | 7.8 s, 255,177 | Equal |
+| Undo a group of decisions, and keep another | 1.6 s and 1.4 s | 1.6 s and 1.3 s | Equal |
+| Reinstate | 10.7 s, 7,709 | 24.0 s, 376,798 | Equal |
+
+On the small farm, a decision on the plan, approval over HTTP and replacements from Python also matched the model.
+During the large repair, one batch of live writes waited 4.8 s on `under-repair` refusals. An earlier large run at idle priority,
+under a load average of up to 214, lost leaders and took 71 s, 50 s and over 8 minutes for the plan, the repair and the
+reinstatement. It too ended equal to the model.
+
+| Found | Now |
+|---|---|
+| A handler's bad input was explained in the decoder's words: "Missing required creator property", "enabled using `CoercionConfig`". | It shares the cluster file's wording: "quantity is missing", "quantity must be a whole number". |
+| The docs did not give what `scan` returns, `Mail`'s members, or the shape of a correction. The first was guessed, and the others took the source. | They do. |
+| Python's `decisions()` gave an operator nothing, while one was open. It took the source to see why. | The docs say that it lists the caller's own. |
+| The API's inspection routes were on the console's page, and `audit` was on none. The drill was undocumented. | Moved, and added. |
+| With an edge deleted near the head of a chain, 47 calls should appear. The replay stops at 32, as stated, but `keep` left the other 15 packages stale, and nothing said that it would. | The docs say so. **No choice finishes such a chain.** |
+
+Of 111 variants of a CSV file, a JSON Lines file and the cluster file, none crashed or was misread. A key in another Unicode
+normal form is another key, which the docs now say.
+
+What stays slow is damage that travels by look-ups: 9,000 to 16,000 actions a second on the large farm. In the starved run each
+`pkgs` partition sent about ten repair messages for each action that it published, evenly to the five partitions that read its
+table. That points at notices which nobody needed, but no profile confirms it.
