@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -15,8 +14,6 @@ import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.type.LogicalType;
-import java.util.Objects;
-import java.util.stream.Collectors;
 
 /** The one JSON set-up: strict about names and types, exact about decimals, stable in order. */
 public final class Json {
@@ -73,15 +70,8 @@ public final class Json {
         throw new IllegalArgumentException("expected an object, found null");
       }
       return value;
-    } catch (JsonMappingException e) {
-      String path =
-          e.getPath().stream()
-              .map(step -> Objects.toString(step.getFieldName(), Integer.toString(step.getIndex())))
-              .collect(Collectors.joining("."));
-      throw new IllegalArgumentException(
-          (path.isEmpty() ? "" : path + ": ") + e.getOriginalMessage(), e);
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(e.getOriginalMessage(), e);
+      throw new IllegalArgumentException(Mistakes.IN_JSON.explain(e), e);
     }
   }
 }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import dev.unpick.model.Json;
+import dev.unpick.model.Mistakes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -42,7 +43,7 @@ public final class ClusterFile {
     } catch (NoSuchFileException e) {
       throw new IllegalArgumentException("There is no cluster file at " + file, e);
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(file + ": " + Mistakes.explain(e), e);
+      throw new IllegalArgumentException(file + ": " + Mistakes.IN_SETTINGS.explain(e), e);
     } catch (IOException | IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
