@@ -36,6 +36,32 @@ huge adds that a repair has rejected. The oracle does not know the rule, and no 
 SMTP's reply codes were judged from knowledge of RFC 5321, not reread. It suggests waiting ten minutes after the dot, to
 avoid duplicates. We wait 20 s and then ask a person, which costs decisions with a slow server, but doubles nothing.
 
+## The second reading
+
+It covered the product's changes since 0.1.0, and read the connectors and the use of RocksDB again. Each fix has a test
+that was seen to fail without it.
+
+| Assumed | In fact | Now |
+|---|---|---|
+| A timeline's page that is overfull has just been changed | Pages were made smaller, so a branch from 0.1.0 is overfull at rest. It was split in memory only, and the next leader followed its stale half to deleted pages. It takes a list of over 2,000 items, and the stored sample has none. | Only a page that has grown is split. |
+| An operator can keep repairs out of a rolling upgrade | Follow-ups start by themselves. A flag in the middle of a directive made each release misread the other, and an unknown hint stopped its receiver's machine. | New parts come last, where 0.1.0 does not look. |
+| A new member of stored JSON is harmless | 0.1.0 refuses it, so an old coordinator could not lead after a new one. Found by reading, with no test. | The plans' turn has a key of its own. |
+| A scout's step is small if its input is | With a text of 100,000 characters in the row, one signal was 9.7 MB, and a scout may hold 8,192 steps. | Steps and rows over 8 KiB are not scouted. |
+| Time spent in `lock()` is waiting | A paused process failed a handler that was taking a free lock. | [Looks are counted](metering-handlers.md#waiting). |
+| Jakarta Mail encodes any subject that needs it | It leaves ASCII alone, so `=?UTF-8?B?UGFpZA==?=` arrived as "Paid". A long word also passes SMTP's limit on lines. | We encode both. |
+
+The first test of the timeline passed without the fix: it removed an item that no search reached through the stale half.
+
+Two runs of `night` on three nodes were right by the oracle. One repaired 53,090 actions with the leaders split between
+0.1.0 and the new code. The other began a repair of 70,614 on 0.1.0 alone, and upgraded each node in turn during it.
+
+The fetching of snapshots held against `FileService`, `LocalDirReader`, `SnapshotExecutorImpl` and `LocalSnapshotStorage`.
+A chunk is full unless it is the last, saving and fetching exclude each other, and a folder that cannot be committed
+throws. We first thought that it was only logged, and wrote a guard that was not needed.
+
+Still open: `CounterShifts` keeps up to one sum in memory for each changed add of a counter, so that cache is bounded in
+cells and not in bytes.
+
 ## Caveats that stay
 
 - **The 32-bit fingerprint** only tells a key's misuse from a retry. The key and principal are compared in full. A client
@@ -44,7 +70,6 @@ avoid duplicates. We wait 20 s and then ask a person, which costs decisions with
 - **An order without `seen`** answers whatever is asked when it arrives. The command line sends it only with `--seen`.
 - **A revoked operator** could still give orders and export. That has [since been closed](revoked-operators.md).
 - **A handler that waits** on a socket or a lock held its partition. That is [now bounded](metering-handlers.md#waiting).
-- **A subject that looks like `=?UTF-8?B?...?=`** is sent as it is, and a mail client will decode it.
 
 ## Tests that were changed after they failed
 
@@ -58,3 +83,4 @@ avoid duplicates. We wait 20 s and then ask a person, which costs decisions with
 | The oracle drops a verdict that its plan overrules | Yes. A directed test states the value. |
 | Links keep their order once healed | No, but it matches a connection. Safety is still tried under reordering in 60% of seeds. Ending under endless reordering is no longer claimed. |
 | Hot rows fell from 6% of seeds to 2%, in the same commit | No, it is a lighter load. With 6% restored, seeds 1 to 600 passed. |
+| The bound on handler steps leaves out refused retries | For the engine, yes: a refused try costs exactly the two steps that come off, and a planted endless redraft still trips it at seed 1. It no longer bounds refusals, which only the minute after healing does. Seeds 2 and 3 of that plant were still running after 75 s. The bound counts only handlers and is checked only at commits, as before. |

@@ -162,6 +162,7 @@ repairs ended (139,699 to 74,777; the worst seed, 28,806 to 9,026).
 | `keep-holds-for-ever` | 21 | `StateEqualsSerialReplay` |
 | `live-scan-unchecked` | 50 | `StateEqualsSerialReplay` |
 | `lost-guess-stands` | 101 | `StateEqualsSerialReplay` |
+| `shielded-amendment-lost` | 101 | `StateEqualsSerialReplay` |
 | `message-leaves-clock` | 1 | `CausesSortFirst` |
 | `new-call-ignores-packets` | 66 | `StateEqualsSerialReplay` |
 | `new-call-jumps-queue` | 53 | `StateEqualsSerialReplay` |
