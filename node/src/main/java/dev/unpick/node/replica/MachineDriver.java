@@ -24,6 +24,9 @@ final class MachineDriver {
   private static final int MAX_INPUTS_PER_DRAIN = 2048;
   private static final long MAX_INPUT_BYTES_PER_DRAIN = 2 << 20;
 
+  /** On cold code a full drain takes a third of a second, in which nobody would be answered. */
+  private static final long MAX_FEED_NANOS = 10_000_000;
+
   private static final long BUSY_TICK_NANOS = 10_000_000;
   private static final long IDLE_TICK_NANOS = 50_000_000;
   private static final long IDLE_AFTER_NANOS = 1_000_000_000;
@@ -132,8 +135,9 @@ final class MachineDriver {
   }
 
   private void feed(long now) {
+    long untilNanos = System.nanoTime() + MAX_FEED_NANOS;
     // Messages and requests take turns, so that a flood of one cannot starve the other.
-    while (!isFull()) {
+    while (!isFull() && System.nanoTime() - untilNanos < 0) {
       byte[] message = inbox.pollMessage();
       if (message != null) {
         machine.receive(message, now);
