@@ -53,7 +53,7 @@ function nodeTable({ nodes, groups }) {
       "tr",
       {},
       h("td", { title: url }, name),
-      h("td", {}, badge(slow ? "slow" : up ? "up" : "down")),
+      h("td", {}, badge(!up ? "down" : slow ? "slow" : "up")),
       h("td.number", {}, count(groups.filter((group) => group.leader === name).length)),
       h("td.number", {}, traffic && count(traffic.writesPerSecond)),
       h("td.number", {}, traffic?.writesPerSecond > 0 && millis(traffic.p99Millis)),

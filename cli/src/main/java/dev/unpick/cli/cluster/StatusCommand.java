@@ -95,7 +95,8 @@ public final class StatusCommand extends ConnectedCommand {
     for (ClusterStatus.Node node : status.nodes()) {
       ClusterStatus.Traffic traffic = node.traffic();
       if (traffic == null) {
-        table.add(node.name(), node.url(), node.up() ? "slow" : "DOWN");
+        table.add(
+            node.name(), node.url(), node.up() ? "slow" : node.slow() == null ? "DOWN" : "SILENT");
       } else if (listed++ < HEALTHY_NODES_LISTED) {
         List<String> leads =
             status.groups().stream()

@@ -9,7 +9,9 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
   /**
    * One node.
    *
-   * @param slow true if it is up, but gave its status late or not at all; otherwise null
+   * @param up whether it is known to run
+   * @param slow true if it gave its status late, or kept silent without refusing the connection;
+   *     otherwise null
    * @param traffic null if it gave no status
    */
   public record Node(

@@ -34,7 +34,7 @@ final class RollCall {
     SILENT
   }
 
-  /** The status is null if the node is down, or too slow to give it. */
+  /** One that is slow and not up is silent: frozen, starved or cut off. It may have no status. */
   record Finding(boolean up, boolean slow, @Nullable NodeStatus status) {}
 
   private RollCall() {}
@@ -63,8 +63,7 @@ final class RollCall {
                   case Told(NodeStatus status) -> new Finding(true, late.contains(node), status);
                   case Untold.REFUSED -> new Finding(true, true, null);
                   case Untold.ABSENT -> new Finding(false, false, null);
-                  case Untold.SILENT ->
-                      new Finding(heard.contains(node), heard.contains(node), null);
+                  case Untold.SILENT -> new Finding(heard.contains(node), true, null);
                 }));
     return findings;
   }

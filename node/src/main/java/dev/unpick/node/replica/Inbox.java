@@ -26,6 +26,7 @@ final class Inbox {
   private long commandBytes;
   private long messageBytes;
   private boolean open;
+  private boolean takesRequests;
   private boolean wakeOwner;
 
   Inbox(Thread owner) {
@@ -35,7 +36,7 @@ final class Inbox {
   CompletableFuture<List<Reply>> submit(List<? extends Command> batch, ReplySink each) {
     var request = new Request(batch, each);
     synchronized (this) {
-      if (!open) {
+      if (!takesRequests) {
         return CompletableFuture.failedFuture(new LocalReplica.NotLeaderException());
       }
       if (commands < MAX_COMMANDS && commandBytes < MAX_COMMAND_BYTES) {
@@ -91,14 +92,22 @@ final class Inbox {
 
   synchronized void open() {
     open = true;
+    takesRequests = true;
   }
 
-  /** Sends back the waiting requests. No machine has seen them, so another leader may. */
   void close() {
     synchronized (this) {
       open = false;
       messages.clear();
       messageBytes = 0;
+    }
+    closeToRequests();
+  }
+
+  /** Sends back the waiting requests. No machine has seen them, so another leader may. */
+  void closeToRequests() {
+    synchronized (this) {
+      takesRequests = false;
     }
     for (Request request; (request = pollRequest()) != null; ) {
       request.result.completeExceptionally(new LocalReplica.NotLeaderException());

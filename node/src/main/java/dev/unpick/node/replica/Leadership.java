@@ -23,6 +23,10 @@ final class Leadership {
 
   private static final long IDLE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long HANDOVER_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The end of that time, in which nothing new is taken, so that the log comes to rest. */
+  private static final long SETTLING_NANOS = HANDOVER_NANOS / 2;
+
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long COMPLAINT_NANOS = Duration.ofSeconds(10).toNanos();
@@ -79,10 +83,7 @@ final class Leadership {
     if (tenure != null && tenure.successor == null) {
       tenure.successor = node;
       tenure.leaveAtNanos = System.nanoTime() + HANDOVER_NANOS;
-      inbox.close();
-      if (tenure.driver != null) {
-        tenure.driver.retire();
-      }
+      inbox.closeToRequests();
     }
   }
 
@@ -122,6 +123,14 @@ final class Leadership {
         return sleep;
       }
       long patience = leaveAtNanos - System.nanoTime();
+      if (driver != null) {
+        // A request may still need the answer to a look-up, which is a message and takes work.
+        if (driver.owesAnswers() && patience > SETTLING_NANOS) {
+          return Math.min(sleep, patience - SETTLING_NANOS);
+        }
+        inbox.close();
+        driver.retire();
+      }
       if (patience > 0 && (driver == null || !driver.isAtRest())) {
         return Math.min(sleep, patience);
       }

@@ -119,7 +119,11 @@ final class MachineDriver {
   }
 
   boolean isAtRest() {
-    return !undrained && unsettled.isEmpty() && tickets.isEmpty();
+    return !undrained && unsettled.isEmpty();
+  }
+
+  boolean owesAnswers() {
+    return !tickets.isEmpty();
   }
 
   void abandon(String reason) {

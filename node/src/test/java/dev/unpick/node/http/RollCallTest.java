@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class RollCallTest {
   private static final Finding DOWN = new Finding(false, false, null);
+  private static final Finding SILENT = new Finding(false, true, null);
   private static final Finding SLOW = new Finding(true, true, null);
 
   private final NodeStatus own =
@@ -38,7 +39,7 @@ class RollCallTest {
             Map.of(
                 "self", new Finding(true, false, own),
                 "busy", SLOW,
-                "frozen", DOWN,
+                "frozen", SILENT,
                 "overloaded", SLOW,
                 "just-killed", DOWN));
   }
@@ -50,6 +51,6 @@ class RollCallTest {
             "self", completedFuture(new RollCall.Told(own)), "frozen", new CompletableFuture<>());
 
     assertThat(RollCall.take(answers, Duration.ZERO, Duration.ofDays(1)))
-        .containsEntry("frozen", DOWN);
+        .containsEntry("frozen", SILENT);
   }
 }
