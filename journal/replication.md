@@ -68,5 +68,7 @@ the partition heals. The barrier is now repeated until the log steps down.
 
 | Test | What went wrong | Fix |
 |---|---|---|
-| Damage a leader's snapshot, wipe a follower | Both stopped as damaged, and each waited for a running majority before it would rebuild. | A replica whose *fetched* snapshot is damaged holds nothing of value, and starts again at once. The leader checks its own when a follower rejects it. |
-| The same | RocksDB's working manifest was damaged, and the next checkpoint copied it under a fresh, matching checksum. | Verifying a snapshot also opens it. |
+| Damage a leader's snapshot, wipe a follower | Both stopped as damaged, and each waited for a running majority before it would rebuild. | A fetched snapshot is [checked before it replaces anything](catching-up.md). The leader checks its own when a follower rejects it. |
+| A fault run on seven machines | A leader that had just been deposed asked to confirm a read, and JRaft tried to forward that to its successor. The message had no tag, so the machine was replaced with an error. The check of the term would have refused the answer. | A forwarded read is refused at once. |
+| The same run | After a reboot, `up` killed all 22 nodes that it had started because one of them exited. | Only a first start is all or none. |
+| A damaged leader, again | RocksDB's working manifest was damaged, and the next checkpoint copied it under a fresh, matching checksum. | Verifying a snapshot also opens it. |

@@ -164,6 +164,20 @@ class CommandsTest {
   }
 
   @Test
+  void upLeavesTheOthersRunningWhenANodeThatHasRunBeforeCannotStart() throws IOException {
+    var local = LocalCluster.of(clusterFile);
+    LocalNode blocked = local.node("n1");
+    blocked.kill();
+    local.node("n4").kill();
+    try (var _ = new ServerSocket(blocked.spec().port(), 1, InetAddress.getLoopbackAddress())) {
+      assertThat(run("up").err()).contains("Another program");
+      assertThat(local.node("n4").isRunning()).isTrue();
+    } finally {
+      local.up(_ -> {});
+    }
+  }
+
+  @Test
   void aRollingRestartBringsBackADeadNodeFirstAndKeepsTheData() {
     ok("edit", "cafe.menu", "scone", "price=30", "--insert");
     LocalNode dead = LocalCluster.of(clusterFile).node("n3");

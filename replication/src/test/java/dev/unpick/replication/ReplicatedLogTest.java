@@ -46,6 +46,17 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void aFollowerDoesNotBorrowItsLeadersConfirmation() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("1");
+      group.awaitEverywhere("1");
+      TestNode follower = group.node(group.followers().getFirst());
+
+      assertThat(follower.log.confirmLeadership(group.leader().leadingTerm).join()).isFalse();
+    }
+  }
+
+  @Test
   void aTermThatHasPassedNeitherProposesNorConfirms() throws IOException {
     try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
       TestNode leader = group.leader();

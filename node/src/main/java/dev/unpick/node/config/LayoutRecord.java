@@ -44,6 +44,11 @@ public record LayoutRecord(
     }
   }
 
+  /** Whether the node has ever started with its data folder. */
+  public static boolean exists(NodeSpec node) {
+    return Files.exists(node.data().resolve(FILE));
+  }
+
   /** Call it while holding the data folder. */
   public static void save(Cluster cluster, NodeSpec node) throws IOException {
     var layout =

@@ -92,19 +92,20 @@ public final class LocalCluster {
 
   /** Starts the nodes that are not running, and waits until all are ready. */
   public void up(Consumer<String> progress) {
+    boolean first = isFirstStart();
     List<LocalNode> started = start(progress);
     try {
       awaitReady(progress);
     } catch (LocalFailure e) {
       // Nodes that run but have no leader stay up: the commands that help them need them to answer.
-      if (!started.stream().allMatch(LocalNode::isRunning)) {
+      if (first && !started.stream().allMatch(LocalNode::isRunning)) {
         inParallel(started, LocalNode::kill);
       }
       throw e;
     }
   }
 
-  /** Starts the nodes that are not running, all or none, and returns those. */
+  /** Starts the nodes that are not running, and returns those. A first start is all or none. */
   public List<LocalNode> start(Consumer<String> progress) {
     if (nodes.isEmpty()) {
       throw new LocalFailure("No node of " + cluster.file() + " has this machine as its host");
@@ -113,13 +114,27 @@ public final class LocalCluster {
     createSecrets();
     StartCache.prepare(progress);
     List<LocalNode> stopped = nodes.stream().filter(node -> !node.isRunning()).toList();
-    try {
-      stopped.forEach(LocalNode::start);
-    } catch (RuntimeException e) {
-      inParallel(stopped, LocalNode::kill);
-      throw e;
+    boolean first = isFirstStart();
+    var failures = new ArrayList<RuntimeException>();
+    for (LocalNode node : stopped) {
+      try {
+        node.start();
+      } catch (RuntimeException e) {
+        failures.add(e);
+      }
+    }
+    if (!failures.isEmpty()) {
+      if (first) {
+        inParallel(stopped, LocalNode::kill);
+      }
+      throw failures.getFirst();
     }
     return stopped;
+  }
+
+  /** After that, the nodes that do start are needed, whatever is wrong with another. */
+  private boolean isFirstStart() {
+    return nodes.stream().noneMatch(node -> LayoutRecord.exists(node.spec()));
   }
 
   /** Waits until every node is ready, or throws with the log of one that is not. */

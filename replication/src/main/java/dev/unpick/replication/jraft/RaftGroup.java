@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
@@ -45,6 +46,7 @@ final class RaftGroup implements ReplicatedLog {
   private static final Message UNPROVEN =
       refusal(RaftError.EBUSY, "This replica cannot prove its disk current yet");
 
+  private static final Message DEPOSED = refusal(RaftError.EPERM, "This replica does not lead");
   private static final Executor AFTER_SPLIT =
       CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
@@ -195,6 +197,11 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   void send(String peer, Message request, InvokeCallback callback) {
+    if (request instanceof ReadIndexRequest) {
+      // JRaft passes a follower's read on to the leader, whose word says nothing of this replica.
+      host.workers().execute(() -> callback.complete(DEPOSED, null));
+      return;
+    }
     boolean asksForVote = request instanceof RequestVoteRequest;
     if (failure.get() != null || (asksForVote && !gate.mayStand())) {
       host.workers().execute(() -> callback.complete(UNPROVEN, null));
@@ -269,7 +276,7 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Boolean> confirmLeadership(long term) {
-    if (!isRunning() || !node.isLeader(false)) {
+    if (!isRunning()) {
       return CompletableFuture.completedFuture(false);
     }
     var confirmed = new CompletableFuture<Boolean>();

@@ -48,7 +48,10 @@ final class Wire {
   static byte[] encode(Message message) {
     int tag = 0;
     while (TYPES.get(tag).getClass() != message.getClass()) {
-      tag++;
+      if (++tag == TYPES.size()) {
+        throw new IllegalArgumentException(
+            "Replicas never send a " + message.getClass().getSimpleName());
+      }
     }
     byte[] bytes = new byte[1 + message.getSerializedSize()];
     bytes[0] = (byte) tag;
