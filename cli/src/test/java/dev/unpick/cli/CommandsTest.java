@@ -10,6 +10,7 @@ import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URISyntaxException;
@@ -169,11 +170,22 @@ class CommandsTest {
     LocalNode blocked = local.node("n1");
     blocked.kill();
     local.node("n4").kill();
-    try (var _ = new ServerSocket(blocked.spec().port(), 1, InetAddress.getLoopbackAddress())) {
+    try (var _ = occupy(blocked.spec().port())) {
       assertThat(run("up").err()).contains("Another program");
       assertThat(local.node("n4").isRunning()).isTrue();
     } finally {
       local.up(_ -> {});
+    }
+  }
+
+  /** A killed process lets go of its port a moment after it is gone. */
+  private static ServerSocket occupy(int port) throws IOException {
+    while (true) {
+      try {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+      } catch (BindException _) {
+        Thread.onSpinWait();
+      }
     }
   }
 
