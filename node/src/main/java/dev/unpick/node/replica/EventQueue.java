@@ -67,6 +67,10 @@ final class EventQueue {
     return event != null;
   }
 
+  boolean isBacklogged() {
+    return room.availablePermits() < MAX_ENTRY_BYTES * 3 / 4;
+  }
+
   boolean isEmpty() {
     return events.isEmpty();
   }

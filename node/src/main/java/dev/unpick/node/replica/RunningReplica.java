@@ -47,6 +47,7 @@ final class RunningReplica implements AutoCloseable {
   private final Leadership leadership;
   private final long snapshotBytes;
   private final Scrub scrub;
+  private final Understudy understudy = new Understudy();
   private volatile @Nullable ReplicatedLog log;
 
   private volatile boolean fetching;
@@ -70,6 +71,10 @@ final class RunningReplica implements AutoCloseable {
   }
 
   void open(List<String> firstMembers) throws IOException {
+    // Leadership returns only to a group's first node.
+    if (!firstMembers.getFirst().equals(services.self())) {
+      understudy.stop();
+    }
     Path folder = GroupsConfig.replicaFolder(services.config().data(), group);
     log = services.replication().open(name(), folder.resolve("raft"), firstMembers, new Listener());
     store.startEmptyUnlessLoaded();
@@ -227,6 +232,25 @@ final class RunningReplica implements AutoCloseable {
     return store().apply(entry.batch());
   }
 
+  /** Only once it has caught up, which matters more. */
+  private void practise(Batch next) {
+    if (!understudy.isKeen() || events.isBacklogged()) {
+      return;
+    }
+    GroupsConfig config = services.config();
+    long now = services.clock().micros();
+    try {
+      understudy.practise(
+          next,
+          () ->
+              services.machines().open(group, config.catalog(), config.settings(), store(), 1, now),
+          now);
+    } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
+      LOG.info("{}: it stops practising to lead: {}", name(), e.toString());
+      understudy.stop();
+    }
+  }
+
   private void snapshotIfDue() {
     if (bytesSinceSnapshot >= snapshotBytes && System.nanoTime() - snapshotNotBeforeNanos >= 0) {
       snapshotNotBeforeNanos = System.nanoTime() + SNAPSHOT_RETRY_NANOS;
@@ -254,12 +278,21 @@ final class RunningReplica implements AutoCloseable {
       data.get(bytes);
       Entry entry = Entry.CODEC.decode(bytes);
       int size = bytes.length;
-      events.postEntry(size, () -> apply(index, entry, size));
+      events.postEntry(
+          size,
+          () -> {
+            practise(entry.batch());
+            apply(index, entry, size);
+          });
     }
 
     @Override
     public void leadershipStarted(long term) {
-      post(() -> leadership.start(term));
+      post(
+          () -> {
+            understudy.stop();
+            leadership.start(term);
+          });
     }
 
     @Override
