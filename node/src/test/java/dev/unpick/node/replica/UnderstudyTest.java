@@ -3,6 +3,8 @@ package dev.unpick.node.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
@@ -44,12 +46,52 @@ class UnderstudyTest {
     Machine leader = machines.get();
     leader.submit(
         1, new Command.Invoke(Caller.of("till"), "k", "open", "{\"key\":\"a\"}", List.of()), NOW);
-    Batch batch = Objects.requireNonNull(leader.drain(NOW).batch());
+    Batch first =
+        firstAction(
+            leader,
+            store,
+            Machine.open(0, catalog, Settings.defaults("test"), new MemoryStore(), 1, NOW));
 
-    new Understudy().practise(batch, machines, NOW);
+    store.apply(first);
+    leader.committed(first.id());
+    long later = NOW + 5_000_000;
+    leader.submit(
+        2, new Command.Invoke(Caller.of("till"), "l", "open", "{\"key\":\"b\"}", List.of()), later);
+    Batch batch = Objects.requireNonNull(leader.drain(later).batch());
+    inserts.set(0);
 
-    assertThat(inserts).hasValue(2);
-    assertThat(store.recordCount()).isZero();
+    new Understudy().practise(batch, machines, later);
+
+    assertThat(inserts).hasValue(1);
+    assertThat(store.recordCount()).isEqualTo(1);
     assertThat(store.apply(batch)).isTrue();
+  }
+
+  /** A new partition runs nothing until it has heard from the coordinator. */
+  private static Batch firstAction(Machine leader, MemoryStore store, Machine coordinator) {
+    for (long now = NOW; now < NOW + 5_000_000; now += 100_000) {
+      leader.tick(now);
+      leader.work(now);
+      Ready ready = leader.drain(now);
+      Batch batch = ready.batch();
+      if (batch != null && !batch.records().isEmpty()) {
+        return batch;
+      }
+      if (batch != null) {
+        store.apply(batch);
+        leader.committed(batch.id());
+      }
+      deliver(ready, coordinator, now);
+      deliver(coordinator.drain(now), leader, now);
+    }
+    throw new AssertionError("The request never ran");
+  }
+
+  private static void deliver(Ready ready, Machine to, long now) {
+    for (Output output : ready.outputs()) {
+      if (output instanceof Output.Send send) {
+        to.receive(send.message(), now);
+      }
+    }
   }
 }
