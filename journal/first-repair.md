@@ -44,6 +44,10 @@ takes about 1.2 s in each leader during the night.
 The first version ended when a round gave the compiler little to do. Live traffic gave it work too, so in the fleet the drill was
 still running, on 3 cores, when the repair began. It now runs eight rounds, or one where there is only the quick compiler.
 
+**A fault run found a bug in it.** A drill had been stuck since its scratch stores met a disk error, and a planned stop waited for it before
+handing over. The node was killed without its final snapshot, and the check found that replica behind. A stop now closes the replicas first,
+and gives the drill a second. Where it was stuck is not known.
+
 Not built: compiling from the start cache's profiles without running anything. Call sites that have never run stay unlinked.
 
 ## The collector
@@ -99,4 +103,5 @@ CPU seconds of its 15 processes in 12 s of live traffic:
 
 Groups also yield for longer now, up to 40 ms, and in a repair too. One pair of runs gave 15.9 s before and 12.0 s after, with p99 before the repair of 107 and 63 ms.
 The host took four times as much CPU from the first, so **that proves little**, and the change rests on reasoning. The night on 39 processes did not move.
+With all of this, and other changes to the engine, the fleet took 5.5 s on the first machine, where it had taken 8.7 s before huge pages.
 The profile is flat. By it, links written by the calling thread, without Vert.x, would save about 14%, and a quicker first check of tokens 6%. Neither is built.

@@ -206,11 +206,11 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     watcher.shutdown();
+    groups.close();
+    api.close();
     DrillThread practising = drill;
     if (practising != null) {
       practising.close();
     }
-    groups.close();
-    api.close();
   }
 }

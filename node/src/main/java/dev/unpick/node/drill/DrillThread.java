@@ -23,6 +23,7 @@ public final class DrillThread implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DrillThread.class);
   private static final Duration LEADER_POLL = Duration.ofSeconds(2);
   private static final Duration LOAD_POLL = Duration.ofMillis(250);
+  private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
   private static final double BUSY_LOAD = 0.9;
 
   /** The optimising compiler takes a method only after it has run many thousand times. */
@@ -45,11 +46,12 @@ public final class DrillThread implements AutoCloseable {
     thread = Thread.ofPlatform().name("drill").daemon().start(this::run);
   }
 
+  /** Waits only briefly: a stuck drill must not hold a stop up. The next start cleans after it. */
   @Override
   public void close() {
     closing.countDown();
     try {
-      thread.join();
+      var _ = thread.join(CLOSE_PATIENCE);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

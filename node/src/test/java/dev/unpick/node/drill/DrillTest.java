@@ -6,6 +6,8 @@ import dev.unpick.core.Settings;
 import dev.unpick.model.api.RepairView;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +31,22 @@ class DrillTest {
             .flatMap(share -> share.tally().outside().keySet())
             .contains("booking", "mail", "posting");
       }
+    }
+  }
+
+  @Test
+  void closingDoesNotWaitForADrillThatIsStuck() {
+    var stuck = new CompletableFuture<Boolean>();
+    var freed = new CompletableFuture<Boolean>();
+    var thread =
+        new DrillThread(
+            SETTINGS, folder.resolve("drill"), () -> stuck.complete(true) && freed.join());
+    stuck.join();
+
+    try {
+      assertThat(CompletableFuture.runAsync(thread::close)).succeedsWithin(Duration.ofMinutes(1));
+    } finally {
+      freed.complete(false);
     }
   }
 
