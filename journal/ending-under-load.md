@@ -23,6 +23,10 @@ All on that seed, in simulated time.
 | The siege stops requests only | `63c71f5` | Repairs end, in 13 to 26 s each, but the seed queues eight and runs out of its 60 s |
 | Begin after 2 s, not 5, so that less history piles up; take 64 messages a slice | `b8b9d5a` | The seed passes. With other faults and orders [2 runs of 24](simulator.md#four-fresh-seeds-in-60000) still fail, against 6 at `63c71f5` |
 
+`hot-row --kill-every 1` on eight busy cores then showed the same thing on real nodes: always cold, they repaired about 3,000 actions a second against 5,000
+live ones, and had not ended after 240 s. Every outage and every new coordinator had reset the siege, and each new leader let all waiting clients in. A siege is now
+stored at both ends, outages do not count towards its evidence, and its leases last a second.
+
 ## The choice
 
 Bounded run-ahead removes the quadratic cost, and adapts, so that wide damage is not slowed: `half` makes 1.2 executions an action, with

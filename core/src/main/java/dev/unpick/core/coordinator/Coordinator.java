@@ -8,6 +8,7 @@ import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.AuditCommand;
@@ -17,7 +18,9 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,6 +39,7 @@ public final class Coordinator implements Machine {
   private final Staging staging;
   private final Post post = new Post(Catalog.COORDINATOR);
   private final Docket docket;
+  private final Register<Long> besiegedEpoch;
   private final Reports reports;
   private final Orders orders;
   private final Upkeep upkeep;
@@ -52,6 +56,7 @@ public final class Coordinator implements Machine {
     this.catalog = catalog;
     staging = new Staging(store, term, settings.cacheEntries());
     docket = new Docket(staging);
+    besiegedEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
     orders =
@@ -223,7 +228,7 @@ public final class Coordinator implements Machine {
     for (Repair repair : docket.open()) {
       if (repair.epoch != 0) {
         epochs.add(repair.epoch);
-        courses.computeIfAbsent(repair.epoch, _ -> new Course(repair, reports));
+        courses.computeIfAbsent(repair.epoch, _ -> new Course(repair, reports, besiegedEpoch));
       }
     }
     courses.keySet().retainAll(epochs);

@@ -2,6 +2,7 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
@@ -12,11 +13,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** What this leader knows of one open epoch. None of it is stored: reports bring it back. */
+/**
+ * What this leader knows of one open epoch. Only a siege is stored: reports bring the rest back.
+ */
 final class Course {
   private final Repair repair;
   private final Reports reports;
-  private final Fence fence = new Fence();
+  private final Register<Long> besiegedEpoch;
+  private final Fence fence;
   private final Map<Integer, Directive.Brief> briefs = new HashMap<>();
   private Frontier computed = new Frontier(Position.START, Map.of());
   private Position issued = Position.START;
@@ -30,7 +34,9 @@ final class Course {
   private int plannedRulings;
   private int caughtUpRulings;
 
-  Course(Repair repair, Reports reports) {
+  Course(Repair repair, Reports reports, Register<Long> besiegedEpoch) {
+    this.besiegedEpoch = besiegedEpoch;
+    fence = new Fence(besiegedEpoch.get() == repair.epoch);
     this.repair = repair;
     this.reports = reports;
   }
@@ -65,6 +71,9 @@ final class Course {
                 .anyMatch(partition -> reports.isSilent(partition, now));
     boolean old = position.clock() < repair.createdMicros;
     repair.fences += fence.consider(issued.clock(), futile, old, now) ? 1 : 0;
+    if (fence.isSiege() != (besiegedEpoch.get() == repair.epoch)) {
+      besiegedEpoch.set(fence.isSiege() ? repair.epoch : 0);
+    }
     return false;
   }
 

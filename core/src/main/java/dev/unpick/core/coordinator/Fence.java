@@ -15,6 +15,12 @@ final class Fence {
   /** A siege begins when the frontier has gained less than a quarter of this, in this time. */
   private static final long PATIENCE_MICROS = 2_000_000;
 
+  /** Long enough to last through an election of the coordinator. */
+  private static final long SIEGE_LEASE_MICROS = 1_000_000;
+
+  /** A frontier that has stood still for this long is stuck, not slow. */
+  private static final long STALL_MICROS = 300_000;
+
   private long lease = FIRST_LEASE_MICROS;
   private long gap = FIRST_GAP_MICROS;
   private int number;
@@ -22,6 +28,8 @@ final class Fence {
   private boolean siege;
   private Sighting last = Sighting.NONE;
   private Sighting longAgo = Sighting.NONE;
+  private Sighting considered = Sighting.NONE;
+  private long movedAt;
 
   /** Where the frontier was at a time. */
   private record Sighting(long frontierClock, long at) {
@@ -31,6 +39,11 @@ final class Fence {
     long gainBy(Sighting later) {
       return (later.frontierClock - frontierClock) - (later.at - at);
     }
+  }
+
+  /** A siege outlasts the leader that began it. */
+  Fence(boolean siege) {
+    this.siege = siege;
   }
 
   /** The last fence's number, or 0. */
@@ -56,18 +69,11 @@ final class Fence {
    */
   boolean consider(long frontierClock, boolean futile, boolean old, long now) {
     var sighting = new Sighting(frontierClock, now);
-    if (futile || longAgo.frontierClock == 0) {
-      siege = false;
-      longAgo = sighting;
-    } else if (now - longAgo.at >= PATIENCE_MICROS) {
-      boolean losing =
-          frontierClock > longAgo.frontierClock && longAgo.gainBy(sighting) < PATIENCE_MICROS / 4;
-      // Among live actions, gaining again may be the siege's own doing.
-      siege = losing || (siege && !old);
-      longAgo = sighting;
-    }
+    weighSiege(sighting, futile, old);
     if (siege) {
-      return remainingMicros(now) < LEASE_CAP_MICROS / 2 && begin(LEASE_CAP_MICROS, now);
+      return !futile
+          && remainingMicros(now) < SIEGE_LEASE_MICROS - LEASE_CAP_MICROS
+          && begin(SIEGE_LEASE_MICROS, now);
     }
     if (now < Math.max(last.at, until) + gap) {
       return false;
@@ -83,6 +89,23 @@ final class Fence {
     gap = lease >= LEASE_CAP_MICROS ? Math.max(LEAST_GAP_MICROS, gap / 2) : gap;
     lease = Math.min(LEASE_CAP_MICROS, 2 * lease);
     return begin(length, now);
+  }
+
+  private void weighSiege(Sighting sighting, boolean futile, boolean old) {
+    long now = sighting.at;
+    movedAt = sighting.frontierClock > considered.frontierClock ? now : movedAt;
+    if (longAgo.frontierClock == 0) {
+      longAgo = sighting;
+    } else if (futile || now - movedAt > STALL_MICROS) {
+      // An outage says nothing about the repair's speed, so its time does not count.
+      longAgo = new Sighting(longAgo.frontierClock, longAgo.at + now - considered.at);
+    } else if (now - longAgo.at >= PATIENCE_MICROS) {
+      // Among live actions, gaining again may be the siege's own doing.
+      siege = longAgo.gainBy(sighting) < PATIENCE_MICROS / 4 || (siege && !old);
+      until = siege ? until : Math.min(until, now);
+      longAgo = sighting;
+    }
+    considered = sighting;
   }
 
   private boolean begin(long length, long now) {

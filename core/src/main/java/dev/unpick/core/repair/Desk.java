@@ -38,7 +38,7 @@ record Desk(
         new Tallies(parts.staging(), space),
         new Pace(parts.settings().sliceSteps()),
         new ChainSigns(),
-        new Fencing(parts, drafts));
+        new Fencing(parts, space, drafts));
   }
 
   /** The action at a position, which may so far exist only in this epoch. */

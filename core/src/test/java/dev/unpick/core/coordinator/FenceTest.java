@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class FenceTest {
   private static final long STEP_MICROS = 10_000;
 
-  private final Fence fence = new Fence();
+  private final Fence fence = new Fence(false);
   private long now = 1_000_000_000;
   private long frontier = 1;
 
@@ -51,8 +51,21 @@ class FenceTest {
     run(20, 0, false, false);
     assertThat(fence.isSiege()).isFalse();
 
-    run(11, 0.5, false, false);
-    run(1, 0, true, false);
-    assertThat(run(20, 0.5, true, false)).isZero();
+    run(1, 10, false, false);
+    run(60, 0, true, false);
+    run(3, 10, false, false);
+    assertThat(fence.isSiege()).isFalse();
+  }
+
+  @Test
+  void outagesNeitherKeepASiegeFromBeginningNorEndIt_butALongOneLetsItsLeaseRunOut() {
+    for (int outage = 0; outage < 3; outage++) {
+      run(1, 0.5, false, false);
+      run(1, 0, true, false);
+    }
+    assertThat(fence.isSiege()).isTrue();
+
+    assertThat(run(20, 0, true, false)).isLessThan(0.06);
+    assertThat(run(1, 10, false, false)).isEqualTo(1);
   }
 }
