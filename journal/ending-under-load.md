@@ -25,7 +25,8 @@ All on that seed, in simulated time.
 
 `hot-row --kill-every 1` on eight busy cores then showed the same thing on real nodes: always cold, they repaired about 3,000 actions a second against 5,000
 live ones, and had not ended after 240 s. Every outage and every new coordinator had reset the siege, and each new leader let all waiting clients in. A siege is now
-stored at both ends, outages do not count towards its evidence, and its leases last a second.
+stored at both ends, outages do not count towards its evidence, and its leases last a second (`54df518`). The same seed then ended, and was right,
+in 138 s. The hot row was refused for 95 s of them, and its clients' retries held up other writes for up to 54 s.
 
 ## The choice
 
