@@ -9,7 +9,7 @@ A partition is one thread, so more machines help only if there are more partitio
 the curve gives each machine one region: 15 processes. The damage and the live rate grow with the regions. The firm's rows, the
 coordinator and the one tariff table that every region reads do not.
 
-We planned 6, 12 and 24 machines, and could not get them. With one machine, all three replicas share it and replicate over loopback,
+At first only four machines could be had, so the first curve has 1, 2 and 4. With one machine, all three replicas share it and replicate over loopback,
 which flatters the point that the others are divided by.
 
 ## First measurements
@@ -30,7 +30,7 @@ ratio of 2.0 or of 3.9, depending on the machine that stands for "one". A curve 
 
 | Suspect | Finding |
 |---|---|
-| The load generator | A wrong guess, at this size. It took 1.1 cores at 104,000 writes a second. `ramp --senders` was built for it before measuring, and has run only on one machine |
+| The load generator | A wrong guess, at this size. It took 1.1 cores at 104,000 writes a second. `ramp --senders` was built for it before measuring, and only the 24 machines used it |
 | The coordinator | No. Its three processes took 0.26 to 0.29 cores in a repair, with 5 partitions or 20 |
 | A hot partition | Not at this size. The first region's `orders` holds the tariffs, and took 0.71 cores where the others took 0.52 to 0.70 |
 | The cost of an entry | Yes. See below |
@@ -54,6 +54,23 @@ where there is no TLS. The AES and GHASH intrinsics belong to the other compiler
 | ChaCha20-Poly1305 | 166 | 1,209 |
 
 Such nodes now prefer ChaCha20 (`390cc46`). A native TLS library would be quicker still, at the price of a binary for each platform. It was not tried.
+
+## Up to 363 processes
+
+On `1c35bf8`, with 6, 12 and 24 machines. The two sets of six were different machines. Every run was right.
+
+- **The slowest machine sets the pace.** In the slower of the two largest runs, 817,000 of 848,000 actions were drafted after 9 s. The frontier then waited, at
+  most looks, for one `orders` partition. Its machine was 95% busy, with 7% stolen, while most were near 75%. Leaders are spread by count, and nothing moves one off
+  a slow machine. That is the next thing to build.
+- **A process for each replica costs two thirds of the repair rate.** The same machines, partitions and damage repaired 2.9 times quicker with one process a machine, at 6
+  and at 24. Such a process has the optimising compiler, and shares threads and connections among its replicas. Those causes were not measured apart, and it had a longer warm-up.
+- **The coordinator is still not the limit.** It took 0.33 to 0.36 cores with 30 or 60 partitions, and 0.47 to 0.50 with 120. The tunnel took nearly as much again for its packets.
+- **Overload lowers throughput.** Past the peak, acknowledged writes fall. A step that begins behind its time counts too few, so only the peak means anything.
+- **A rejection can wait for seconds.** Each refusal of over a second was a `scan` that ended as rejected: 7.9, 2.0 and 1.9 s. The likely cause is the rule that a rejection
+  after reading a cell under repair is retryable, which holds until that cell is published. This was not confirmed.
+- **ChaCha20 made no visible difference to a repair.** Four machines gave 14,532 actions a second after it, and 13,171 and 14,965 before, on other machines and an older engine.
+  The change rests on the cipher's own figures.
+- **`status` is slow to see a cluster this large.** One node opens TLS to all the others, and it took 30 s of asking to go from 13 nodes to all 363, while they were still starting.
 
 ## Placement resonates
 
