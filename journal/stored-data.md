@@ -24,3 +24,9 @@ causes no log entry of its own.
 behind. A pending effect's next attempt is stored as a wall time, and the outbox waited for it. The
 folder was written again with the clock 1,000 days back. The same holds in production: a retry that a
 leader with a fast clock scheduled is late by that clock's error.
+
+**The second folder** is the same story written by 0.2.0, with an audit entry. Its expected values were printed, and equal the first's but for ids.
+
+**What the folders missed.** We made timelines' pages smaller, and judged that compatible because the encoding was unchanged. A review showed that an old,
+larger page was then split in memory and never stored, so a later leader followed it to deleted pages. It needs a list of about 2,000 items, and the folders have none.
+`TimelinesTest` now builds such a page. A change of a size limit is a change of format.

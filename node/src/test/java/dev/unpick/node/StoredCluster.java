@@ -130,4 +130,8 @@ final class StoredCluster implements AutoCloseable {
     setUp.close();
     carrier.stop(0);
   }
+
+  void noteToken(String principal, String reason) {
+    operator.noteToken(setUp.token(principal, Role.OPERATOR), reason).join();
+  }
 }

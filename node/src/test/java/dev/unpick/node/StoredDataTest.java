@@ -32,24 +32,40 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Every release must open, read and repair the data of 0.1.0, which {@link StoredDataWriter} wrote.
- * If this fails, mend the code: the folder and the expected values stand for users' disks.
+ * Every release must open, read and repair the data of earlier ones, which {@link StoredDataWriter}
+ * wrote. If this fails, mend the code: the folder and the expected values stand for users' disks.
  */
 class StoredDataTest {
-  private static final String RELEASE = "/stored/0.1.0";
-  private static final TimeRange WRITTEN = new TimeRange(0, 1_712_764_055_733_172L);
+
   private static final long FINISHED_REPAIR = 1;
   private static final long OPEN_PLAN = 3;
 
   @TempDir Path folder;
+  private String release;
+  private TimeRange written;
 
   @Test
   void theFirstReleasesDataIsReadAndRepaired() throws IOException {
+    readAndRepair("0.1.0", 1_712_764_055_733_172L, List.of());
+  }
+
+  @Test
+  void theSecondReleasesDataIsReadAndRepaired() throws IOException {
+    readAndRepair("0.2.0", 1_712_774_900_000_000L, List.of("token by admin: A new till"));
+  }
+
+  private void readAndRepair(String name, long writtenUntil, List<String> audit)
+      throws IOException {
+    release = name;
+    written = new TimeRange(0, writtenUntil);
     unpack();
     try (var cluster = new StoredCluster(folder, false)) {
       sendsWhatWasPending(cluster);
       readsRowsAndHistory(cluster);
       readsRepairsAndDecisions(cluster);
+      assertThat(cluster.operator.audit(Long.MAX_VALUE, 10).join())
+          .map(entry -> entry.action() + " by " + entry.principal() + ": " + entry.reason())
+          .isEqualTo(audit);
       repairsFurther(cluster);
     }
   }
@@ -60,7 +76,7 @@ class StoredDataTest {
     assertThat(cluster.carriedOut()).containsExactlyInAnyOrder("book o5-250", "book o6-250");
   }
 
-  private static void readsRowsAndHistory(StoredCluster cluster) throws IOException {
+  private void readsRowsAndHistory(StoredCluster cluster) throws IOException {
     Inspector inspector = cluster.client.inspect();
     assertThat(rows(inspector)).isEqualTo(expected("rows"));
     assertThat(history(inspector)).isEqualTo(expected("history"));
@@ -105,7 +121,7 @@ class StoredDataTest {
     }
   }
 
-  private static void repairsFurther(StoredCluster cluster) throws IOException {
+  private void repairsFurther(StoredCluster cluster) throws IOException {
     Inspector inspector = cluster.client.inspect();
     cluster.operator.apply(OPEN_PLAN, "Looks right", null).join();
     cluster.awaitSettled(OPEN_PLAN);
@@ -155,10 +171,10 @@ class StoredDataTest {
         .collect(joining());
   }
 
-  private static String history(Inspector inspector) {
+  private String history(Inspector inspector) {
     return Stream.of("shop", "sales")
         .flatMap(
-            name -> Page.all(paging -> inspector.exportHistory(name, WRITTEN, paging)).stream())
+            name -> Page.all(paging -> inspector.exportHistory(name, written, paging)).stream())
         .map(StoredDataTest::describe)
         .collect(joining());
   }
@@ -204,7 +220,7 @@ class StoredDataTest {
     return items.stream().map(item -> line.apply(item) + "\n").collect(joining());
   }
 
-  private static String expected(String name) throws IOException {
+  private String expected(String name) throws IOException {
     try (InputStream text = resource(name + ".txt")) {
       return new String(text.readAllBytes(), UTF_8);
     }
@@ -220,7 +236,8 @@ class StoredDataTest {
     }
   }
 
-  private static InputStream resource(String name) {
-    return requireNonNull(StoredDataTest.class.getResourceAsStream(RELEASE + "/" + name), name);
+  private InputStream resource(String name) {
+    return requireNonNull(
+        StoredDataTest.class.getResourceAsStream("/stored/" + release + "/" + name), name);
   }
 }

@@ -129,6 +129,7 @@ final class StoredDataWriter {
     }
 
     private void workAfterTheCheckpoint() {
+      cluster.noteToken("till", "A new till");
       order("o6", "bob", "tea");
       takeTea("till", 1);
       cluster.write("till", Request.invoke(StoredShop.STATE, new StoredShop.State("bob")));
