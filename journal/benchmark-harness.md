@@ -35,6 +35,12 @@ until those have turned up, which counts the same regressions.
 That most of its readers sat in one partition came from running it on `--shape compact`. On the default shape they spread over ten partitions, none with
 more than an eighth. The counter's 200,000 actions are on one row, as the scenario intends.
 
+## A check that ran out of memory
+
+The true night's check replays 541 million actions in 534 s, in under 9 GB of live heap. At `--scale 100` it is the closure that is large, and the check
+holds every outside effect, some 10 million, and the past of every cited row. It had 29 GB live when another benchmark started beside it, and the kernel killed it.
+The acknowledgements were only in its memory, so the run cannot be checked whole. The effects should be compared in sorted batches, or on disk.
+
 ## The size of the damage
 
 15,000 orders of six lines give the 90,000 lines. The first count of wrong emails was 12,861, because
