@@ -44,10 +44,32 @@ In a node the same code took 120 to 400 µs. Three things add to it.
 | Twice the partitions | No gain. Each is three more JVMs that compile the same code. |
 | Counters under a long history | The one cost that grew with unrelated history. See [counters.md](counters.md). |
 
+## A second pass
+
+We had blamed one thread a partition. A profile of all threads of all 39 processes said otherwise: over a repair, the compilers took 87 core-seconds,
+the collectors 14, and every replica's thread together 39. Most of the gain came from there: see [first-repair.md](first-repair.md). In the engine,
+on the same in-process half night, one run a row:
+
+| Change | Commit | µs an action in `orders`, with C2 and with the quick compiler | Collector, ms |
+|---|---|---|---|
+| Before | `ace7a37` | 53, 69 | 317 |
+| Drafts and revisions kept as bytes; a filter for keys that an epoch has never put; small caches; no read of a row that is replaced whole | `7012acc` | 43, 53 | 148 |
+| Timeline pages of 16 items, not 64 | `394bdaa` | 49, 60 | 163 |
+
+The last row is within this machine's noise. It was made for `fan-out`, where rewriting pages had been 12% of the profile, and it broke old
+data until a review [caught that](stored-data.md). What is left is flat: about 20 KB allocated an action, and no line above 6%. The cores are also
+not what they seem. `billing` drafted an action in 23 µs in the first moments of a repair, and took 60 to 120 once every core was busy.
+
+Considered with the profile in hand, and not built:
+
+| Idea | Why not |
+|---|---|
+| A revision stored as a difference from its action | Comparing costs what encoding does. It would save about a third of the bytes, which we put at 5% of the machine, for a new format. |
+| Drafts in pages by position | About 1.5 µs an action, for a migration of open plans. |
+| Judging on other threads | Judging is a quarter of a leader's work, and with more partitions the machine is already full. |
+
 ## What would come next
 
-- Keep drafts out of the log until they are final, and make publishing the only write. That halves the bytes, but needs an answer to the
-  case in [repair-protocol.md](repair-protocol.md) that put them there.
-- Store a revision without its action, and as a difference from it.
-- Load and judge the queue's next actions on other threads. Most of the night is 200,000 readers that depend on nothing but one tariff.
-- Rehearse a small repair in each leader, so that the first real one is compiled.
+- Fewer processes. Across machines, one process a machine repaired 2.9 times as fast as one a replica ([scaling-out.md](scaling-out.md)).
+- Notices only to partitions that have read the row, not its table. Damage that travels by look-ups sends about ten messages an action.
+- Drafts that sent no message could stay out of the log, since nobody else relies on them.
