@@ -39,7 +39,8 @@ more than an eighth. The counter's 200,000 actions are on one row, as the scenar
 
 The true night's check replays 541 million actions in 534 s, in under 9 GB of live heap. At `--scale 100` it is the closure that is large, and the check
 holds every outside effect, some 10 million, and the past of every cited row. It had 29 GB live when another benchmark started beside it, and the kernel killed it.
-The acknowledgements were only in its memory, so the run cannot be checked whole. The effects should be compared in sorted batches, or on disk.
+The acknowledgements were only in its memory, so the run cannot be checked whole. The oracle alone, run on its stores afterwards, took six minutes and about 15 GB, and found nothing.
+The effects should be compared in sorted batches, or on disk.
 
 ## The size of the damage
 
