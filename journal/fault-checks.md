@@ -35,7 +35,7 @@ Fields are those of `lab faults`. "Oracle" is the serial replay of the stores at
 | Overload ends no node | runbook | `unexpected_exits`, `internal_errors` |
 | A node does not follow a jump of the clock | runbook | `wrong_refusals` and the oracle, under `clock-jump` |
 
-Not held by this check: expiry of history, delegated grants, a replacement that changes the input, and providers that lose
+Not held by this check: expiry of history, delegated grants, a replacement that changes the input or is of an edit, and providers that lose
 replies (the simulator has those four); deep chains and hot rows (the benchmarks have those, with `--kill-every`); what
 `status` and `repair watch` say about a hold-up; and moves or new services on separate machines.
 
@@ -111,7 +111,16 @@ service's block and of the logs can fail.
    nodes. A plain insert, sent to the new nodes themselves, met it at once. A partition now waits until it is directed.
 5. **A leader that had just been deposed tried to have its successor confirm a read.** JRaft forwards that request. Our
    transport had no number for it and threw, so the machine was replaced. The answer's term is checked, so no read was
-   stale. It stood in one node's log, in a run that was right.
+   stale. It stood in one node's log, in a run that was right. Such a request is now refused before it is sent.
+6. **A planned stop waited for the drill.** On a starved machine one node neither handed over nor saved a snapshot, and was
+   killed after 15 s, so its store was behind its log. Its drill had not ended; whether it hung or crawled is not known. The
+   replicas now stop first.
+7. **A hot row's repair did not end** while the coordinator was killed every five seconds. A siege now lasts through a change
+   of leader. The same seed then ended in 99 s, but the row was refused for 74 s.
+8. **Not mended in `56a8bbb`: a refilled replica can stay `catching-up` until its leader's next snapshot.** It fetched a snapshot just as
+   leadership moved, and took no entry for three minutes. The cause is inferred from the logs and JRaft's source, and not
+   reproduced: the new leader's snapshot was older. The follower says that it has that one, rejects the entry after it
+   because it knows no term there, and is offered it again. The group is one replica short meanwhile.
 
 ## Bugs in the checks
 
@@ -130,7 +139,7 @@ never backs off. The old check failed 13 of 300 seeds, and the new one none. It 
 
 ## Runs since 0.1.0
 
-Every seed was fresh. Runs at up to 1,000 writes a second on the 32-core machine had what processor time others left.
+Every seed was fresh, but for the repeated `hot-row`. `56a8bbb` has the code of 0.2.0. Runs at up to 1,000 writes a second on the 32-core machine had what processor time others left.
 
 ### On one machine
 
@@ -165,8 +174,23 @@ The rate is what was acknowledged, on average, while faults came.
 | `d34153f` | tidewell, kills and pauses | 8 | 4 | 2,996 | 189073566850384 | 135 | right |
 | `d34153f` | tidewell, moves | 8 | 4 | 1,979 | 156738181587778 | 54 | right |
 | `d34153f` | tidewell, five replicas, TLS | 8 | 4 | 1,997 | 280117261140564 | 100 | right |
+| before `3659b97` | tidewell | 32 | 4 | 1,028 | 281367416742529 | 82 | WRONG: bug 6 |
+| `56a8bbb` | **fleet**, the full night | 32 | 2 | 26,218 | 100582090715301 | 160 | right |
+| `56a8bbb` | CI's run | 32 | 0.75 | 326 | 42282255476126 | 17 | right |
+| `56a8bbb` | tidewell | 8 | 4 | 3,151 | 121398105930969 | 129 | right |
+| `56a8bbb` | tidewell, five replicas | 8 | 4 | | 231625701305745 | 127 | WRONG: bug 8. Stores not checked |
+| `56a8bbb` | tidewell, kills and power cuts | 8 | 4 | 3,009 | 254928524467754 | 115 | right |
+| `56a8bbb` | tidewell | 8 | 4 | 2,007 | 32244216215074 | 123 | right |
+| `56a8bbb` | compact | 8 | 4 | 2,168 | 232101884679707 | 63 | right |
+| `56a8bbb` | compact, 36 million actions: 3.2 GB a node, 1.1 GB in the largest store | 8 | 3 | 1,008 | 185781007446759 | 7 moves and refills | right |
+| `56a8bbb` | tidewell, disks | 8 | 5 | 1,995 | 140194957234573 | 112 | right |
+| `56a8bbb` | tidewell, moves and kills | 8 | 5 | 1,967 | 42850206741166 | 90 | right |
+| `56a8bbb` | tidewell, five replicas, TLS | 8 | 5 | 1,989 | 200264269523313 | 184 | right |
+| `56a8bbb` | tidewell | 8 | 5 | 3,158 | 93361100916788 | 165 | right |
+| `56a8bbb` | compact, five replicas | 8 | 5 | 1,074 | 31683310885270 | 82 | right |
 
-The fleet holds its rate on average only. It leaves the machine no idle time, and p99 under faults was 7 to 16 s.
+The fleet holds its rate on average only. It leaves the machine no idle time, and p99 under faults was 4 to 16 s. No fleet
+run added a service.
 
 ### On separate machines
 
@@ -178,6 +202,9 @@ With TLS, and one more machine for the clients. Partitions were real, and a powe
 | `2c6814b` | compact on 3 × 4 cores | 3,000 asked | 98925411713710 | 5: 4 power losses (3 of all at once), a partition | Unchecked: the checker was given more heap than its machine had memory |
 | `e743e95` | **fleet** on 7 × 8 cores | 25,253 | 244852269720618 | 161: 154 kills and pauses, 2 partitions, power losses of one and of three machines, a paused machine, loss, a slow disk | right, but bug 5 is in its logs. One write waited 75 s, since `unpick up` kept ending all that it had started when one of them was killed |
 | `e743e95` | compact on 3 × 4 cores | 2,994 | 32480513437468 | 16: 12 kills and pauses, 4 power losses of all at once | right |
+| `56a8bbb` | **fleet** on 7 × 8 cores | 25,262 | 14455504312995 | 100 or more: 95 kills and pauses, 2 partitions, a power loss of one machine and of all at once, a machine destroyed and replaced | right |
+| `56a8bbb` | compact on 3 × 4 cores | 2,985 | 22405202540588 | 15 or more: 9 kills and pauses, 2 partitions, 3 power losses of all at once, a machine destroyed and replaced | right |
+| `56a8bbb` | fleet on 7 × 8 cores | 23,277 of 25,000 | 35737274536678 | 94: 88 kills and pauses, 2 partitions, a paused machine, loss, a power loss of one machine and of all at once | right. The backlog from the last power loss outlasted the faults |
 
 ### Benchmarks under kills
 
@@ -188,7 +215,9 @@ On 8 cores, with `--rate 2000` and one whole service always restarting.
 | `d34153f` | `chain` | 2 | 255551058473853 | right, in 69 s |
 | `d34153f` | `appearing-chain` | 2 | 124144300593355 | right, in 103 s |
 | `d34153f` | `half`, at 0.3 | 2 | 150813457706097 | right, in 92 s |
-| `d34153f` | `hot-row` | 1 | 110382625396676 | FAILED: not ended after 240 s, about 100 actions behind the row's writers. Stores not checked |
+| `d34153f` | `hot-row` | 1 | 110382625396676 | FAILED: not ended after 240 s, about 100 actions behind the row's writers. Stores not checked. Bug 7 |
+| `56a8bbb` | `hot-row` | 1 | the same | right, in 99 s |
+| `56a8bbb` | `chain` | 2 | 199203963029504 | right, in 75 s |
 
 ## Runs before 0.1.0
 
