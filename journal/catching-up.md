@@ -39,3 +39,9 @@ A checksum helps only if somebody reads it while a good copy is left. Each repli
 serving well: beside one dead replica, or with two that have rotted. So a finding only marks the replica, and it leaves
 when the group can spare it. Reading past the file cache would be better, but the JDK offers that only as an internal option.
 Old history is seldom cached.
+
+## A follower ahead of its leader's snapshot
+
+A fault run left a refilled replica catching up for three minutes beside a healthy leader. It had fetched a snapshot from the previous leader, newer than
+the new leader's. It accepted the older one, could not match the entries after it, and was sent it again. A leader now takes a new snapshot when a follower
+accepts the same one twice. Our first test copied a whole folder and passed without the fix: the follower must have the snapshot and no log.

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -232,6 +233,38 @@ class ReplicatedLogTest {
     try (Stream<Path> files =
         Files.find(folder, 3, (Path path, BasicFileAttributes _) -> path.endsWith(name))) {
       return files.findFirst().orElseThrow();
+    }
+  }
+
+  @Test
+  void aFollowerWhoseSnapshotIsNewerThanItsLeadersCatchesUp() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.write("1");
+      group.awaitEverywhere("1");
+      String ahead = group.followers().getFirst();
+      String refilled = group.followers().getLast();
+      group.kill(refilled);
+      for (String entry : List.of("2", "3", "4", "5", "6")) {
+        group.write(entry);
+        TestNode saver = entry.compareTo("3") <= 0 ? group.leader() : group.node(ahead);
+        Await.until(
+            "it has a new snapshot",
+            () ->
+                saver.log.status().appliedIndex() == group.leader().log.status().last().index()
+                    && saver.log.snapshot().join());
+      }
+      // As if it had been refilled by that replica, while that one led.
+      group.wipe(refilled);
+      group.loseMark(refilled);
+      FileUtils.copyDirectory(
+          group.folder(ahead).resolve("snapshots").toFile(),
+          group.folder(refilled).resolve("snapshots").toFile());
+      group.start(refilled);
+
+      group.write("7");
+
+      group.awaitEverywhere("1", "2", "3", "4", "5", "6", "7");
+      group.awaitCurrent();
     }
   }
 }

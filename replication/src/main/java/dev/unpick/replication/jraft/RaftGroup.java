@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -28,8 +29,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -61,6 +65,10 @@ final class RaftGroup implements ReplicatedLog {
   private final ProposalWindow window = new ProposalWindow();
   private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
   private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** By member, the index of the last snapshot that it accepted from this replica. */
+  private final Map<String, Long> installed = new ConcurrentHashMap<>();
+
   private final RaftDisk disk;
   private final NodeImpl node;
   private final Applier applier;
@@ -215,11 +223,16 @@ final class RaftGroup implements ReplicatedLog {
         .call(
             peer,
             request,
-            request instanceof InstallSnapshotRequest ? checking(callback) : callback);
+            request instanceof InstallSnapshotRequest install
+                ? checking(peer, install.getMeta().getLastIncludedIndex(), callback)
+                : callback);
   }
 
-  /** A follower that finds a snapshot damaged would otherwise be sent the same one for ever. */
-  private InvokeCallback checking(InvokeCallback callback) {
+  /**
+   * A follower would be sent the same snapshot for ever if it finds that damaged, or if it has a
+   * newer one: it then accepts this one, and cannot match the entries after it.
+   */
+  private InvokeCallback checking(String peer, long index, InvokeCallback callback) {
     return (response, error) -> {
       if (response instanceof ErrorResponse refusal && SnapshotFiles.suggestsDamage(refusal)) {
         try {
@@ -227,6 +240,11 @@ final class RaftGroup implements ReplicatedLog {
         } catch (IOException | RuntimeException e) {
           fail(e);
         }
+      }
+      if (response instanceof InstallSnapshotResponse done
+          && done.getSuccess()
+          && Objects.equals(installed.put(peer, index), index)) {
+        host.workers().execute(() -> node.snapshot(_ -> {}));
       }
       callback.complete(response, error);
     };
