@@ -205,6 +205,7 @@ With TLS, and one more machine for the clients. Partitions were real, and a powe
 | `56a8bbb` | **fleet** on 7 × 8 cores | 25,262 | 14455504312995 | 100 or more: 95 kills and pauses, 2 partitions, a power loss of one machine and of all at once, a machine destroyed and replaced | right |
 | `56a8bbb` | compact on 3 × 4 cores | 2,985 | 22405202540588 | 15 or more: 9 kills and pauses, 2 partitions, 3 power losses of all at once, a machine destroyed and replaced | right |
 | `56a8bbb` | fleet on 7 × 8 cores | 23,277 of 25,000 | 35737274536678 | 94: 88 kills and pauses, 2 partitions, a paused machine, loss, a power loss of one machine and of all at once | right. The backlog from the last power loss outlasted the faults |
+| `56a8bbb` | **fleet** on 7 × 8 cores | 25,287 | 238426012892000 | 92: 89 kills and pauses, 2 partitions, a power loss of one machine | right |
 
 ### Benchmarks under kills
 
