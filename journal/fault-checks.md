@@ -117,10 +117,9 @@ service's block and of the logs can fail.
    replicas now stop first.
 7. **A hot row's repair did not end** while the coordinator was killed every five seconds. A siege now lasts through a change
    of leader. The same seed then ended in 99 s, but the row was refused for 74 s.
-8. **Not mended in `56a8bbb`: a refilled replica can stay `catching-up` until its leader's next snapshot.** It fetched a snapshot just as
-   leadership moved, and took no entry for three minutes. The cause is inferred from the logs and JRaft's source, and not
-   reproduced: the new leader's snapshot was older. The follower says that it has that one, rejects the entry after it
-   because it knows no term there, and is offered it again. The group is one replica short meanwhile.
+8. **A refilled replica stayed `catching-up` until its leader's next snapshot.** It fetched a snapshot just as leadership
+   moved, and took no entry for three minutes. The logs and JRaft's source point to the new leader's snapshot being older.
+   `0175074` [mends that](catching-up.md#a-follower-ahead-of-its-leaders-snapshot), with a directed test. No fault run below has that fix.
 
 ## Bugs in the checks
 
@@ -139,7 +138,7 @@ never backs off. The old check failed 13 of 300 seeds, and the new one none. It 
 
 ## Runs since 0.1.0
 
-Every seed was fresh, but for the repeated `hot-row`. `56a8bbb` has the code of 0.2.0. Runs at up to 1,000 writes a second on the 32-core machine had what processor time others left.
+Every seed was fresh, but for the repeated `hot-row`. `56a8bbb` is 0.2.0 without the fix of bug 8. Runs at up to 1,000 writes a second on the 32-core machine had what processor time others left.
 
 ### On one machine
 
