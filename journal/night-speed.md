@@ -68,6 +68,9 @@ Considered with the profile in hand, and not built:
 | Drafts in pages by position | About 1.5 µs an action, for a migration of open plans. |
 | Judging on other threads | Judging is a quarter of a leader's work, and with more partitions the machine is already full. |
 
+On a quiet machine at `02eae56` and `0175074`, the default 39 processes took 5.0 and 4.6 s, with a live p99 of 87 and 65 ms. With 57 they took 3.3 and 3.1 s,
+and p99 was 200 ms. That is nearly the target, bought with live latency, and the second machine showed no gain from it. So the default stays.
+
 ## What would come next
 
 - Fewer processes. Across machines, one process a machine repaired 2.9 times as fast as one a replica ([scaling-out.md](scaling-out.md)).
