@@ -119,7 +119,9 @@ service's block and of the logs can fail.
    of leader. The same seed then ended in 99 s, but the row was refused for 74 s.
 8. **A refilled replica stayed `catching-up` until its leader's next snapshot.** It fetched a snapshot just as leadership
    moved, and took no entry for three minutes. The logs and JRaft's source point to the new leader's snapshot being older.
-   `0175074` [mends that](catching-up.md#a-follower-ahead-of-its-leaders-snapshot), with a directed test. No fault run below has that fix.
+   `0175074` [mends that](catching-up.md#a-follower-ahead-of-its-leaders-snapshot), with a directed test. Two `tidewell` runs at 2,000 writes a second on one machine
+   have that fix, and were right: the failed seed with five replicas (252 faults), and seed 274314500806212 (110). A seed does not repeat timing, so the first is no replay of
+   the failure. In it a write was refused for 90 s, and blocking once took 104 s, which we did not look into. No run in the tables below has the fix.
 
 ## Bugs in the checks
 
