@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.unpick.model.api.Attempt;
 import java.net.URI;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One entry under {@code connectors} in the cluster file. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 public sealed interface ConnectorConfig {
-  /** How long to wait for the receiver; 20 if null. */
+  /** How long to wait for the receiver; if null, 60 for mail and otherwise 20. */
   @Nullable Integer timeoutSeconds();
 
   default Duration timeout() {
@@ -23,7 +24,7 @@ public sealed interface ConnectorConfig {
   /**
    * A mail server.
    *
-   * @param security if null, none on loopback and STARTTLS elsewhere
+   * @param security if null, none on loopback, TLS on port 465, and otherwise STARTTLS
    * @param passwordEnv the environment variable that holds the password
    */
   @JsonTypeName("smtp")
@@ -37,15 +38,27 @@ public sealed interface ConnectorConfig {
       @Nullable Integer timeoutSeconds)
       implements ConnectorConfig {
     private static final Pattern LOOPBACK = Pattern.compile("localhost|::1|127(\\.\\d+){3}");
+    private static final int TLS_PORT = 465;
 
     public Smtp {
       require(port > 0 && port <= 0xFFFF, "port must be from 1 to 65535");
-      require(Mails.address(from).isPresent(), "from must be one mail address, not " + from);
+      require(
+          Mails.address(from).filter(sender -> Mails.isAscii(sender.getAddress())).isPresent(),
+          "from must be one mail address, with a mailbox in ASCII, not " + from);
       require((username == null) == (passwordEnv == null), "username and passwordEnv go together");
       checkTimeout(timeoutSeconds);
       if (security == null) {
-        security = LOOPBACK.matcher(host).matches() ? Security.NONE : Security.STARTTLS;
+        Security remote = port == TLS_PORT ? Security.TLS : Security.STARTTLS;
+        security = LOOPBACK.matcher(host).matches() ? Security.NONE : remote;
       }
+    }
+
+    /** As long as an attempt may take, since a reply that is missed costs a person's decision. */
+    @Override
+    public Duration timeout() {
+      return timeoutSeconds == null
+          ? Duration.of(Attempt.MAX_DURATION_MICROS, ChronoUnit.MICROS)
+          : Duration.ofSeconds(timeoutSeconds);
     }
 
     public static Smtp of(String host, int port, String from) {

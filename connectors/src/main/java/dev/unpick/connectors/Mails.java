@@ -12,32 +12,59 @@ import jakarta.mail.internet.AddressException;
 import jakarta.mail.internet.InternetAddress;
 import jakarta.mail.internet.MimeMessage;
 import jakarta.mail.internet.MimeUtility;
+import java.io.UnsupportedEncodingException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetEncoder;
+import java.nio.charset.CodingErrorAction;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Turns attempts into mail, so that nothing a user typed can become a header or a command. */
 final class Mails {
-  private static final Pattern PRINTABLE = Pattern.compile("[ -~]+");
   private static final Pattern BREAKS = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]+");
+  private static final Pattern LINE_END = Pattern.compile("\r\n?|\n");
 
-  /** What a reader would decode, or what cannot be folded into SMTP's lines of 998 characters. */
-  private static final Pattern UNFIT = Pattern.compile("=\\?|[^ ]{900}| {900}");
+  /** The library also takes routes and bare backslashes, by which a ">" could end the path. */
+  private static final Pattern MAILBOX = Pattern.compile("(\".*\"|[^\"\\\\@]+)@[^\"\\\\@<>]+");
 
-  /** At four bytes each, these fit the 75 characters of an encoded word. */
-  private static final Pattern WORD = Pattern.compile("(?s).{1,11}");
+  /** The library drops what follows the closing bracket. */
+  private static final Pattern SECOND_ADDRESS = Pattern.compile(">[^\"(]*@");
+
+  /** What a header cannot hold, what a reader would decode or trim, or what may not fold. */
+  private static final Pattern UNFIT = Pattern.compile("[^ -~]|=\\?|^ | $|[^ ]{450}| {450}");
+
+  /** With these, "Subject: " and one encoded word fit the 76 characters of RFC 2047. */
+  private static final int WORD_BYTES = 39;
 
   private Mails() {}
 
   /** The one mailbox that a text names, unless it is anything else. */
   static Optional<InternetAddress> address(String text) {
-    try {
-      return Optional.of(new InternetAddress(text, true))
-          .filter(address -> PRINTABLE.matcher(text).matches() && !address.isGroup());
-    } catch (AddressException _) {
+    if (!UTF_8.newEncoder().canEncode(text)
+        || BREAKS.matcher(text).find()
+        || SECOND_ADDRESS.matcher(text).find()) {
       return Optional.empty();
     }
+    try {
+      var address = new InternetAddress(text, true);
+      if (!isAscii(text)) {
+        // The parser takes a name to be encoded already.
+        address.setPersonal(address.getPersonal(), "UTF-8");
+      }
+      return Optional.of(address)
+          .filter(_ -> !address.isGroup() && MAILBOX.matcher(address.getAddress()).matches());
+    } catch (AddressException | UnsupportedEncodingException _) {
+      return Optional.empty();
+    }
+  }
+
+  static boolean isAscii(String text) {
+    return text.chars().allMatch(character -> character < 128);
   }
 
   /**
@@ -57,8 +84,9 @@ final class Mails {
         };
     message.setFrom(from);
     message.setRecipient(Message.RecipientType.TO, to);
-    setSubject(message, BREAKS.matcher(mail.subject()).replaceAll(" "));
-    message.setText(mail.body(), "UTF-8");
+    message.setHeader("Subject", subject(BREAKS.matcher(mail.subject()).replaceAll(" ")));
+    // The library mends line ends on the wire, which is too late for a body in base64.
+    message.setText(LINE_END.matcher(mail.body()).replaceAll("\r\n"), "UTF-8");
     message.setHeader("Unpick-Kind", attempt.kind());
     if (!attempt.amends().isEmpty()) {
       String ids =
@@ -71,18 +99,19 @@ final class Mails {
     return message;
   }
 
-  /** The library encodes only text that is not ASCII. */
-  private static void setSubject(MimeMessage message, String subject) throws MessagingException {
-    if (!UNFIT.matcher(subject).find()) {
-      message.setSubject(subject, "UTF-8");
-      return;
+  /** The library encodes only text that is not ASCII, and leaves no room for the header's name. */
+  private static String subject(String text) {
+    if (!UNFIT.matcher(text).find()) {
+      return MimeUtility.fold("Subject: ".length(), text);
     }
-    message.setHeader(
-        "Subject",
-        WORD.matcher(subject)
-            .results()
-            .map(word -> Base64.getEncoder().encodeToString(word.group().getBytes(UTF_8)))
-            .map(encoded -> "=?UTF-8?B?" + encoded + "?=")
-            .collect(Collectors.joining("\r\n ")));
+    var words = new StringJoiner("\r\n ");
+    CharsetEncoder encoder = UTF_8.newEncoder().onMalformedInput(CodingErrorAction.REPLACE);
+    for (CharBuffer rest = CharBuffer.wrap(text); rest.hasRemaining(); ) {
+      var word = ByteBuffer.allocate(WORD_BYTES);
+      encoder.encode(rest, word, true);
+      byte[] bytes = Arrays.copyOf(word.array(), word.position());
+      words.add("=?UTF-8?B?" + Base64.getEncoder().encodeToString(bytes) + "?=");
+    }
+    return words.toString();
   }
 }

@@ -12,9 +12,8 @@ import java.io.IOException;
 import java.util.Deque;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
-import org.eclipse.angus.mail.smtp.SMTPAddressFailedException;
-import org.eclipse.angus.mail.smtp.SMTPSendFailedException;
 import org.eclipse.angus.mail.smtp.SMTPTransport;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +24,29 @@ import org.jspecify.annotations.Nullable;
 class SmtpConnector implements Connector {
   private static final int MAX_CONNECTIONS = 16;
 
+  /** A firewall may forget an idle connection without a word, and trying it costs a timeout. */
+  private static final long MAX_IDLE_MICROS = 30_000_000;
+
+  /** The server wants a login or TLS. That is about our settings, whatever the command. */
+  private static final int LOG_IN_FIRST = 530;
+
+  /** How far a mail has come. */
+  private enum Stage {
+    CONNECTING,
+    NAMING_SENDER,
+    SENDING,
+    DOT_SENT
+  }
+
   private final ConnectorConfig.Smtp config;
   private final @Nullable String password;
   private final ToLongFunction<Attempt> microsLeft;
   private final InternetAddress from;
-  private final Session session;
+  private final Session ascii;
+
+  /** The library asks for SMTPUTF8 on all of a session's mail, which only some mail should risk. */
+  private final Session international;
+
   private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
 
   SmtpConnector(
@@ -50,7 +67,10 @@ class SmtpConnector implements Connector {
     settings.put("mail.smtp.quitwait", false);
     // Otherwise the library asks DNS for this machine's name on every connection.
     settings.put("mail.smtp.localhost", from.getAddress().replaceFirst(".*@", ""));
-    this.session = Session.getInstance(settings);
+    this.ascii = Session.getInstance(settings);
+    var withUtf8 = (Properties) settings.clone();
+    withUtf8.put("mail.mime.allowutf8", true);
+    this.international = Session.getInstance(withUtf8);
   }
 
   @Override
@@ -67,25 +87,44 @@ class SmtpConnector implements Connector {
     if (to == null) {
       return Outcome.refused(Connector.reason("Not a mail address: " + attempt.reference()));
     }
+    Session session = Mails.isAscii(to.getAddress()) ? ascii : international;
     MimeMessage message;
     try {
       message = Mails.compose(session, from, to, attempt);
     } catch (MessagingException | IllegalArgumentException e) {
       return Outcome.refused(Connector.reason("Not a mail: " + e.getMessage()));
     }
-    Connection reused = idle.pollFirst();
-    Connection connection = reused == null ? new Connection() : reused;
+    Connection reused = session.equals(ascii) ? takeIdle(attempt) : null;
+    Connection connection = reused == null ? new Connection(session) : reused;
     Outcome outcome = connection.send(attempt, message, to);
     // Servers close idle connections. That is no news about this mail, so it gets a fresh one.
-    if (reused != null && outcome.kind() == Outcome.Kind.NOT_SENT && !reused.greeted) {
-      connection = new Connection();
+    if (reused != null
+        && outcome.kind() == Outcome.Kind.NOT_SENT
+        && reused.stage == Stage.NAMING_SENDER
+        && microsLeft.applyAsLong(attempt) >= 0) {
+      connection = new Connection(session);
       outcome = connection.send(attempt, message, to);
     }
     // This comes last: from here on the connection, and all it has noted, is another thread's.
-    if (outcome.kind() == Outcome.Kind.DONE) {
+    if (connection.open && session.equals(ascii)) {
       handBack(connection);
+    } else {
+      connection.hangUp();
     }
     return outcome;
+  }
+
+  private @Nullable Connection takeIdle(Attempt attempt) {
+    Connection connection;
+    while ((connection = idle.pollFirst()) != null
+        && now(attempt) - connection.usedMicros > MAX_IDLE_MICROS) {
+      connection.hangUp();
+    }
+    return connection;
+  }
+
+  private long now(Attempt attempt) {
+    return attempt.notAfterMicros() - microsLeft.applyAsLong(attempt);
   }
 
   /** A test overrides this, to be the other thread. */
@@ -103,60 +142,88 @@ class SmtpConnector implements Connector {
   /** One connection, which notes how far its current mail has come. */
   final class Connection extends SMTPTransport {
     private boolean open;
-    private boolean greeted;
-    private boolean dotSent;
+    private long usedMicros;
+    private Stage stage = Stage.CONNECTING;
+    private BooleanSupplier isGivenUp = () -> false;
 
-    Connection() {
-      super(SmtpConnector.this.session, new URLName("smtp", null, -1, null, null, null));
+    Connection(Session session) {
+      super(session, new URLName("smtp", null, -1, null, null, null));
     }
 
     Outcome send(Attempt attempt, MimeMessage message, InternetAddress to) {
-      greeted = false;
-      dotSent = false;
+      stage = Stage.CONNECTING;
+      isGivenUp = () -> microsLeft.applyAsLong(attempt) < -Attempt.MAX_DURATION_MICROS;
       try {
         if (!open) {
           connect(config.host(), config.port(), config.username(), password);
           open = true;
         }
         if (microsLeft.applyAsLong(attempt) < 0) {
-          throw new MessagingException("Its deadline passed while connecting");
+          // The connection stays, or a server that greets slowly would never get a mail.
+          return Outcome.notSent("Its deadline passed while connecting", 0);
         }
+        if (!Mails.isAscii(to.getAddress()) && !supportsExtension("SMTPUTF8")) {
+          return Outcome.refused("The address is not ASCII, and the server lacks SMTPUTF8");
+        }
+        stage = Stage.NAMING_SENDER;
         sendMessage(message, new Address[] {to});
         return Outcome.done("");
       } catch (MessagingException | IllegalStateException e) {
         hangUp();
         return judge(e);
+      } finally {
+        usedMicros = now(attempt);
       }
     }
 
+    /** Any negative reply ends the mail, so if the last reply is one, it is this mail's. */
     private Outcome judge(Exception failure) {
-      Exception last =
-          failure.getCause() instanceof SMTPAddressFailedException recipient ? recipient : failure;
-      int code =
-          switch (last) {
-            case SMTPAddressFailedException recipient -> recipient.getReturnCode();
-            case SMTPSendFailedException data when dotSent -> data.getReturnCode();
-            default -> -1;
-          };
-      String reason = Connector.reason(String.valueOf(last.getMessage()));
-      if (code / 100 == 5) {
-        return Outcome.refused(reason);
+      int code = getLastReturnCode();
+      if (code / 100 != 4 && code / 100 != 5) {
+        Throwable cause = failure.getCause();
+        String words = failure.getMessage() + (cause == null ? "" : ": " + cause.getMessage());
+        return stage == Stage.DOT_SENT
+            ? Outcome.unknown(
+                Connector.reason("The whole mail was sent, and no reply came: " + words))
+            : Outcome.notSent(Connector.reason(words), 0);
       }
-      return dotSent && code / 100 != 4
-          ? Outcome.unknown("The whole mail was sent, and no reply came: " + reason)
+      String reason = Connector.reason(getLastServerResponse());
+      // A refusal of the sender would hit every mail, and ends when the settings are mended.
+      boolean isAboutThisMail = stage.compareTo(Stage.SENDING) >= 0 && code != LOG_IN_FIRST;
+      return code / 100 == 5 && isAboutThisMail
+          ? Outcome.refused(reason)
           : Outcome.notSent(reason, 0);
     }
 
     @Override
     protected void mailFrom() throws MessagingException {
       super.mailFrom();
-      greeted = true;
+      stage = Stage.SENDING;
     }
 
     @Override
     protected synchronized void finishData() throws IOException, MessagingException {
-      dotSent = true;
+      if (isGivenUp.getAsBoolean()) {
+        // A person may have been asked by now, and may have sent it again or dropped it.
+        throw new IOException("The server took too long");
+      }
+      stage = Stage.DOT_SENT;
       super.finishData();
+    }
+
+    /** RFC 5321 has a client go by a code's first digit. The library insists on 250. */
+    @Override
+    protected int readServerResponse() throws MessagingException {
+      int code = super.readServerResponse();
+      return stage != Stage.CONNECTING && code / 100 == 2 ? 250 : code;
+    }
+
+    /** We hang up after a failure. The library's RSET could fail too, and hide the real reply. */
+    @Override
+    public synchronized void issueCommand(String command, int expected) throws MessagingException {
+      if (!command.equals("RSET")) {
+        super.issueCommand(command, expected);
+      }
     }
 
     /** The library's own check costs a round trip a mail, and a dead link shows at once anyway. */
@@ -166,6 +233,7 @@ class SmtpConnector implements Connector {
     }
 
     void hangUp() {
+      open = false;
       try {
         close();
       } catch (MessagingException _) {

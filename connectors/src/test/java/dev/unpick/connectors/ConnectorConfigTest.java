@@ -27,6 +27,13 @@ class ConnectorConfigTest {
   }
 
   @Test
+  void mailsDefaultsSuitItsServers() {
+    var config = ConnectorConfig.Smtp.of("smtp.example.com", 465, "a@example.com");
+    assertThat(config.security()).isEqualTo(ConnectorConfig.Security.TLS);
+    assertThat(config.timeout()).hasSeconds(60);
+  }
+
+  @Test
   void mistakesAreNamed() {
     assertThatThrownBy(() -> read("{'type':'http','url':'file:///tmp'}"))
         .hasMessageContaining("url must be");

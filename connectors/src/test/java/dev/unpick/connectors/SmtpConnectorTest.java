@@ -1,6 +1,6 @@
 package dev.unpick.connectors;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.icegreen.greenmail.junit5.GreenMailExtension;
@@ -12,11 +12,15 @@ import jakarta.mail.internet.MimeMessage;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SmtpConnectorTest {
+  private static final long SECOND = 1_000_000;
   private static final Mail MAIL = new Mail("Your invoice", "It is 10.");
 
   @RegisterExtension
@@ -57,7 +62,13 @@ class SmtpConnectorTest {
 
   @Test
   void aSubjectIsNeverTakenForAnEncodedOne_norSentAsOneOverlongLine() throws Exception {
-    List<String> subjects = List.of("Re: =?UTF-8?B?UGFpZA==?= again", "x".repeat(1500));
+    List<String> subjects =
+        List.of(
+            "Re: =?UTF-8?B?UGFpZA==?= again",
+            "x".repeat(1500),
+            "a" + " ".repeat(800) + "x".repeat(800),
+            "😀".repeat(30) + "=?",
+            "  indented ");
     try (Sender sender = to(SERVER.getSmtp().getPort())) {
       for (String subject : subjects) {
         sender.attempt(Attempt.Verb.SEND, "ann@example.com", new Mail(subject, "Hello"));
@@ -67,7 +78,50 @@ class SmtpConnectorTest {
     for (int index = 0; index < subjects.size(); index++) {
       MimeMessage received = SERVER.getReceivedMessages()[index];
       assertThat(received.getSubject()).isEqualTo(subjects.get(index));
-      assertThat(received.getHeader("Subject")[0].lines()).allMatch(line -> line.length() < 990);
+      assertThat(received.getHeader("Subject")[0].lines())
+          .allMatch(line -> ("Subject: " + line).length() <= 76);
+    }
+  }
+
+  @Test
+  void anEncodedBodyHasTheLineEndsOfMail() throws Exception {
+    try (Sender sender = to(SERVER.getSmtp().getPort())) {
+      sender.attempt(Attempt.Verb.SEND, "ann@example.com", new Mail("Hi", "Привет\nмир\rмир\r\n"));
+    }
+    assertThat(SERVER.getReceivedMessages()[0].getContent()).isEqualTo("Привет\r\nмир\r\nмир\r\n");
+  }
+
+  @Test
+  void namesNeedNotBeAscii() throws Exception {
+    int port = SERVER.getSmtp().getPort();
+    try (var sender =
+        new Sender(ConnectorConfig.Smtp.of("127.0.0.1", port, "Müller <shop@example.com>"))) {
+      sender.attempt(Attempt.Verb.SEND, "Jörg <j@example.com>", MAIL);
+    }
+    MimeMessage received = SERVER.getReceivedMessages()[0];
+    assertThat(received.getHeader("From"))
+        .containsExactly("=?UTF-8?Q?M=C3=BCller?= <shop@example.com>");
+    assertThat(received.getHeader("To")).containsExactly("=?UTF-8?Q?J=C3=B6rg?= <j@example.com>");
+  }
+
+  @Test
+  void onlyAnAddressThatNeedsItUsesSmtpUtf8_andOnlyIfOffered() throws IOException {
+    try (var modern = new Scripted("EHLO", "250-Hello\r\n250 SMTPUTF8", Integer.MAX_VALUE);
+        var old = new Scripted("none", "", Integer.MAX_VALUE);
+        Sender toModern = to(modern.listener.getLocalPort());
+        Sender toOld = to(old.listener.getLocalPort())) {
+      toModern.attempt(Attempt.Verb.SEND, "jörg@faß.example", MAIL);
+      send(toModern);
+      assertThat(modern.heard)
+          .containsSubsequence(
+              "MAIL FROM:<shop@example.com> SMTPUTF8",
+              "RCPT TO:<jörg@faß.example>",
+              "To: jörg@faß.example",
+              "MAIL FROM:<shop@example.com>");
+
+      assertThat(toOld.attempt(Attempt.Verb.SEND, "jörg@faß.example", MAIL))
+          .isEqualTo(Outcome.refused("The address is not ASCII, and the server lacks SMTPUTF8"));
+      assertThat(old.heard).noneMatch(line -> line.startsWith("MAIL"));
     }
   }
 
@@ -77,13 +131,17 @@ class SmtpConnectorTest {
         "",
         "ann",
         "ann@example.com, eve@example.com",
+        "Ann <ann@example.com> eve@example.com",
+        "<@relay.example:ann@example.com>",
+        "<a\\>\\ NOTIFY=NEVER@example.com>",
         "all:ann@example.com,eve@example.com;",
         "\"a\r\n RCPT TO:<eve@example.com>\"@example.com"
       })
   void anythingButOneAddressIsRefused(String reference) {
     try (Sender sender = to(SERVER.getSmtp().getPort())) {
-      assertThat(sender.attempt(Attempt.Verb.SEND, reference, MAIL).kind())
-          .isEqualTo(Outcome.Kind.REFUSED);
+      Outcome outcome = sender.attempt(Attempt.Verb.SEND, reference, MAIL);
+      assertThat(outcome.kind()).isEqualTo(Outcome.Kind.REFUSED);
+      assertThat(outcome.text()).startsWith("Not a mail address");
     }
     assertThat(SERVER.getReceivedMessages()).isEmpty();
   }
@@ -115,7 +173,17 @@ class SmtpConnectorTest {
     "MAIL, 530 Log in first, NOT_SENT",
     "RCPT, 450 Greylisted, NOT_SENT",
     "RCPT, 550 No such user, REFUSED",
+    "RCPT, 251 Will forward, DONE",
+    "RCPT, 252 Will try, DONE",
+    "RCPT, 421 Closing, NOT_SENT",
+    "RCPT, 452 Out of space, NOT_SENT",
+    "RCPT, 530 Log in first, NOT_SENT",
+    "RCPT, 552 Mailbox full, REFUSED",
     "DATA, hang up, NOT_SENT",
+    "DATA, 250 Not what was asked, NOT_SENT",
+    "DATA, 554 Against policy, REFUSED",
+    "., 251 Taken, DONE",
+    "., 421 Closing, NOT_SENT",
     "., 451 Try later, NOT_SENT",
     "., 554 Spam, REFUSED",
     "., hang up, UNKNOWN",
@@ -165,11 +233,55 @@ class SmtpConnectorTest {
     assertThat(SERVER.getReceivedMessages()).hasSize(2);
   }
 
+  @Test
+  void aFailureNamesItsCause() throws IOException {
+    try (Sender sender = to(Sender.closedPort())) {
+      assertThat(sender.attempt(Attempt.Verb.SEND, "ann@example.com", MAIL).text())
+          .contains("Connection refused");
+    }
+  }
+
+  @Test
+  void aSlowGreetingCostsOneAttempt_notEveryOne() throws IOException {
+    try (var server = new Scripted("none", "", Integer.MAX_VALUE);
+        SmtpConnector connector = server.connector(_ -> server.connections.get() * SECOND * 12)) {
+      assertThat(connector.carryOut(due(10)).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
+      assertThat(connector.carryOut(due(22)).kind()).isEqualTo(Outcome.Kind.DONE);
+    }
+  }
+
+  @Test
+  void aMailIsNotFinishedOnceTheOutboxHasGivenUpOnIt() throws IOException {
+    try (var server = new Scripted("none", "", Integer.MAX_VALUE);
+        SmtpConnector connector =
+            server.connector(heard -> heard.contains("DATA") ? 71 * SECOND : 0)) {
+      assertThat(connector.carryOut(due(10)).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
+      assertThat(server.mails).hasValue(0);
+    }
+  }
+
+  @Test
+  void aConnectionThatAFirewallMayHaveForgottenIsNotTried() throws IOException {
+    var now = new AtomicLong();
+    try (var server = new Scripted("none", "", Integer.MAX_VALUE);
+        SmtpConnector connector = server.connector(_ -> now.get())) {
+      connector.carryOut(due(10));
+      now.set(590 * SECOND);
+      assertThat(connector.carryOut(due(600)).kind()).isEqualTo(Outcome.Kind.DONE);
+      assertThat(server.connections).hasValue(2);
+    }
+  }
+
+  private static Attempt due(int second) {
+    return Sender.of(Attempt.Verb.SEND, "ann@example.com", MAIL, second * SECOND);
+  }
+
   /** Says yes to all but one command. */
   private static final class Scripted implements AutoCloseable {
     final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     final AtomicInteger connections = new AtomicInteger();
     final AtomicInteger mails = new AtomicInteger();
+    final List<String> heard = new CopyOnWriteArrayList<>();
 
     Scripted(String command, String reply, int mailsPerConnection) throws IOException {
       Thread.ofVirtual()
@@ -186,19 +298,33 @@ class SmtpConnectorTest {
               });
     }
 
+    /** A connector whose time follows from what this server has heard. */
+    SmtpConnector connector(ToLongFunction<List<String>> now) {
+      return new SmtpConnector(
+          ConnectorConfig.Smtp.of("127.0.0.1", listener.getLocalPort(), "a@example.com"),
+          null,
+          attempt -> attempt.notAfterMicros() - now.applyAsLong(heard));
+    }
+
     private void converse(Socket socket, String command, String reply, int limit)
         throws IOException {
-      var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
       String answer = "220 Hello";
       for (int taken = 0; !answer.equals("hang up"); ) {
-        socket.getOutputStream().write((answer + "\r\n").getBytes(US_ASCII));
+        socket.getOutputStream().write((answer + "\r\n").getBytes(UTF_8));
+        if (answer.startsWith("421")) {
+          in.transferTo(Writer.nullWriter());
+          return;
+        }
         String line = taken == limit ? null : in.readLine();
         while (answer.startsWith("354") && line != null && !line.equals(".")) {
+          heard.add(line);
           line = in.readLine();
         }
         if (line == null) {
           return;
         }
+        heard.add(line);
         if (line.equals(".")) {
           taken++;
           mails.incrementAndGet();
