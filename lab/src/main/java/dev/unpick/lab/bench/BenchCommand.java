@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       AppearingChain.class,
       VanishingChain.class,
       Half.class,
+      LookUps.class,
       Live.class,
       Failover.class,
       Ramp.class,

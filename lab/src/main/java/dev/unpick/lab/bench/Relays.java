@@ -28,6 +28,9 @@ public final class Relays implements ServiceProvider {
 
   public record Hop(String gauge, long carried, int hopsLeft) {}
 
+  /** A gauge, and the one of any relay that it takes a value from. */
+  public record Link(String gauge, int relay, String upstream) {}
+
   /** One of the three. */
   static final class Relay {
     final Table gauges;
@@ -37,6 +40,7 @@ public final class Relays implements ServiceProvider {
     final Field<Long> misses;
     final Endpoint<Hop> hop;
     final Endpoint<Hop> launch;
+    final Endpoint<Link> link;
     final Endpoint<Amount> add;
     final Endpoint<Amount> take;
 
@@ -48,6 +52,7 @@ public final class Relays implements ServiceProvider {
       gate = gauges.integer("gate");
       hop = new Endpoint<>(service, "hop", Hop.class, "gauge");
       launch = new Endpoint<>(service, "launch", Hop.class, "gauge");
+      link = new Endpoint<>(service, "link", Link.class, "gauge");
       add = new Endpoint<>(service, "add", Amount.class, "gauge");
       take = new Endpoint<>(service, "take", Amount.class, "gauge");
     }
@@ -57,17 +62,27 @@ public final class Relays implements ServiceProvider {
           .tables(gauges)
           .handler(Handler.of(hop, 1, (context, input) -> hop(context, input, next)))
           .handler(Handler.of(launch, 1, (context, input) -> launch(context, input, next)))
+          .handler(Handler.of(link, 1, this::link))
           .handler(Handler.of(add, 1, (context, input) -> row(context).add(stock, input.amount())))
           .handler(Handler.of(take, 1, this::take))
           .build();
     }
 
     /** Neither commutes nor forgets, so every later value depends on every earlier one. */
-    private void hop(Context context, Hop input, Relay next) {
+    private long mix(Context context, long carried) {
       Row gauge = row(context);
-      long mixed =
-          Math.floorMod(gauge.get(value) * 31 + input.carried() * 17 + 1, 999_999_999_989L);
+      long mixed = Math.floorMod(gauge.get(value) * 31 + carried * 17 + 1, 999_999_999_989L);
       gauge.set(value, mixed);
+      return mixed;
+    }
+
+    private void link(Context context, Link input) {
+      Relay source = RING.get(input.relay());
+      mix(context, context.lookUp(source.gauges, input.upstream()).get(source.value));
+    }
+
+    private void hop(Context context, Hop input, Relay next) {
+      long mixed = mix(context, input.carried());
       if (input.hopsLeft() > 0) {
         context.call("next", next.hop, new Hop(input.gauge(), mixed, input.hopsLeft() - 1));
       }

@@ -76,9 +76,13 @@ abstract class Scenario extends TerminalCommand {
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
       trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
+      Duration cpuBefore = trial.bed().nodesCpuTime();
       RepairClock clock =
           trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
       awaitDone(clock, trial, terminal);
+      if (options.killEverySeconds == null && !options.site.isElsewhere()) {
+        figures.put("repair_cpu_s", trial.bed().nodesCpuTime().minus(cpuBefore).toMillis() / 1e3);
+      }
       terminal.say("Repaired in " + clock.untilDone().seconds() + " s");
       trial.finishRepair(clock);
       long repaired = (long) figures.number("actions_repaired");

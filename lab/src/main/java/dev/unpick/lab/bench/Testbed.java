@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -89,6 +90,14 @@ public final class Testbed implements AutoCloseable {
 
   public LocalCluster nodes() {
     return nodes;
+  }
+
+  /** What the nodes that run on this machine have used since they started. */
+  Duration nodesCpuTime() {
+    return nodes().nodes().stream()
+        .flatMap(node -> node.process().stream())
+        .flatMap(process -> process.info().totalCpuDuration().stream())
+        .reduce(Duration.ZERO, Duration::plus);
   }
 
   public Path folder() {

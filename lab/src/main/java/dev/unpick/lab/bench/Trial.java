@@ -121,6 +121,7 @@ public final class Trial implements AutoCloseable {
         .put("drained_s", clock.untilDrained().seconds())
         .put("actions_repaired", RepairText.sum(repair, Tally::actionCount))
         .put("executions", RepairText.sum(repair, Tally::executions))
+        .put("repair_messages", RepairText.sum(repair, Trial::messageCount))
         .put("fences", repair.fences());
     reportLatency(generator, clock.untilDone(), whole);
     List<DecisionGroup> groups = bed.inspector().decisionGroups(DecisionFilter.OPEN);
@@ -177,6 +178,10 @@ public final class Trial implements AutoCloseable {
         .put("live_refusals", generator.refusals())
         .put("latency_series", latencies.series(whole, during.fromMicros()));
     traffic().reportRefusals(figures);
+  }
+
+  private static long messageCount(Tally tally) {
+    return tally.messages().values().stream().mapToLong(Long::longValue).sum();
   }
 
   private Traffic traffic() {
