@@ -9,4 +9,10 @@ public final class DiskFullException extends StoreException {
   public DiskFullException(Path path, Throwable cause) {
     super("The disk that holds " + path + " is full", cause);
   }
+
+  /** Java exposes no error number, only its text. */
+  public static boolean isMeantBy(Exception failure) {
+    String reason = String.valueOf(failure.getMessage());
+    return reason.contains("No space left on device") || reason.contains("quota exceeded");
+  }
 }

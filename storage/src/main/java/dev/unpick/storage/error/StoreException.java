@@ -15,9 +15,7 @@ public sealed class StoreException extends RuntimeException
 
   /** The exception for a failed operation on a file or folder. */
   public static StoreException of(Path path, IOException cause) {
-    // Java exposes no error number, only its text.
-    String reason = String.valueOf(cause.getMessage());
-    return reason.contains("No space left on device") || reason.contains("quota exceeded")
+    return DiskFullException.isMeantBy(cause)
         ? new DiskFullException(path, cause)
         : new StoreException("Cannot use " + path + ": " + cause, cause);
   }

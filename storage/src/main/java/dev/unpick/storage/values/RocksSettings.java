@@ -12,6 +12,9 @@ import org.rocksdb.WriteOptions;
 
 /** How RocksDB is set up, and the native objects that this takes. */
 final class RocksSettings implements AutoCloseable {
+  static final int MEMTABLES = 2;
+  static final int MAX_LEVEL0_FILES = 36;
+
   private static final int FILTER_BITS_PER_KEY = 10;
   private static final int MAX_OPEN_FILES = 512;
 
@@ -19,7 +22,9 @@ final class RocksSettings implements AutoCloseable {
   private static final long MAX_MANIFEST_BYTES = 1 << 20;
 
   final Options options;
-  final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
+
+  /** The host has the log, and {@link RocksWriter} does the waiting. */
+  final WriteOptions writing = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
 
   private final LRUCache cache;
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
@@ -42,7 +47,10 @@ final class RocksSettings implements AutoCloseable {
             .setCreateIfMissing(true)
             .setTableFormatConfig(tables)
             .setWriteBufferSize(memoryBytes / 4)
-            .setMaxWriteBufferNumber(2)
+            .setMaxWriteBufferNumber(MEMTABLES)
+            // A write that may not wait would be refused from the first of these limits on.
+            .setLevel0SlowdownWritesTrigger(MAX_LEVEL0_FILES)
+            .setLevel0StopWritesTrigger(MAX_LEVEL0_FILES)
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.03)
             .setAllowConcurrentMemtableWrite(false)
@@ -65,6 +73,6 @@ final class RocksSettings implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(options, withoutLog, filter, cache).forEach(object -> object.close());
+    List.of(options, writing, filter, cache).forEach(object -> object.close());
   }
 }

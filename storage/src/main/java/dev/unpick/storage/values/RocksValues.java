@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Checkpoint;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -30,6 +29,7 @@ final class RocksValues implements AutoCloseable {
   private final Path folder;
   private final RocksSettings settings;
   private final RocksDB database;
+  private final RocksWriter writer;
   private final StoredKeys storedKeys;
 
   RocksValues(Path folder, Values.Budget budget, boolean readOnly) {
@@ -45,6 +45,7 @@ final class RocksValues implements AutoCloseable {
       settings.close();
       throw failure(e);
     }
+    writer = new RocksWriter(database, settings);
     try {
       findSpaces();
     } catch (RocksDBException e) {
@@ -92,7 +93,7 @@ final class RocksValues implements AutoCloseable {
   void write(Generation generation) {
     try (var batch = new WriteBatch()) {
       for (var space : new TreeMap<>(generation.spaces).entrySet()) {
-        clear(space.getKey(), space.getValue());
+        clear(space.getKey(), space.getValue(), batch);
         writeEntries(space.getKey(), space.getValue(), batch);
       }
     } catch (RocksDBException e) {
@@ -102,8 +103,8 @@ final class RocksValues implements AutoCloseable {
 
   /** Creates a folder of durable files that hold all that has been written. */
   void checkpoint(Path target) {
-    try (var checkpoint = Checkpoint.create(database)) {
-      checkpoint.createCheckpoint(target.toString());
+    try {
+      writer.checkpoint(target);
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -126,16 +127,18 @@ final class RocksValues implements AutoCloseable {
     }
   }
 
-  private void clear(int space, SpaceBuffer buffer) throws RocksDBException {
+  private void clear(int space, SpaceBuffer buffer, WriteBatch batch) throws RocksDBException {
     if (storedKeys.isEmpty(space)) {
       return;
     }
     byte[] start = stored(space, Keys.LEAST);
     if (buffer.clearedWhole) {
-      database.deleteRange(settings.withoutLog, start, endOf(space));
+      batch.deleteRange(start, endOf(space));
+      writer.write(batch);
       storedKeys.clear(space);
     } else if (buffer.clearedBelow().length > 0) {
-      database.deleteRange(settings.withoutLog, start, stored(space, buffer.clearedBelow()));
+      batch.deleteRange(start, stored(space, buffer.clearedBelow()));
+      writer.write(batch);
     }
   }
 
@@ -156,18 +159,13 @@ final class RocksValues implements AutoCloseable {
         bytes += key.length;
       }
       if (bytes >= MAX_WRITE_BYTES) {
-        send(batch);
+        writer.write(batch);
         bytes = 0;
       }
     }
     if (bytes > 0) {
-      send(batch);
+      writer.write(batch);
     }
-  }
-
-  private void send(WriteBatch batch) throws RocksDBException {
-    database.write(settings.withoutLog, batch);
-    batch.clear();
   }
 
   private static byte[] stored(int space, byte[] key) {
@@ -180,11 +178,17 @@ final class RocksValues implements AutoCloseable {
   }
 
   private StoreException failure(RocksDBException cause) {
+    return failure(folder, cause);
+  }
+
+  static StoreException failure(Path folder, RocksDBException cause) {
     Status status = cause.getStatus();
     if (status != null && status.getCode() == Status.Code.Corruption) {
       return new CorruptStoreException(folder, String.valueOf(cause.getMessage()), cause);
     }
-    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+    // RocksDB has no code for a quota.
+    if ((status != null && status.getSubCode() == Status.SubCode.NoSpace)
+        || DiskFullException.isMeantBy(cause)) {
       return new DiskFullException(folder, cause);
     }
     return new StoreException("RocksDB failed in " + folder + ": " + cause.getMessage(), cause);
