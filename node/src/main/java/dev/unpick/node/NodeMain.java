@@ -2,11 +2,13 @@ package dev.unpick.node;
 
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.replica.StopLimits;
 import dev.unpick.node.services.Fuel;
 import dev.unpick.node.services.ServiceJar;
 import dev.unpick.sdk.Service;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
@@ -33,12 +35,24 @@ public final class NodeMain {
               .toList();
       Node node = Node.start(cluster, arguments[1], services, Fuel::refill);
       node.startDrill(Fuel::refill);
-      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "planned-stop"));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node::close, StopLimits.EXIT)));
     } catch (IOException | IllegalArgumentException e) {
       System.err.println(e.getMessage());
       System.exit(MISTAKE);
     }
     new CountDownLatch(1).await();
+  }
+
+  /** The process exits when this returns. Cutting a stop short is as safe as a crash. */
+  static void stop(Runnable closing, Duration limit) {
+    try {
+      if (!Thread.ofPlatform().name("planned-stop").start(closing).join(limit)) {
+        LoggerFactory.getLogger(NodeMain.class)
+            .warn("Exiting, although the stop has not ended after {} s", limit.toSeconds());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.unpick.node.local;
 
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.replica.StopLimits;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * run/NAME.pid} and its output in {@code logs/NAME.log}, beside the cluster file.
  */
 public final class LocalNode {
-  private static final Duration STOP_PATIENCE = Duration.ofSeconds(15);
   private static final Duration EXIT_PATIENCE = Duration.ofSeconds(30);
   private static final Duration PORT_PATIENCE = Duration.ofSeconds(2);
   private static final long LOG_BYTES_KEPT_AT_START = 64L << 20;
@@ -120,7 +120,7 @@ public final class LocalNode {
   /** Asks it to hand over its leaderships and exit, and kills it if it does not. */
   public synchronized void stop() {
     process().ifPresent(ProcessHandle::destroy);
-    Waiting.until(() -> !isRunning(), STOP_PATIENCE);
+    Waiting.until(() -> !isRunning(), StopLimits.KILL);
     kill();
   }
 

@@ -43,9 +43,7 @@ final class HostedGroups implements Groups {
   private static final Logger LOG = LoggerFactory.getLogger(HostedGroups.class);
 
   private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(2);
-  private static final Duration ATTEMPTS_LIMIT = Duration.ofSeconds(3);
   private static final Duration SCRUB_STEP = Duration.ofSeconds(5);
-  private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
 
   /** For encoding and decoding, which must stay off the replicas' threads and the event loop. */
   private static final Executor WORKERS = Thread::startVirtualThread;
@@ -161,9 +159,11 @@ final class HostedGroups implements Groups {
   public void close() {
     if (closed.compareAndSet(false, true)) {
       upkeep.shutdown();
-      awaitAll(replicas.entrySet().stream().map(it -> retire(it.getKey(), it.getValue())).toList());
-      dispatcher.close(ATTEMPTS_LIMIT);
-      awaitAll(replicas.values().stream().map(Replica::snapshot).toList());
+      awaitAll(
+          replicas.entrySet().stream().map(it -> retire(it.getKey(), it.getValue())).toList(),
+          StopLimits.HANDOVERS);
+      dispatcher.close(StopLimits.ATTEMPTS);
+      awaitAll(replicas.values().stream().map(Replica::snapshot).toList(), StopLimits.SNAPSHOTS);
       halt();
     }
   }
@@ -175,9 +175,10 @@ final class HostedGroups implements Groups {
     router.close();
     links.close();
     replicas.values().forEach(Replica::stop);
+    long start = System.nanoTime();
     try (folderLock) {
       for (Replica replica : replicas.values()) {
-        if (!replica.awaitStop(STOP_LIMIT)) {
+        if (!replica.awaitStop(StopLimits.REPLICAS.minusNanos(System.nanoTime() - start))) {
           LOG.warn("A replica's thread did not stop");
         }
       }
@@ -262,9 +263,9 @@ final class HostedGroups implements Groups {
             WORKERS);
   }
 
-  private static void awaitAll(List<? extends CompletableFuture<?>> steps) {
+  private static void awaitAll(List<? extends CompletableFuture<?>> steps, Duration limit) {
     CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
-        .orTimeout(STOP_LIMIT.toSeconds(), TimeUnit.SECONDS)
+        .orTimeout(limit.toSeconds(), TimeUnit.SECONDS)
         .handle((_, error) -> error == null)
         .join();
   }

@@ -127,16 +127,23 @@ final class Replica implements LocalReplica {
 
   CompletableFuture<Boolean> snapshot() {
     RunningReplica current = running;
-    return current == null ? CompletableFuture.completedFuture(false) : current.log().snapshot();
+    return current == null || stall.problem() != null
+        ? CompletableFuture.completedFuture(false)
+        : current.log().snapshot();
   }
 
   void stop() {
     stopped = true;
     LockSupport.unpark(thread);
+    RunningReplica current = running;
+    if (current != null && stall.problem() != null) {
+      current.abandon();
+    }
   }
 
+  /** A thread that is stuck gets only a moment, since a restart is the cure for it. */
   boolean awaitStop(Duration limit) throws InterruptedException {
-    return thread.join(limit);
+    return thread.join(stall.problem() == null ? limit : RETRY);
   }
 
   /** Once a second, from one thread. */

@@ -209,6 +209,11 @@ final class RunningReplica implements AutoCloseable {
         problem == null ? services.diskSpace().shortage() : problem);
   }
 
+  /** Lets the log be closed although this replica's thread is stuck. Any thread may ask. */
+  void abandon() {
+    events.close();
+  }
+
   @Override
   public void close() {
     leadership.end("The replica stopped");

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -206,19 +207,7 @@ class RecoveryTest {
   void anotherReplicaTakesOverFromALeaderThatIsStuckInAServicesCode() throws IOException {
     var release = new Semaphore(0);
     try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
-      cluster.onHold =
-          (Runnable)
-              Proxy.newProxyInstance(
-                  new ClassLoader("shop.jar", getClass().getClassLoader()) {},
-                  new Class<?>[] {Runnable.class},
-                  (_, _, _) -> {
-                    release.acquireUninterruptibly();
-                    return null;
-                  });
-      String stuck = cluster.leader(0);
-      var _ = cluster.node(stuck).execute(0, List.of(command("hold", "")));
-
-      await("another leads", () -> !cluster.leader(0).equals(stuck));
+      String stuck = stickTheLeader(cluster, release);
       assertThat(cluster.add(0)).isEqualTo(1);
       assertThat(cluster.status(stuck).problem()).contains("stuck in shop.jar");
 
@@ -228,6 +217,37 @@ class RecoveryTest {
     } finally {
       release.release();
     }
+  }
+
+  @Test
+  void aPlannedStopDoesNotWaitForAReplicaThatIsStuck() throws IOException {
+    var release = new Semaphore(0);
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      String stuck = stickTheLeader(cluster, release);
+      // More than its queue takes, so that the log's thread waits for it too.
+      long count = cluster.addNoise(6);
+      assertThat(CompletableFuture.runAsync(() -> cluster.stop(stuck)))
+          .succeedsWithin(StopLimits.SNAPSHOTS);
+      assertThat(cluster.add(0)).isEqualTo(count + 1);
+    }
+    // The thread stays stuck: it would otherwise tidy its folder while the test's is being deleted.
+  }
+
+  private String stickTheLeader(CounterCluster cluster, Semaphore release) {
+    cluster.onHold =
+        (Runnable)
+            Proxy.newProxyInstance(
+                new ClassLoader("shop.jar", getClass().getClassLoader()) {},
+                new Class<?>[] {Runnable.class},
+                (_, _, _) -> {
+                  release.acquireUninterruptibly();
+                  return null;
+                });
+    String stuck = cluster.leader(0);
+    var _ = cluster.node(stuck).execute(0, List.of(command("hold", "")));
+
+    await("another leads", () -> !cluster.leader(0).equals(stuck));
+    return stuck;
   }
 
   @Test
