@@ -23,4 +23,16 @@ public final class Hashes {
     }
     return of(hash, word ^ ((long) text.length() << 48));
   }
+
+  /**
+   * The bits that a hash sets in its one word of a Bloom filter. Each takes the next six of the
+   * hash's bits, from the lowest, so the word must be chosen by others.
+   */
+  public static long filterBits(long hash, int count) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= 1L << (hash >>> (6 * i));
+    }
+    return bits;
+  }
 }

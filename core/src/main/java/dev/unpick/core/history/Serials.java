@@ -49,10 +49,9 @@ public final class Serials {
 
   /** The number that an action took under a name in any run, or else a new one. */
   public long forReplay(Action action, String sequence, String name) {
-    for (Run.Serial serial : action.run().serials()) {
-      if (serial.sequence().equals(sequence) && serial.name().equals(name)) {
-        return serial.number();
-      }
+    Run.Serial first = action.run().serial(sequence, name);
+    if (first != null) {
+      return first.number();
     }
     var claim = new Claim(action.random(""), sequence, name);
     Long number = replayed.get(claim);

@@ -41,41 +41,28 @@ final class DraftSource implements Source {
 
   @Override
   public Value cell(RowRef row, int cell) {
-    if (published.rows().size() <= MAX_HINTS) {
-      for (Reads.Local read : published.rows()) {
-        if (Cells.has(read.mask(), cell)
-            && read.row().equals(row)
-            && isUntouched(row, Cells.bit(cell))) {
-          return read.values().get(cell);
-        }
-      }
+    Value seen = published.rows().size() <= MAX_HINTS ? published.cell(row, cell) : null;
+    if (seen != null && isUntouched(row, Cells.bit(cell))) {
+      return seen;
     }
     return desk.values().before(row, cell, position);
   }
 
   @Override
   public boolean atLeast(RowRef row, int cell, long floor) {
-    if (published.guards().size() <= MAX_HINTS) {
-      for (Reads.Guard guard : published.guards()) {
-        boolean implies = guard.held() ? floor <= guard.floor() : floor >= guard.floor();
-        if (implies
-            && guard.cell() == cell
-            && guard.row().equals(row)
-            && isUntouched(row, Cells.bit(cell))) {
-          return guard.held();
-        }
-      }
+    Reads.Guard seen =
+        published.guards().size() <= MAX_HINTS ? published.guardImplying(row, cell, floor) : null;
+    if (seen != null && isUntouched(row, Cells.bit(cell))) {
+      return seen.held();
     }
     return cell(row, cell).count() >= floor;
   }
 
   @Override
   public List<String> keys(int table, String from, String to, int limit) {
-    for (Reads.Scan scan : published.scans()) {
-      List<String> keys = scan.answer(table, from, to, limit);
-      if (keys != null && isUntouched(Terms.range(table, from), Cells.EXISTENCE)) {
-        return keys;
-      }
+    List<String> seen = published.keys(table, from, to, limit);
+    if (seen != null && isUntouched(Terms.range(table, from), Cells.EXISTENCE)) {
+      return seen;
     }
     return desk.parts()
         .rows()
@@ -89,25 +76,12 @@ final class DraftSource implements Source {
 
   @Override
   public Position readPoint(int partition, RowRef row) {
-    for (Reads.Remote read : action.run().reads().remotes()) {
-      if (!read.cited() && read.partition() == partition && read.row().equals(row)) {
-        return read.point();
-      }
-    }
-    return position;
+    return Objects.requireNonNullElse(action.run().reads().lookupPoint(partition, row), position);
   }
 
   @Override
   public Value remote(int partition, RowRef row, Position point, int cell) {
-    Value recorded = null;
-    for (Reads.Remote read : published.remotes()) {
-      if (Cells.has(read.mask(), cell)
-          && read.partition() == partition
-          && read.point().equals(point)
-          && read.row().equals(row)) {
-        recorded = read.values().get(cell);
-      }
-    }
+    Value recorded = published.remote(partition, row, point, cell);
     Value value = desk.remote().at(partition, new Cell(row, cell), point, recorded);
     if (value == null) {
       desk.messenger().send(partition, new Message.Ask(position, row, Cells.bit(cell), point));

@@ -87,8 +87,7 @@ final class Scouting {
     }
     if (guesses.refutedBy(position)) {
       signs.refuted();
-      guesses.withdrawAll();
-      predictedThrough = Position.START;
+      withdrawPredictions();
       dismiss();
     }
   }
@@ -117,8 +116,7 @@ final class Scouting {
       return false;
     }
     if (!scout.equals(followed)) {
-      guesses.withdrawAll();
-      predictedThrough = Position.START;
+      withdrawPredictions();
       followed = scout;
       own = null;
     }
@@ -140,6 +138,11 @@ final class Scouting {
       signs.scouted(signal.state() == Signal.State.ENDED);
       dismiss();
     }
+  }
+
+  private void withdrawPredictions() {
+    guesses.withdrawAll();
+    predictedThrough = Position.START;
   }
 
   private void dismiss() {

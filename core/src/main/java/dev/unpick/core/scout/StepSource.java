@@ -2,11 +2,9 @@ package dev.unpick.core.scout;
 
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
-import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
-import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +35,11 @@ final class StepSource implements Source {
     if (followed != null) {
       return followed.values.get(cell);
     }
-    for (Reads.Local read : published.reads().rows()) {
-      if (Cells.has(read.mask(), cell) && read.row().equals(row)) {
-        return read.values().get(cell);
-      }
+    Value seen = published.reads().cell(row, cell);
+    if (seen == null) {
+      missing = row;
     }
-    missing = row;
-    throw new Suspended();
+    return orSuspend(seen);
   }
 
   @Override
@@ -53,13 +49,7 @@ final class StepSource implements Source {
 
   @Override
   public List<String> keys(int table, String from, String to, int limit) {
-    for (Reads.Scan scan : published.reads().scans()) {
-      List<String> keys = scan.answer(table, from, to, limit);
-      if (keys != null) {
-        return keys;
-      }
-    }
-    throw new Suspended();
+    return orSuspend(published.reads().keys(table, from, to, limit));
   }
 
   @Override
@@ -69,24 +59,18 @@ final class StepSource implements Source {
 
   @Override
   public Value remote(int source, RowRef row, Position point, int cell) {
-    for (Reads.Remote read : published.reads().remotes()) {
-      if (Cells.has(read.mask(), cell)
-          && read.partition() == source
-          && !read.cited()
-          && read.row().equals(row)) {
-        return read.values().get(cell);
-      }
-    }
-    throw new Suspended();
+    return orSuspend(published.reads().lookedUp(source, row, cell));
   }
 
   @Override
   public long serial(String sequence, String name) {
-    for (Run.Serial serial : published.serials()) {
-      if (serial.sequence().equals(sequence) && serial.name().equals(name)) {
-        return serial.number();
-      }
+    return orSuspend(published.serial(sequence, name)).number();
+  }
+
+  private static <T> T orSuspend(@Nullable T recorded) {
+    if (recorded == null) {
+      throw new Suspended();
     }
-    throw new Suspended();
+    return recorded;
   }
 }

@@ -12,13 +12,32 @@ final class KeyFilter {
   private static final int GROWTH = 16;
   private static final int MAX_LEVELS = 3;
   private static final int KEYS_PER_WORD = 3;
+  private static final int BITS_PER_KEY = 3;
 
   private long[][] levels = {};
   private int room;
 
   boolean mayHold(Object key) {
-    long hash = Hashes.of(0, key.hashCode());
-    long bits = bits(hash);
+    return mayHoldHash(hash(key));
+  }
+
+  /** Returns whether the key is certainly new. */
+  boolean add(Object key) {
+    long hash = hash(key);
+    if (mayHoldHash(hash)) {
+      return false;
+    }
+    if (room == 0 && levels.length < MAX_LEVELS) {
+      grow();
+    }
+    room = Math.max(0, room - 1);
+    long[] newest = levels[levels.length - 1];
+    newest[word(hash, newest)] |= Hashes.filterBits(hash, BITS_PER_KEY);
+    return true;
+  }
+
+  private boolean mayHoldHash(long hash) {
+    long bits = Hashes.filterBits(hash, BITS_PER_KEY);
     for (long[] words : levels) {
       if ((words[word(hash, words)] & bits) == bits) {
         return true;
@@ -27,24 +46,18 @@ final class KeyFilter {
     return false;
   }
 
-  void add(Object key) {
-    if (room == 0 && levels.length < MAX_LEVELS) {
-      int words = levels.length == 0 ? FIRST_WORDS : GROWTH * levels[levels.length - 1].length;
-      levels = Arrays.copyOf(levels, levels.length + 1);
-      levels[levels.length - 1] = new long[words];
-      room = KEYS_PER_WORD * words;
-    }
-    room = Math.max(0, room - 1);
-    long hash = Hashes.of(0, key.hashCode());
-    long[] newest = levels[levels.length - 1];
-    newest[word(hash, newest)] |= bits(hash);
+  private void grow() {
+    int words = levels.length == 0 ? FIRST_WORDS : GROWTH * levels[levels.length - 1].length;
+    levels = Arrays.copyOf(levels, levels.length + 1);
+    levels[levels.length - 1] = new long[words];
+    room = KEYS_PER_WORD * words;
+  }
+
+  private static long hash(Object key) {
+    return Hashes.of(0, key.hashCode());
   }
 
   private static int word(long hash, long[] words) {
     return (int) (hash >>> 32) & (words.length - 1);
-  }
-
-  private static long bits(long hash) {
-    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12));
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.core.state;
 
+import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -13,7 +14,9 @@ import java.util.Objects;
  * page only rules less out.
  */
 public final class Presence {
+  // Both are part of the stored format.
   private static final int WORDS = 16;
+  private static final int BITS_PER_KEY = 2;
 
   private static final int HELD_PAGES = 4096;
   private static final long[] EMPTY = new long[WORDS];
@@ -35,7 +38,8 @@ public final class Presence {
   }
 
   public boolean mayHold(long page, long hash) {
-    return (words(page)[word(hash)] & bits(hash)) == bits(hash);
+    long bits = bits(hash);
+    return (words(page)[word(hash)] & bits) == bits;
   }
 
   public void add(long page, long hash) {
@@ -65,7 +69,7 @@ public final class Presence {
   }
 
   private static long bits(long hash) {
-    return (1L << (hash & 63)) | (1L << ((hash >>> 6) & 63));
+    return Hashes.filterBits(hash, BITS_PER_KEY);
   }
 
   private static void write(Encoder out, long[] words) {

@@ -127,10 +127,7 @@ public final class Shelf<K, V> {
   }
 
   private void change(K key, @Nullable V value, boolean mayBeStored) {
-    boolean certainlyNew = everPut != null && !everPut.mayHold(key);
-    if (everPut != null && certainlyNew) {
-      everPut.add(key);
-    }
+    boolean certainlyNew = everPut != null && everPut.add(key);
     Slot<K, V> slot = certainlyNew ? null : cached(key);
     if (slot == null) {
       slot = admit(key);

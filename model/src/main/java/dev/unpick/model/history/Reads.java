@@ -3,6 +3,7 @@ package dev.unpick.model.history;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List
   /** The keys that existed in the range that a scan really covered, {@code to} excluded. */
   public record Scan(int table, String from, String to, List<String> keys) {
     /** What another scan finds if nothing has changed, or null if this one does not tell. */
-    public @Nullable List<String> answer(
+    private @Nullable List<String> answer(
         int otherTable, String otherFrom, String otherTo, int limit) {
       boolean covers =
           table == otherTable
@@ -41,6 +42,73 @@ public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List
     public Remote with(long otherMask, Cells other) {
       return new Remote(partition, row, point, otherMask, other, cited);
     }
+
+    private boolean isOf(int otherPartition, RowRef otherRow) {
+      return partition == otherPartition && row.equals(otherRow);
+    }
+  }
+
+  /** What was seen in one of the partition's own cells, or null if it was not read. */
+  public @Nullable Value cell(RowRef row, int cell) {
+    for (Local read : rows) {
+      if (Cells.has(read.mask, cell) && read.row.equals(row)) {
+        return read.values.get(cell);
+      }
+    }
+    return null;
+  }
+
+  /** A guard whose outcome another on the same counter must share, or null if none tells. */
+  public @Nullable Guard guardImplying(RowRef row, int cell, long floor) {
+    for (Guard guard : guards) {
+      boolean implies = guard.held ? floor <= guard.floor : floor >= guard.floor;
+      if (implies && guard.cell == cell && guard.row.equals(row)) {
+        return guard;
+      }
+    }
+    return null;
+  }
+
+  /** What a scan finds if nothing has changed, or null if no recorded scan tells. */
+  public @Nullable List<String> keys(int table, String from, String to, int limit) {
+    for (Scan scan : scans) {
+      List<String> keys = scan.answer(table, from, to, limit);
+      if (keys != null) {
+        return keys;
+      }
+    }
+    return null;
+  }
+
+  /** Where the handler looked a row up, or null if it did not. */
+  public @Nullable Position lookupPoint(int partition, RowRef row) {
+    for (Remote read : remotes) {
+      if (!read.cited && read.isOf(partition, row)) {
+        return read.point;
+      }
+    }
+    return null;
+  }
+
+  /** What the handler found in a cell that it looked up, or null if it did not. */
+  public @Nullable Value lookedUp(int partition, RowRef row, int cell) {
+    for (Remote read : remotes) {
+      if (!read.cited && Cells.has(read.mask, cell) && read.isOf(partition, row)) {
+        return read.values.get(cell);
+      }
+    }
+    return null;
+  }
+
+  /** What was last looked up or cited in a cell at a read point, or null if nothing was. */
+  public @Nullable Value remote(int partition, RowRef row, Position point, int cell) {
+    Value seen = null;
+    for (Remote read : remotes) {
+      if (Cells.has(read.mask, cell) && read.point.equals(point) && read.isOf(partition, row)) {
+        seen = read.values.get(cell);
+      }
+    }
+    return seen;
   }
 
   public List<Remote> citations() {

@@ -76,6 +76,16 @@ public record Run(
     return new Run(status, input, answer, reads, other, calls, effects, serials);
   }
 
+  /** The number that this run took under a name, if any. */
+  public @Nullable Serial serial(String sequence, String name) {
+    for (Serial serial : serials) {
+      if (serial.sequence.equals(sequence) && serial.name.equals(name)) {
+        return serial;
+      }
+    }
+    return null;
+  }
+
   public Run withSerials(List<Serial> other) {
     return new Run(status, input, answer, reads, writes, calls, effects, other);
   }
