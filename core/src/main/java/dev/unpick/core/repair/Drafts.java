@@ -30,8 +30,7 @@ public final class Drafts {
   Drafts(Parts parts, int space) {
     Staging staging = parts.staging();
     history = parts.history();
-    drafts =
-        staging.packedShelf(space, position -> Staging.tagged('d', Keys.of(position)), Draft.CODEC);
+    drafts = staging.packedShelf(space, 'd', Keys::of, Draft.CODEC);
     listing = new Timelines<>(staging, space, 'l', Encoder::flag, Timelines.NO_VALUE);
     changes = new Timelines<>(staging, space, 'c', Encoder::row, Timelines.NO_VALUE);
     unpublishedFrom = staging.register(space, 'u', Codec.POSITION, Position.START);

@@ -26,6 +26,7 @@ public final class Staging {
   private final int cacheEntries;
   private final List<Shelf<?, ?>> shelves = new ArrayList<>();
   private final Set<Integer> begunEmpty = new HashSet<>();
+  private final Set<Tag> tags = new HashSet<>();
   private List<Batch.Clear> clears = new ArrayList<>();
   private List<Batch.Append> records = new ArrayList<>();
   private final Encoder scratch = new Encoder();
@@ -34,6 +35,8 @@ public final class Staging {
   private long open;
   private long committed;
   private boolean changed;
+
+  private record Tag(int space, char letter) {}
 
   public Staging(Store store, long term, int cacheEntries) {
     this.store = store;
@@ -60,12 +63,17 @@ public final class Staging {
             this, space, key, value -> codec.encode(value, scratch), codec::decode, cacheEntries));
   }
 
-  /** Like {@link #shelf}, for large values that are seldom read. Any tag is part of the key. */
+  /** Like {@link #shelf}, for large values that are seldom read. */
   public <K, V> PackedShelf<K, V> packedShelf(int space, Function<K, byte[]> key, Codec<V> codec) {
     var packed =
         new Shelf<K, byte[]>(
             this, space, key, bytes -> bytes, bytes -> bytes, cacheEntries / PACKED_SHARE);
     return new PackedShelf<>(this, add(packed), codec);
+  }
+
+  public <K, V> PackedShelf<K, V> packedShelf(
+      int space, char tag, Function<K, byte[]> key, Codec<V> codec) {
+    return packedShelf(space, claim(space, tag, key), codec);
   }
 
   private <K, V> Shelf<K, V> add(Shelf<K, V> shelf) {
@@ -87,7 +95,15 @@ public final class Staging {
 
   /** One of several tables in a space, told apart by a tag before each key. */
   public <K, V> Shelf<K, V> shelf(int space, char tag, Function<K, byte[]> key, Codec<V> codec) {
-    return shelf(space, k -> tagged(tag, key.apply(k)), codec);
+    return shelf(space, claim(space, tag, key), codec);
+  }
+
+  /** Each class chooses its own tags, and two that chose alike would overwrite each other. */
+  private <K> Function<K, byte[]> claim(int space, char tag, Function<K, byte[]> key) {
+    if (!tags.add(new Tag(space, tag))) {
+      throw new IllegalStateException("Two tables have the tag " + tag + " in space " + space);
+    }
+    return k -> tagged(tag, key.apply(k));
   }
 
   /** A single value. */
@@ -110,6 +126,7 @@ public final class Staging {
   public void drop(int space) {
     shelves.removeIf(shelf -> shelf.space() == space);
     begunEmpty.remove(space);
+    tags.removeIf(tag -> tag.space == space);
     clears.add(new Batch.Clear(space, null));
     changed = true;
   }

@@ -108,7 +108,7 @@ public final class Timelines<K, V> {
           return out.toBytes();
         };
     roots = staging.shelf(space, tag, list -> keyBytes.apply(new PageKey<>(list, ROOT)), codec);
-    pages = staging.shelf(space, tag, keyBytes, codec);
+    pages = staging.shelf(space, page -> Staging.tagged(tag, keyBytes.apply(page)), codec);
   }
 
   /** The first list with any items from one on, in the order of their encoded keys. */
@@ -229,8 +229,7 @@ public final class Timelines<K, V> {
       if (child.entries().isEmpty()) {
         page.children.remove(index);
       } else {
-        // Only a page that has changed is stored again. One from release 0.1.0 may be large
-        // already.
+        // A page from release 0.1.0 may be overfull already, and is split only when it grows.
         boolean full = child.entries().size() > size && child.isOverfull();
         if (full) {
           page.children.add(index + 1, adopt(list, root, child.splitFor(position)));

@@ -1,8 +1,10 @@
 package dev.unpick.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
@@ -10,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -48,5 +51,16 @@ class ShelfTest {
       Optional.ofNullable(staging.seal()).ifPresent(proposed::add);
       proposed.forEach(store::apply);
     }
+  }
+
+  @Example
+  void twoTablesOfASpaceCannotShareATag() {
+    var staging = new Staging(new MemoryStore(), 1, 16);
+    staging.register(SPACE, 'x', Codec.NUMBER, 0L);
+    staging.register(SPACE + 1, 'x', Codec.NUMBER, 0L);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> new Timelines<>(staging, SPACE, 'x', Encoder::flag, Timelines.NO_VALUE))
+        .withMessageContaining("tag x in space " + SPACE);
   }
 }
