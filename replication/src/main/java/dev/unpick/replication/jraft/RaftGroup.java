@@ -5,18 +5,14 @@ import static dev.unpick.replication.jraft.RaftService.refusal;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.google.protobuf.Message;
@@ -27,18 +23,12 @@ import dev.unpick.replication.Position;
 import dev.unpick.replication.ReplicatedLog;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +41,6 @@ final class RaftGroup implements ReplicatedLog {
       refusal(RaftError.EBUSY, "This replica cannot prove its disk current yet");
 
   private static final Message DEPOSED = refusal(RaftError.EPERM, "This replica does not lead");
-  private static final Executor AFTER_SPLIT =
-      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
   /** What the groups of one node share. */
   record Host(String self, RaftClient client, Executor workers, @Nullable Path marks) {}
@@ -65,18 +53,14 @@ final class RaftGroup implements ReplicatedLog {
   private final ProposalWindow window = new ProposalWindow();
   private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
   private final AtomicBoolean closed = new AtomicBoolean();
-
-  /** By member, the index of the last snapshot that it accepted from this replica. */
-  private final Map<String, Long> installed = new ConcurrentHashMap<>();
-
   private final RaftDisk disk;
   private final NodeImpl node;
   private final Applier applier;
   private final Membership membership;
-  private final ElectionPace pace;
+  private final Elections elections;
+  private final Refills refills;
   private final DiskProver prover;
   private volatile boolean started;
-  private volatile @Nullable String followed;
 
   RaftGroup(String name, Path directory, LogListener listener, Host host) throws IOException {
     this.name = name;
@@ -93,7 +77,10 @@ final class RaftGroup implements ReplicatedLog {
             this::fail);
     applier = new Applier(this, listener);
     membership = new Membership(node, host.self(), host.workers());
-    pace = new ElectionPace(node, this::turn);
+    elections = new Elections(this, node, membership, host.self());
+    refills =
+        new Refills(
+            this::verifySnapshot, () -> host.workers().execute(() -> node.snapshot(_ -> {})));
     prover = new DiskProver(this, gate, host.client());
   }
 
@@ -155,7 +142,7 @@ final class RaftGroup implements ReplicatedLog {
     if (isRunning()) {
       try {
         prover.tick();
-        pace.tick();
+        elections.tick();
       } catch (IOException | RuntimeException e) {
         fail(e);
       }
@@ -163,8 +150,8 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   void peerLost(String peer) {
-    if (isRunning() && peer.equals(followed) && node.getNodeState() == State.STATE_FOLLOWER) {
-      pace.suspect();
+    if (isRunning()) {
+      elections.peerLost(peer);
     }
   }
 
@@ -190,6 +177,22 @@ final class RaftGroup implements ReplicatedLog {
     }
   }
 
+  private void verifySnapshot() {
+    try {
+      disk.verifySnapshot(listener);
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  long term() {
+    return disk.term();
+  }
+
+  boolean hasMuchToApply() {
+    return durableLast().index() - applier.appliedIndex() > 2 * MAX_PROPOSALS;
+  }
+
   Position durableLast() {
     Position entry = disk.lastEntry();
     Position snapshot = applier.loadedSnapshot();
@@ -198,7 +201,7 @@ final class RaftGroup implements ReplicatedLog {
 
   /** Moves on to a term and spends its vote, in case this replica once cast it and forgot. */
   boolean closeTerm(long term) {
-    if (term > 0 && !leads()) {
+    if (term > 0 && !elections.leads()) {
       node.handleRequestVoteRequest(Requests.voteForSelf(node, term));
     }
     return isRunning() && disk.term() >= term;
@@ -216,38 +219,9 @@ final class RaftGroup implements ReplicatedLog {
       return;
     }
     if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
-      followed = null;
-      pace.standing();
+      elections.standing();
     }
-    host.client()
-        .call(
-            peer,
-            request,
-            request instanceof InstallSnapshotRequest install
-                ? checking(peer, install.getMeta().getLastIncludedIndex(), callback)
-                : callback);
-  }
-
-  /**
-   * A follower would be sent the same snapshot for ever if it finds that damaged, or if it has a
-   * newer one: it then accepts this one, and cannot match the entries after it.
-   */
-  private InvokeCallback checking(String peer, long index, InvokeCallback callback) {
-    return (response, error) -> {
-      if (response instanceof ErrorResponse refusal && SnapshotFiles.suggestsDamage(refusal)) {
-        try {
-          disk.verifySnapshot(listener);
-        } catch (IOException | RuntimeException e) {
-          fail(e);
-        }
-      }
-      if (response instanceof InstallSnapshotResponse done
-          && done.getSuccess()
-          && Objects.equals(installed.put(peer, index), index)) {
-        host.workers().execute(() -> node.snapshot(_ -> {}));
-      }
-      callback.complete(response, error);
-    };
+    host.client().call(peer, request, refills.watch(peer, request, callback));
   }
 
   @Nullable Message append(String peer, AppendEntriesRequest request, RpcRequestClosure done) {
@@ -255,28 +229,15 @@ final class RaftGroup implements ReplicatedLog {
       return UNPROVEN;
     }
     if (request.getTerm() >= disk.term()) {
-      followed = peer;
-      pace.reassure();
+      elections.heardFrom(peer);
     }
     return node.handleAppendEntriesRequest(news.ration(request), done);
   }
 
   Message vote(RequestVoteRequest request) {
-    if (!gate.mayVoteFor(new Position(request.getLastLogTerm(), request.getLastLogIndex()))) {
-      return UNPROVEN;
-    }
-    if (request.getPreVote()) {
-      return node.handlePreVoteRequest(request);
-    }
-    Message response = node.handleRequestVoteRequest(request);
-    if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
-      followed = null;
-      pace.reassure();
-    } else if (request.getTerm() == disk.term() && isCandidate() && outranks(request)) {
-      // The vote may be split. The better candidate need not wait for the round to run out.
-      AFTER_SPLIT.execute(() -> restand(request.getTerm(), this::isCandidate));
-    }
-    return response;
+    return gate.mayVoteFor(new Position(request.getLastLogTerm(), request.getLastLogIndex()))
+        ? elections.vote(request)
+        : UNPROVEN;
   }
 
   @Nullable Message stand(TimeoutNowRequest request, RpcRequestClosure done) {
@@ -314,10 +275,7 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public @Nullable String leader() {
-    if (!isRunning()) {
-      return null;
-    }
-    return leads() ? host.self() : pace.isPatient() ? followed : null;
+    return isRunning() ? elections.leader() : null;
   }
 
   @Override
@@ -325,12 +283,12 @@ final class RaftGroup implements ReplicatedLog {
     long term = disk.term();
     Position last = durableLast();
     long applied = 0;
-    boolean leads = leads();
+    boolean leads = elections.leads();
     try {
       applied = node.getLastAppliedLogIndex();
       // A leader sends entries before they are on its own disk, and they count as its log.
       long lastIndex = node.getLastLogIndex();
-      leads = leads && leads() && disk.term() == term;
+      leads = leads && elections.leads() && disk.term() == term;
       last = leads ? new Position(term, lastIndex) : durableLast();
     } catch (IllegalStateException _) {
       leads = false;
@@ -364,7 +322,7 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public void standAgain(long term) {
-    host.workers().execute(() -> restand(term, this::leads));
+    host.workers().execute(() -> elections.standAgain(term));
   }
 
   @Override
@@ -392,40 +350,5 @@ final class RaftGroup implements ReplicatedLog {
     } catch (IOException | RuntimeException e) {
       LOG.warn("{}: the replica did not close cleanly", name, e);
     }
-  }
-
-  private void restand(long term, BooleanSupplier stillWanted) {
-    if (isRunning() && stillWanted.getAsBoolean() && disk.term() == term) {
-      // Told to stand in a term that is not its own, JRaft only moves to that term and follows.
-      TimeoutNowRequest request = Requests.timeoutNow(node, term + 1);
-      node.handleTimeoutNowRequest(request, Requests.unheard());
-      node.handleTimeoutNowRequest(request, Requests.unheard());
-    }
-  }
-
-  private boolean outranks(RequestVoteRequest rival) {
-    int order =
-        durableLast().compareTo(new Position(rival.getLastLogTerm(), rival.getLastLogIndex()));
-    return order > 0
-        || (order == 0 && node.getServerId().toString().compareTo(rival.getServerId()) < 0);
-  }
-
-  private boolean isCandidate() {
-    return node.getNodeState() == State.STATE_CANDIDATE;
-  }
-
-  private boolean leads() {
-    State state = node.getNodeState();
-    return state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
-  }
-
-  /**
-   * A replica that still has much to apply goes last: it would win, and then keep writers waiting.
-   */
-  private int turn() {
-    List<String> candidates = new ArrayList<>(membership.members());
-    candidates.remove(followed);
-    boolean behind = durableLast().index() - applier.appliedIndex() > 2 * MAX_PROPOSALS;
-    return Math.max(0, candidates.indexOf(host.self())) + (behind ? candidates.size() : 0);
   }
 }
