@@ -207,15 +207,11 @@ final class HostedGroups implements Groups {
 
   /** A follower runs no machine, so without this it would load those classes during a failover. */
   private void warmUp() {
-    GroupsConfig config = services.config();
     long now = services.clock().micros();
     try {
       Router.warmUp();
       for (int group : replicas.keySet().stream().limit(2).toList()) {
-        Machine machine =
-            services
-                .machines()
-                .open(group, config.catalog(), config.settings(), new MemoryStore(), 1, now);
+        Machine machine = services.openMachine(group, new MemoryStore(), 1, now);
         machine.tick(now);
         machine.work(now);
         machine.drain(now);

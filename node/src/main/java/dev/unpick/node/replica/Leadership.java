@@ -100,13 +100,8 @@ final class Leadership {
     }
 
     void open() {
-      GroupsConfig config = services.config();
-      long now = services.clock().micros();
       Machine machine =
-          services
-              .machines()
-              .open(
-                  replica.group(), config.catalog(), config.settings(), replica.store(), term, now);
+          services.openMachine(replica.group(), replica.store(), term, services.clock().micros());
       driver = new MachineDriver(machine, this, inbox, services.clock());
       inbox.open();
       serving = true;

@@ -111,12 +111,8 @@ final class Replica implements LocalReplica {
   /** From one thread. */
   void scrub(double share) {
     RunningReplica current = running;
-    try {
-      if (current != null) {
-        current.scrub(share);
-      }
-    } catch (RuntimeException e) {
-      LOG.warn("group-{}: its files could not be checked", group, e);
+    if (current != null) {
+      current.rot().look(share);
     }
   }
 
@@ -151,7 +147,7 @@ final class Replica implements LocalReplica {
     try {
       watchForStall();
       RunningReplica current = running;
-      boolean rotted = current != null && current.hasRotted();
+      boolean rotted = current != null && current.rot().found() != null;
       ReplicaStatus own = status();
       if (own.healthy() && Files.exists(sibling(DAMAGED))) {
         Folders.delete(sibling(DAMAGED));

@@ -9,7 +9,6 @@ import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.PeerSnapshot;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.storage.Checkpoint;
-import dev.unpick.storage.Scrub;
 import dev.unpick.storage.error.CorruptStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,16 +23,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A replica from the opening of its files until it stops or fails. It applies the log to the store,
  * and leads when elected. The thread that creates it owns it; the log's threads only post events.
  */
 final class RunningReplica implements AutoCloseable {
-
-  private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
   private static final long SNAPSHOT_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Replaying an entry costs about as much as this many of its bytes do. */
@@ -46,12 +41,11 @@ final class RunningReplica implements AutoCloseable {
   private final ReplicaStore store;
   private final Leadership leadership;
   private final long snapshotBytes;
-  private final Scrub scrub;
-  private final Understudy understudy = new Understudy();
+  private final Rot rot;
+  private final Understudy understudy;
   private volatile @Nullable ReplicatedLog log;
 
   private volatile boolean fetching;
-  private volatile @Nullable CorruptStoreException rot;
   private long appliedIndex;
   private long bytesSinceSnapshot;
   private long snapshotNotBeforeNanos = System.nanoTime();
@@ -64,7 +58,8 @@ final class RunningReplica implements AutoCloseable {
     GroupsConfig config = services.config();
     store =
         new ReplicaStore(GroupsConfig.storeFolder(config.data(), group), config.storeMemoryBytes());
-    scrub = new Scrub(store::latestCheckpoint);
+    rot = new Rot(name(), store);
+    understudy = new Understudy(name(), now -> services.openMachine(group, store(), 1, now));
     // Replicas apply the same bytes, and should not all stop to take a snapshot at the same moment.
     snapshotBytes =
         (long) (config.snapshotBytes() * ThreadLocalRandom.current().nextDouble(0.75, 1));
@@ -118,29 +113,15 @@ final class RunningReplica implements AutoCloseable {
     post(() -> leadership.handOver(successor));
   }
 
-  /**
-   * For one other thread. What it finds stops nothing yet, since the group may need this replica.
-   */
-  void scrub(double share) {
-    try {
-      if (rot == null) {
-        scrub.advance(share);
-      }
-    } catch (CorruptStoreException e) {
-      LOG.error("{}: a stored file is damaged", name(), e);
-      rot = e;
-    }
-  }
-
-  boolean hasRotted() {
-    return rot != null;
+  Rot rot() {
+    return rot;
   }
 
   /** Any thread may have a replica that has rotted stop as damaged, and so be rebuilt. */
   void giveUp() {
     post(
         () -> {
-          throw Objects.requireNonNull(rot);
+          throw Objects.requireNonNull(rot.found());
         });
   }
 
@@ -176,6 +157,7 @@ final class RunningReplica implements AutoCloseable {
   ReplicaStatus status() {
     LogStatus raft = log().status();
     String problem = leadership.problem();
+    CorruptStoreException damage = rot.found();
     State state =
         switch (raft.disk()) {
           case UNPROVEN -> State.UNPROVEN;
@@ -193,8 +175,8 @@ final class RunningReplica implements AutoCloseable {
       problem = "It is not a member of its group";
     } else if (fetching) {
       problem = "It is fetching a snapshot";
-    } else if (rot != null) {
-      problem = "It waits to be rebuilt: " + rot.getMessage();
+    } else if (damage != null) {
+      problem = "It waits to be rebuilt: " + damage.getMessage();
     }
     return new ReplicaStatus(
         group,
@@ -239,20 +221,8 @@ final class RunningReplica implements AutoCloseable {
 
   /** Only once it has caught up, which matters more. */
   private void practise(Batch next) {
-    if (!understudy.isKeen() || events.isBacklogged()) {
-      return;
-    }
-    GroupsConfig config = services.config();
-    long now = services.clock().micros();
-    try {
-      understudy.practise(
-          next,
-          () ->
-              services.machines().open(group, config.catalog(), config.settings(), store(), 1, now),
-          now);
-    } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
-      LOG.info("{}: it stops practising to lead: {}", name(), e.toString());
-      understudy.stop();
+    if (understudy.isKeen() && !events.isBacklogged()) {
+      understudy.practise(next, services.clock().micros());
     }
   }
 
@@ -329,7 +299,6 @@ final class RunningReplica implements AutoCloseable {
     @Override
     public void loadSnapshot(Path directory, boolean fetched) {
       Checkpoint checkpoint = Checkpoint.read(directory);
-
       (fetched ? events.call(() -> load(checkpoint)) : load(checkpoint)).join();
     }
 

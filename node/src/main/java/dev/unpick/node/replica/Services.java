@@ -30,6 +30,10 @@ record Services(
     Machine open(int group, Catalog catalog, Settings settings, Store store, long term, long now);
   }
 
+  Machine openMachine(int group, Store store, long term, long now) {
+    return machines.open(group, config.catalog(), config.settings(), store, term, now);
+  }
+
   String self() {
     return config.links().self();
   }

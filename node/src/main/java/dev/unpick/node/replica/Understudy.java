@@ -11,7 +11,9 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.Batch;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compiles a leader's code in a new process that is about to be handed the leadership. Before it
@@ -19,13 +21,23 @@ import java.util.function.Supplier;
  * machine only reads its store, so nothing comes of them.
  */
 final class Understudy {
+  private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
+
   private static final long TOTAL_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
   private static final int REQUESTS = 15_000;
 
+  private final String replica;
+  private final LongFunction<Machine> throwaway;
   private long nanosLeft = TOTAL_NANOS;
   private int requestsLeft = REQUESTS;
   private long restUntilNanos = System.nanoTime();
+
+  /** The function opens a machine on the replica's store, at a time. */
+  Understudy(String replica, LongFunction<Machine> throwaway) {
+    this.replica = replica;
+    this.throwaway = throwaway;
+  }
 
   /** It works at most half of the time, so that the replica keeps up with its log. */
   boolean isKeen() {
@@ -36,13 +48,22 @@ final class Understudy {
     requestsLeft = 0;
   }
 
-  void practise(Batch next, Supplier<Machine> throwaway, long now) {
+  void practise(Batch next, long now) {
+    try {
+      runRequests(next, now);
+    } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
+      LOG.info("{}: it stops practising to lead: {}", replica, e.toString());
+      stop();
+    }
+  }
+
+  private void runRequests(Batch next, long now) {
     long start = System.nanoTime();
     Machine machine = null;
     for (Batch.Append record : next.records()) {
       Action action = HistoryCodec.ACTION.decode(record.bytes());
       if (action.origin() instanceof Origin.Request request) {
-        machine = machine == null ? throwaway.get() : machine;
+        machine = machine == null ? throwaway.apply(now) : machine;
         machine.submit(requestsLeft--, commandOf(action, request), now);
       }
       if (System.nanoTime() - start > SLICE_NANOS) {

@@ -60,7 +60,7 @@ class UnderstudyTest {
     Batch batch = Objects.requireNonNull(leader.drain(later).batch());
     inserts.set(0);
 
-    new Understudy().practise(batch, machines, later);
+    new Understudy("group-1", _ -> machines.get()).practise(batch, later);
 
     assertThat(inserts).hasValue(1);
     assertThat(store.recordCount()).isEqualTo(1);
