@@ -53,6 +53,14 @@ public final class SiteOptions {
       description = "With --hosts, the name by which the nodes reach this machine's stand-ins.")
   String ownHost = LOOPBACK;
 
+  @Option(
+      names = "--loaded-in",
+      paramLabel = "DIR",
+      description =
+          "Take the history from the folder of a like run that loaded it and started no node,"
+              + " perhaps on an earlier release.")
+  @Nullable Path loadedIn;
+
   public boolean isElsewhere() {
     return !hosts.isEmpty();
   }

@@ -52,6 +52,7 @@ public final class Testbed implements AutoCloseable {
   private final Path folder;
   private final boolean keepFiles;
   private final boolean elsewhere;
+  private final @Nullable Path loadedIn;
   private final Cluster cluster;
   private final Catalog catalog;
   private final LocalCluster nodes;
@@ -72,6 +73,7 @@ public final class Testbed implements AutoCloseable {
     catalog = cluster.catalog(layout.services());
     nodes = new LocalCluster(cluster);
     elsewhere = site.isElsewhere();
+    loadedIn = site.loadedIn;
     KeyRing.createIfMissing(cluster.secrets());
     if (cluster.tls()) {
       Certificates.issue(cluster, false);
@@ -119,6 +121,13 @@ public final class Testbed implements AutoCloseable {
    */
   public Map<String, Long> load(List<Phase> history, boolean overSockets, Consumer<String> progress)
       throws IOException {
+    if (loadedIn != null) {
+      for (String part : List.of("data", "receivers")) {
+        PathUtils.copyDirectory(loadedIn.resolve(part), folder.resolve(part));
+      }
+      startStandIns();
+      return Map.of();
+    }
     var clock = new AtomicLong(history.getFirst().span().fromMicros());
     if (overSockets) {
       startStandIns();
