@@ -1,5 +1,7 @@
 package dev.unpick.storage.file;
 
+import dev.unpick.model.Hashes;
+
 /** Hashes, and the one-word Bloom filter that is built on them. Stored files depend on both. */
 public final class Hashing {
   private static final long ODD_GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
@@ -33,12 +35,7 @@ public final class Hashing {
 
   /** The five bits that a hash sets in its word of a filter. One word means one cache miss. */
   public static long filterBits(long hash) {
-    long source = mix(hash);
-    return 1L << source
-        | 1L << (source >>> 6)
-        | 1L << (source >>> 12)
-        | 1L << (source >>> 18)
-        | 1L << (source >>> 24);
+    return Hashes.filterBits(mix(hash), 5);
   }
 
   public static boolean mayContain(long[] filter, long hash) {
