@@ -3,14 +3,9 @@ package dev.unpick.core.live;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.model.Cells;
-import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Receipt;
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Keys;
-import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches rows from their partitions for actions that are about to run, and checks receipts there.
- * Nothing here is stored but the registrations: a new leader's actions simply fetch again.
+ * Nothing here is stored: a new leader's actions simply fetch again.
  */
 public final class Lookups {
   private static final long RESEND_MICROS = 150_000;
@@ -31,9 +26,6 @@ public final class Lookups {
 
   private final Parts parts;
   private final Repairs repairs;
-
-  /** By source and table, the source's clock when it had certainly registered this partition. */
-  private final Shelf<Long, Long> registered;
 
   private final Map<Address, Pending> unsent = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Pending> sent = new LinkedHashMap<>();
@@ -45,6 +37,10 @@ public final class Lookups {
   record Address(int partition, RowRef row, long mask, long readClock) {
     static Address current(int partition, RowRef row) {
       return new Address(partition, row, Cells.ALL, 0);
+    }
+
+    boolean isCheck() {
+      return readClock != 0;
     }
   }
 
@@ -81,9 +77,7 @@ public final class Lookups {
       if (answer == null || answer.lastDone != repairs.standing().lastDone()) {
         return null;
       }
-      return parts.clock().read() - answer.fetched.clock() < Limits.LOOKUP_AGE_MICROS
-          ? answer.fetched
-          : null;
+      return parts.coverage().isRecent(answer.fetched.clock()) ? answer.fetched : null;
     }
 
     void fetch(Address address) {
@@ -107,22 +101,16 @@ public final class Lookups {
   public Lookups(Parts parts, Repairs repairs) {
     this.parts = parts;
     this.repairs = repairs;
-    registered =
-        parts.staging().shelf(Spaces.META, 'g', key -> Keys.of(key.longValue()), Codec.NUMBER);
     lastId = parts.term() << ID_BITS;
   }
 
   /** Whether every change to a receipt's cells is certain to reach this partition as a notice. */
   boolean isCovered(Receipt receipt) {
-    Long since = registered.get(registration(receipt.partition(), receipt.row()));
+    Long since = parts.coverage().since(receipt.partition(), receipt.row());
     return !receipt.suspect()
         && receipt.repaired() >= repairs.standing().lastDone()
         && since != null
         && receipt.clock() > since;
-  }
-
-  private static long registration(int partition, RowRef row) {
-    return ((long) partition << Integer.SIZE) | row.table();
   }
 
   /** Sends what is new, and again what is overdue. Call it before hints or a batch are taken. */
@@ -134,12 +122,17 @@ public final class Lookups {
       }
       sent.pollFirstEntry();
       oldest.getValue().readers.removeIf(reader -> reader.abandoned);
-      if (!oldest.getValue().readers.isEmpty()) {
+      if (oldest.getValue().readers.isEmpty()) {
+        ended(oldest.getValue().address);
+      } else {
         send(oldest.getKey(), oldest.getValue(), now);
       }
     }
     for (Pending pending : unsent.values()) {
       pending.lastDone = repairs.standing().lastDone();
+      if (pending.address.isCheck()) {
+        parts.coverage().checkBegan(pending.address.partition, pending.address.row);
+      }
       send(++lastId, pending, now);
     }
     if (!unsent.isEmpty()) {
@@ -166,6 +159,12 @@ public final class Lookups {
                 id, address.row, address.mask, address.readClock, parts.clock().read()));
   }
 
+  private void ended(Address address) {
+    if (address.isCheck()) {
+      parts.coverage().checkEnded(address.partition, address.row);
+    }
+  }
+
   public void receive(Frame.Fetched fetched, long now) {
     Pending pending = sent.remove(fetched.id());
     if (pending == null) {
@@ -173,10 +172,8 @@ public final class Lookups {
     }
     parts.clock().advance(fetched.clock());
     repairs.hear(fetched.suspicions());
-    long registration = registration(pending.address.partition, pending.address.row);
-    if (registered.get(registration) == null) {
-      registered.put(registration, fetched.clock());
-    }
+    parts.coverage().registered(pending.address.partition, pending.address.row, fetched.clock());
+    ended(pending.address);
     var answer = new Answer(fetched, pending.lastDone);
     for (Reader reader : pending.readers) {
       reader.answers.put(pending.address, answer);

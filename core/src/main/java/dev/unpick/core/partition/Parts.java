@@ -39,7 +39,8 @@ public record Parts(
     Post post,
     Links<Delivery> calls,
     WaitingCalls waiting,
-    Readers readers) {
+    Readers readers,
+    Coverage coverage) {
 
   public static Parts open(int id, long term, Catalog catalog, Settings settings, Store store) {
     Deployment service = catalog.ofPartition(id);
@@ -68,7 +69,8 @@ public record Parts(
         post,
         new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
         new WaitingCalls(staging),
-        new Readers(staging));
+        new Readers(staging),
+        new Coverage(staging, clock));
   }
 
   /** Throws an {@link IllegalArgumentException} if the key belongs to another partition. */

@@ -93,25 +93,31 @@ final class Notices {
     }
   }
 
+  /**
+   * A notice goes to every reader of its table, and most have no use for it. Storing it is the
+   * larger part of its cost, so it is kept only if a read here depends on it, or yet might. A
+   * redraft that comes to need a forgotten one has no recorded value either, and asks.
+   */
   void receive(int from, Message.Notice notice) {
-    RowRef row = notice.row();
-    long cell = Cells.bit(notice.cell());
-    desk.remote()
-        .assign(
-            from,
-            new Cell(row, notice.cell()),
-            notice.position().successor(),
-            notice.until(),
-            notice.value());
-    long lastLookup = notice.until().clock() + Limits.LOOKUP_AGE_MICROS;
-    desk.queue()
+    var cell = new Cell(notice.row(), notice.cell());
+    Position first = notice.position().successor();
+    boolean lookedUp =
+        queueReaders(from, notice, false, notice.until().clock() + Limits.LOOKUP_AGE_MICROS);
+    boolean cited = queueReaders(from, notice, true, parts.clock().read());
+    if (lookedUp
+        || cited
+        || desk.remote().mentions(from, cell, first, notice.until())
+        || !parts.coverage().giveUp(from, notice.row(), notice.until())) {
+      desk.remote().assign(from, cell, first, notice.until(), notice.value());
+    }
+  }
+
+  /** Returns whether there are any. */
+  private boolean queueReaders(int from, Message.Notice notice, boolean cited, long lastClock) {
+    long term = Terms.remote(from, notice.row(), cited);
+    return desk.queue()
         .follow(
-            new Visit.Cursor(Terms.remote(from, row, false), null, cell, lastLookup),
-            notice.position());
-    desk.queue()
-        .follow(
-            new Visit.Cursor(Terms.remote(from, row, true), null, cell, parts.clock().read()),
-            notice.position());
+            new Visit.Cursor(term, null, Cells.bit(notice.cell()), lastClock), notice.position());
   }
 
   /** Answers with every cell that is cheap to find, to save the asker a round trip for each. */

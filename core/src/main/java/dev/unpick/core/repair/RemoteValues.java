@@ -55,6 +55,12 @@ final class RemoteValues {
     return step.mask() == KNOWN ? step.value() : null;
   }
 
+  /** Whether anything has been said about any read point from one to another, both included. */
+  boolean mentions(int partition, Cell cell, Position first, Position last) {
+    var step = steps.previous(new Key(partition, cell), last.successor(), Cells.ALL);
+    return step != null && (step.mask() != UNCHANGED || first.isBefore(step.position()));
+  }
+
   /** Sets the value for the read points from one to another, both included. Null is unknown. */
   void assign(int partition, Cell cell, Position first, Position last, @Nullable Value value) {
     var key = new Key(partition, cell);

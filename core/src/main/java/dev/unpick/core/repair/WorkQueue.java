@@ -65,12 +65,14 @@ final class WorkQueue {
     }
   }
 
-  /** Queues a cursor's next stop after a position, if it has one. */
-  void follow(Visit.Cursor cursor, Position after) {
+  /** Queues a cursor's next stop after a position, and returns whether it has one. */
+  boolean follow(Visit.Cursor cursor, Position after) {
     Position next = history.next(cursor.term(), cursor.stops(), after);
-    if (next != null && cursor.reaches(next)) {
-      add(next, new Visit(List.of(cursor), null));
+    if (next == null || !cursor.reaches(next)) {
+      return false;
     }
+    add(next, new Visit(List.of(cursor), null));
+    return true;
   }
 
   Map.@Nullable Entry<Position, Visit> first() {

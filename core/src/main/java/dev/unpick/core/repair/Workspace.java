@@ -165,6 +165,8 @@ public final class Workspace {
       return false;
     }
     int steps = parts.settings().sliceSteps();
+    // A quiet partition's clock lags, and would make old notices look recent.
+    parts.clock().advance(now);
     // Messages go first: drafting without them would only have to be done again.
     Links<Message> links = desk.messenger().links();
     for (int taken = 0; taken < MESSAGES_PER_SLICE && links.hasArrivals(); ) {

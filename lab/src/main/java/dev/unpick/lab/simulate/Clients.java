@@ -39,6 +39,8 @@ final class Clients {
   private final MemoryCluster cluster;
   private final Consumer<Checker.Exchange> observer;
   private final List<Reply.Done> saved = new ArrayList<>();
+  private final List<Receipt> gathered = new ArrayList<>();
+  private List<Receipt> kept = List.of();
   private final int agentPercent;
   private final long gapMicros;
   private boolean stopped;
@@ -81,6 +83,11 @@ final class Clients {
     stopped = true;
   }
 
+  /** From now on, requests also cite what has been read so far. */
+  void keepReceipts() {
+    kept = List.copyOf(gathered);
+  }
+
   /** How many commands are unanswered, or are being thought about. */
   int waiting() {
     return waiting;
@@ -121,7 +128,14 @@ final class Clients {
       return;
     }
     Consumer<Receipt> next =
-        receipt -> gather(more - 1, Stream.concat(held.stream(), Stream.of(receipt)).toList());
+        receipt -> {
+          gathered.add(receipt);
+          gather(more - 1, Stream.concat(held.stream(), Stream.of(receipt)).toList());
+        };
+    if (!kept.isEmpty() && dice.percent(60)) {
+      next.accept(dice.pick(kept));
+      return;
+    }
     Receipt answer =
         saved.isEmpty() ? null : saved.get(saved.size() - 1 - dice.skewed(saved.size())).receipt();
     if (answer != null && dice.percent(30)) {

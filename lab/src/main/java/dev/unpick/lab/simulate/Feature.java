@@ -44,7 +44,9 @@ enum Feature {
   CLOCK_SKEW(60),
   FLAKY_RECEIVERS(50),
   /** The last service joins while the others are at work. */
-  LATE_SERVICE(20);
+  LATE_SERVICE(20),
+  /** Some damage and receipts are seconds old, so that partitions forget notices about them. */
+  OLD_DAMAGE(30);
 
   private final int percent;
 

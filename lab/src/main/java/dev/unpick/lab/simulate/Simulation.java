@@ -5,6 +5,7 @@ import dev.unpick.core.link.Envelope;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Limits;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Problem;
@@ -167,6 +168,9 @@ final class Simulation {
     }
     clients.seed();
 
+    if (features.contains(Feature.OLD_DAMAGE)) {
+      doDamageAndPause(stormMicros / 2);
+    }
     if (features.contains(Feature.RETENTION)) {
       storm(stormMicros / 2);
       letWeeksPass();
@@ -220,6 +224,17 @@ final class Simulation {
     }
     clients.stop();
     comeToRest();
+  }
+
+  /** Afterwards the history so far is about as old as a look-up may be, or older. */
+  private void doDamageAndPause(long micros) {
+    clients.start();
+    cluster.timeline().runFor(Duration.of(micros, ChronoUnit.MICROS));
+    clients.stop();
+    comeToRest();
+    clients.keepReceipts();
+    long pause = Limits.LOOKUP_AGE_MICROS / dice.oneOf(1, 1, 2);
+    cluster.timeline().jump(Duration.of(pause, ChronoUnit.MICROS));
   }
 
   /** Afterwards the history so far is only old, or past repair, or gone. */

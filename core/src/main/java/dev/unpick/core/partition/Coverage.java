@@ -1,0 +1,94 @@
+package dev.unpick.core.partition;
+
+import dev.unpick.core.state.Clock;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which reads of other partitions' rows a notice would still catch, if an action committed them
+ * now. A receipt that is not covered has to be checked with its source.
+ */
+public final class Coverage {
+  private final Clock clock;
+
+  /** By source and table, the source's clock after which every read is covered. */
+  private final Shelf<Long, Long> since;
+
+  /** Not stored: a new leader's actions check their receipts again. */
+  private final Map<RemoteRow, Integer> checks = new HashMap<>();
+
+  private final ArrayDeque<Ended> ended = new ArrayDeque<>();
+
+  private record RemoteRow(int source, RowRef row) {}
+
+  private record Ended(RemoteRow row, long clock) {}
+
+  Coverage(Staging staging, Clock clock) {
+    this.clock = clock;
+    since = staging.shelf(Spaces.META, 'g', key -> Keys.of(key.longValue()), Codec.NUMBER);
+  }
+
+  /** Null until the source has certainly registered this partition as a reader of the table. */
+  public @Nullable Long since(int source, RowRef row) {
+    return since.get(table(source, row));
+  }
+
+  /** The source has answered a fetch at a time on its clock, and owes notices from then on. */
+  public void registered(int source, RowRef row, long sourceClock) {
+    if (since(source, row) == null) {
+      since.put(table(source, row), sourceClock);
+    }
+  }
+
+  /** A receipt is being checked. Only a notice can tell of a change after its source's answer. */
+  public void checkBegan(int source, RowRef row) {
+    forgetOldChecks();
+    checks.merge(new RemoteRow(source, row), 1, Integer::sum);
+  }
+
+  /** Its answer, if there was one, can be used for as long as a look-up's. */
+  public void checkEnded(int source, RowRef row) {
+    ended.add(new Ended(new RemoteRow(source, row), clock.read()));
+  }
+
+  /**
+   * Gives up the reads of a row up to a point, so that a notice about them need not be kept. False
+   * if an action that has yet to commit may hold such a read without asking its source again.
+   */
+  public boolean giveUp(int source, RowRef row, Position point) {
+    forgetOldChecks();
+    Long from = since(source, row);
+    if (from == null || isRecent(point.clock()) || checks.containsKey(new RemoteRow(source, row))) {
+      return false;
+    }
+    if (from < point.clock()) {
+      since.put(table(source, row), point.clock());
+    }
+    return true;
+  }
+
+  /** Whether what was fetched at a time on its source's clock may still be used. */
+  public boolean isRecent(long fetchedAt) {
+    return clock.read() - fetchedAt < Limits.LOOKUP_AGE_MICROS;
+  }
+
+  private void forgetOldChecks() {
+    while (!ended.isEmpty() && !isRecent(ended.getFirst().clock)) {
+      checks.computeIfPresent(ended.remove().row, (_, count) -> count == 1 ? null : count - 1);
+    }
+  }
+
+  private static long table(int source, RowRef row) {
+    return ((long) source << Integer.SIZE) | row.table();
+  }
+}
