@@ -1,6 +1,5 @@
 package dev.unpick.node.mcp;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Problem;
@@ -11,8 +10,14 @@ import dev.unpick.node.http.DataRoutes;
 import dev.unpick.node.http.Exchange;
 import dev.unpick.node.http.Responses;
 import dev.unpick.node.http.Routes;
+import io.modelcontextprotocol.modern.McpHttp;
+import io.modelcontextprotocol.modern.McpSchema.ErrorCodes;
+import io.netty.util.NetUtil;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.HostAndPort;
+import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -35,29 +40,44 @@ public final class McpRoutes {
   }
 
   public void mount(Routes routes) {
+    routes.router().route(PATH).handler(McpRoutes::admit);
     routes.post(PATH, Permission.SIGN_IN, this::answer);
-    // This status tells older clients that there is no stream of notifications to open.
-    routes
-        .router()
-        .get(PATH)
-        .handler(
-            context ->
-                context.response().setStatusCode(405).putHeader(HttpHeaders.ALLOW, "POST").end());
   }
 
-  private @Nullable Object answer(Exchange exchange) throws IOException {
-    HttpServerRequest request = exchange.request();
+  private static void admit(RoutingContext context) {
+    HttpServerRequest request = context.request();
     String origin = request.getHeader(HttpHeaders.ORIGIN);
-    if (origin != null
-        && !origin.equals(request.scheme() + "://" + request.getHeader(HttpHeaders.HOST))) {
+    if (origin != null && !isOwn(origin, request)) {
       throw new RefusedException(
           Problem.FORBIDDEN, "Pages from other origins may not call this endpoint");
     }
-    Revision revision =
-        Revision2026.isSpokenBy(exchange.body(JsonNode.class))
-            ? servers().newer()
-            : servers().older();
-    Revision.Answer answer = revision.answer(exchange);
+    if (request.method().equals(HttpMethod.POST)) {
+      context.next();
+    } else {
+      // This status tells older clients that there is no stream to open, and no session to end.
+      context.response().setStatusCode(405).putHeader(HttpHeaders.ALLOW, "POST").end();
+    }
+  }
+
+  /** Anyone can point a name of their own at this node, so a name counts only under TLS. */
+  private static boolean isOwn(String origin, HttpServerRequest request) {
+    HostAndPort authority = request.authority();
+    return authority != null
+        && origin.equals(request.scheme() + "://" + request.getHeader(HttpHeaders.HOST))
+        && (request.isSSL()
+            || authority.host().equals("localhost")
+            || NetUtil.createByteArrayFromIpAddressString(authority.host()) != null);
+  }
+
+  private @Nullable Object answer(Exchange exchange) throws IOException {
+    Message message = null;
+    Revision.Answer answer;
+    try {
+      message = Message.parse(exchange.body());
+      answer = answer(exchange, message);
+    } catch (Mistake mistake) {
+      answer = Revision.Answer.of(400, message == null ? null : message.id(), mistake);
+    }
     if (answer.message() == null) {
       exchange.response().setStatusCode(answer.status()).end();
     } else {
@@ -67,6 +87,25 @@ public final class McpRoutes {
           Revision.MAPPER.writeValueAsString(answer.message()));
     }
     return null;
+  }
+
+  private Revision.Answer answer(Exchange exchange, Message message) throws IOException {
+    message.checkEnvelope();
+    boolean newer = message.version() != null;
+    String header = exchange.request().getHeader(McpHttp.Headers.MCP_PROTOCOL_VERSION);
+    // No version is agreed before initialize.
+    if (!newer && header != null && !message.method().equals("initialize")) {
+      if (!Revision2026.VERSIONS.contains(header)) {
+        throw new Mistake(
+            ErrorCodes.UNSUPPORTED_PROTOCOL_VERSION,
+            "Unsupported protocol version",
+            Map.of("supported", Revision2026.VERSIONS, "requested", header));
+      }
+      newer = !Revision2025.VERSIONS.contains(header);
+    }
+    return message.isRequest()
+        ? (newer ? servers().newer() : servers().older()).answer(exchange, message)
+        : Revision.Answer.ACCEPTED;
   }
 
   /** Made on first use, so that a node that no agent calls never loads the SDK. */

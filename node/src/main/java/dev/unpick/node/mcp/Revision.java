@@ -1,8 +1,11 @@
 package dev.unpick.node.mcp;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Batches;
+import dev.unpick.model.Json;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.http.Exchange;
 import io.modelcontextprotocol.common.McpTransportContext;
@@ -29,10 +32,18 @@ interface Revision {
   /** An HTTP status, and the JSON-RPC message if there is one. */
   record Answer(int status, @Nullable Object message) {
     static final Answer ACCEPTED = new Answer(202, null);
+
+    static Answer of(int status, @Nullable JsonNode id, Mistake mistake) {
+      ObjectNode response = Json.MAPPER.createObjectNode().put("jsonrpc", "2.0");
+      if (id != null) {
+        response.set("id", id);
+      }
+      return new Answer(status, response.putPOJO("error", mistake.error));
+    }
   }
 
-  /** Blocks. */
-  Answer answer(Exchange exchange) throws IOException;
+  /** Answers a request, and blocks. A {@link Mistake} that it throws gets the status 400. */
+  Answer answer(Exchange exchange, Message request) throws IOException;
 
   static McpTransportContext context(Identity identity) {
     return McpTransportContext.create(Map.of(Identity.class.getName(), identity));

@@ -6,7 +6,6 @@ import dev.unpick.node.http.Exchange;
 import io.modelcontextprotocol.common.McpTransportContext;
 import io.modelcontextprotocol.server.McpServer;
 import io.modelcontextprotocol.server.McpStatelessServerHandler;
-import io.modelcontextprotocol.spec.HttpHeaders;
 import io.modelcontextprotocol.spec.McpSchema;
 import io.modelcontextprotocol.spec.McpStatelessServerTransport;
 import java.io.IOException;
@@ -17,8 +16,9 @@ import reactor.core.publisher.Mono;
 
 /** 2025-11-25 and before, for clients that begin with {@code initialize}. It keeps no session. */
 final class Revision2025 implements Revision {
+  static final List<String> VERSIONS = List.of("2025-11-25", "2025-06-18", "2025-03-26");
+
   private final McpStatelessServerHandler handler;
-  private final List<String> versions;
 
   Revision2025(Map<String, Tool> tools) {
     var transport = new Transport();
@@ -54,24 +54,18 @@ final class Revision2025 implements Revision {
     }
     server.build();
     handler = requireNonNull(transport.handler);
-    versions = transport.protocolVersions();
   }
 
   @Override
-  public Answer answer(Exchange exchange) throws IOException {
-    if (!(McpSchema.deserializeJsonRpcMessage(MAPPER, exchange.body())
-        instanceof McpSchema.JSONRPCRequest request)) {
-      return Answer.ACCEPTED;
+  public Answer answer(Exchange exchange, Message message) throws IOException {
+    try {
+      message.checkParams();
+    } catch (Mistake mistake) {
+      // These clients read an error only under this status.
+      return Answer.of(200, message.id(), mistake);
     }
-    // The SDK leaves this check to its transports. No version is agreed before initialize.
-    String version = exchange.request().getHeader(HttpHeaders.PROTOCOL_VERSION);
-    if (version != null
-        && !versions.contains(version)
-        && !request.method().equals(McpSchema.METHOD_INITIALIZE)) {
-      throw new IllegalArgumentException(
-          "%s must be one of %s, unless the message names its version in _meta"
-              .formatted(HttpHeaders.PROTOCOL_VERSION, versions));
-    }
+    var request =
+        (McpSchema.JSONRPCRequest) McpSchema.deserializeJsonRpcMessage(MAPPER, exchange.body());
     McpTransportContext context = Revision.context(exchange.identity());
     return new Answer(
         200,
@@ -88,6 +82,12 @@ final class Revision2025 implements Revision {
     @Override
     public void setMcpHandler(McpStatelessServerHandler given) {
       handler = given;
+    }
+
+    /** The SDK falls back on the last. */
+    @Override
+    public List<String> protocolVersions() {
+      return VERSIONS.reversed();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.unpick.node.mcp;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.node.http.Exchange;
 import io.modelcontextprotocol.json.McpJsonDefaults;
 import io.modelcontextprotocol.modern.JsonRpc;
@@ -21,12 +20,16 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** 2026-07-28, where each request stands alone and names its own version. */
 final class Revision2026 implements Revision {
-  private static final String VERSION = "/params/_meta/io.modelcontextprotocol~1protocolVersion";
+  /** All that the endpoint speaks, so that a client that lacks the newest can choose another. */
+  static final List<String> VERSIONS =
+      Stream.concat(Stream.of("2026-07-28"), Revision2025.VERSIONS.stream()).toList();
+
   private static final long LIST_LIFETIME_MILLIS = 60_000;
 
   private final McpServer server;
@@ -36,6 +39,7 @@ final class Revision2026 implements Revision {
         McpServer.builder()
             .serverInfo(McpSchema.Implementation.builder(SERVER_NAME, SERVER_VERSION).build())
             .instructions(Tools.INSTRUCTIONS)
+            .supportedVersions(VERSIONS)
             .jsonMapper(MAPPER)
             .feature(
                 ToolsFeature.ofSync(
@@ -47,23 +51,11 @@ final class Revision2026 implements Revision {
             .build();
   }
 
-  static boolean isSpokenBy(JsonNode message) {
-    return !message.at(VERSION).isMissingNode();
-  }
-
   @Override
-  public Answer answer(Exchange exchange) throws IOException {
-    if (!(JsonRpc.deserializeMessage(MAPPER, exchange.body())
-        instanceof JsonRpc.JSONRPCRequest request)) {
-      return Answer.ACCEPTED;
-    }
-    Optional<String> mismatch = mismatchedHeader(exchange);
-    if (mismatch.isPresent()) {
-      var error =
-          new JsonRpc.JSONRPCResponse.JSONRPCError(
-              ErrorCodes.HEADER_MISMATCH, mismatch.get() + " is missing, or differs from the body");
-      return failure(JsonRpc.JSONRPCResponse.error(request.id(), error));
-    }
+  public Answer answer(Exchange exchange, Message message) throws IOException {
+    checkHeaders(exchange, message);
+    message.checkParams();
+    var request = (JsonRpc.JSONRPCRequest) JsonRpc.deserializeMessage(MAPPER, exchange.body());
     // No tool mirrors an argument in a header.
     var context =
         Revision.context(exchange.identity())
@@ -75,24 +67,26 @@ final class Revision2026 implements Revision {
     };
   }
 
-  private static Optional<String> mismatchedHeader(Exchange exchange) {
-    JsonNode message = exchange.body(JsonNode.class);
-    String method = message.path("method").asText();
-    if (!has(exchange, McpHttp.Headers.MCP_PROTOCOL_VERSION, message.at(VERSION).asText())) {
-      return Optional.of(McpHttp.Headers.MCP_PROTOCOL_VERSION);
+  /** A version that is missing from the body is the SDK's to refuse. */
+  private static void checkHeaders(Exchange exchange, Message message) {
+    String version = message.version();
+    if (version != null) {
+      check(exchange, McpHttp.Headers.MCP_PROTOCOL_VERSION, version::equals);
     }
-    if (!has(exchange, McpHttp.Headers.MCP_METHOD, method)) {
-      return Optional.of(McpHttp.Headers.MCP_METHOD);
+    check(exchange, McpHttp.Headers.MCP_METHOD, message.method()::equals);
+    if (message.method().equals(McpSchema.METHOD_TOOLS_CALL)) {
+      String name = message.params().path("name").asText();
+      check(
+          exchange, McpHttp.Headers.MCP_NAME, it -> name.equals(McpHeaderDecoder.decodeValue(it)));
     }
-    boolean named =
-        !method.equals(McpSchema.METHOD_TOOLS_CALL)
-            || has(exchange, McpHttp.Headers.MCP_NAME, message.at("/params/name").asText());
-    return named ? Optional.empty() : Optional.of(McpHttp.Headers.MCP_NAME);
   }
 
-  private static boolean has(Exchange exchange, String header, String expected) {
+  private static void check(Exchange exchange, String header, Predicate<String> agrees) {
     List<String> values = exchange.request().headers().getAll(header);
-    return values.size() == 1 && expected.equals(McpHeaderDecoder.decodeValue(values.getFirst()));
+    if (values.size() != 1 || !agrees.test(values.getFirst())) {
+      throw new Mistake(
+          ErrorCodes.HEADER_MISMATCH, header + " is missing, or differs from the body");
+    }
   }
 
   private static Answer failure(JsonRpc.JSONRPCResponse response) {
