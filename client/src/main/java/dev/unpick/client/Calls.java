@@ -107,8 +107,7 @@ final class Calls {
           if (System.nanoTime() - giveUp > 0) {
             answer.tryFail("the deadline passed");
           } else if (!answer.future().isComplete()) {
-            link.open(node, HttpMethod.GET, "/health/live", LIVENESS_MILLIS)
-                .compose(request -> Link.exchange(request, null))
+            link.probe(node, "/health/live", LIVENESS_MILLIS)
                 .onSuccess(_ -> watch(node, answer, giveUp))
                 .onFailure(_ -> answer.tryFail("it has stopped responding"));
           }

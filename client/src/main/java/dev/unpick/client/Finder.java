@@ -2,7 +2,6 @@ package dev.unpick.client;
 
 import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Json;
-import io.vertx.core.http.HttpMethod;
 import java.net.URI;
 import java.util.HashSet;
 import java.util.List;
@@ -67,8 +66,7 @@ final class Finder {
     nextRound = now + (target == null ? ROUND_WHEN_LOST : ROUND_IN_DOUBT);
     for (URI node : replicas.get()) {
       if (probing.add(node)) {
-        link.open(node, HttpMethod.GET, "/health/groups/" + group, PROBE_MILLIS)
-            .compose(request -> Link.exchange(request, null))
+        link.probe(node, "/health/groups/" + group, PROBE_MILLIS)
             .map(answer -> Json.read(answer.body().toString(), Topology.Probe.class).standing())
             .andThen(_ -> probing.remove(node))
             .onSuccess(standing -> hear(node, standing));

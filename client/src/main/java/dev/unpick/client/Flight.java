@@ -63,7 +63,8 @@ final class Flight {
     if (response.statusCode() != 200) {
       return response
           .body()
-          .onSuccess(body -> end(Calls.refusal(node, new Link.Answer(response.statusCode(), body))))
+          .onSuccess(
+              body -> turnAway(Calls.refusal(node, new Link.Answer(response.statusCode(), body))))
           .mapEmpty();
     }
     if (response.headers().contains(Batches.FORWARDED)) {
@@ -74,6 +75,16 @@ final class Flight {
         .end()
         .onSuccess(
             _ -> end(Reply.refuse(Problem.UNAVAILABLE, node + " left a request unanswered")));
+  }
+
+  /** The batch was refused as a whole, perhaps by a proxy, so none of its keys was looked up. */
+  private void turnAway(Reply.Refused refusal) {
+    for (Pending<?> pending : unanswered) {
+      if (pending != null) {
+        pending.turnedAway = !refusal.problem().retryable();
+      }
+    }
+    end(refusal);
   }
 
   private void read(Buffer chunk) {
@@ -104,9 +115,10 @@ final class Flight {
 
   /** Stops waiting. What has no answer yet may or may not have run. */
   void abandon(String why) {
+    boolean open = !over;
     end(Reply.refuse(Problem.UNAVAILABLE, node + " " + why));
-    if (request != null) {
-      request.reset();
+    if (open && request != null) {
+      Link.drop(request);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.client;
 
+import dev.unpick.client.wire.HttpClients;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -11,9 +12,10 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.internal.VertxInternal;
-import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One I/O thread and the connections that belong to it. */
@@ -28,12 +30,12 @@ final class Link {
 
   Link(Vertx vertx, @Nullable Path authority) {
     context = ((VertxInternal) vertx).createEventLoopContext();
-    var options =
-        new HttpClientOptions().setConnectTimeout(CONNECT_MILLIS).setMaxChunkSize(1 << 20);
-    if (authority != null) {
-      options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
-    }
-    http = vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_NODE));
+    http =
+        HttpClients.create(
+            vertx,
+            new HttpClientOptions().setConnectTimeout(CONNECT_MILLIS).setMaxChunkSize(1 << 20),
+            new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_NODE),
+            authority);
   }
 
   void run(Runnable task) {
@@ -45,7 +47,17 @@ final class Link {
     context.owner().setTimer(Math.max(1, millis), _ -> task.run());
   }
 
-  Future<HttpClientRequest> open(URI node, HttpMethod method, String path, long silenceMillis) {
+  /** Vert.x's own limit on silence ends with an answer's headers, so the whole is timed here. */
+  Future<Answer> probe(URI node, String path, long millis) {
+    return open(node, HttpMethod.GET, path, millis)
+        .compose(
+            request ->
+                exchange(request, null)
+                    .timeout(millis, TimeUnit.MILLISECONDS)
+                    .onFailure(_ -> request.reset()));
+  }
+
+  Future<HttpClientRequest> open(URI node, HttpMethod method, String path, long connectMillis) {
     boolean secure = "https".equals(node.getScheme());
     return http.request(
         new RequestOptions()
@@ -54,12 +66,21 @@ final class Link {
             .setHost(node.getHost())
             .setPort(node.getPort() >= 0 ? node.getPort() : secure ? 443 : 80)
             .setURI(path)
-            .setTimeout(silenceMillis));
+            .setConnectTimeout(connectMillis));
   }
 
   static Future<Answer> exchange(HttpClientRequest request, @Nullable String body) {
     return (body == null ? request.send() : request.send(body))
         .compose(
             response -> response.body().map(bytes -> new Answer(response.statusCode(), bytes)));
+  }
+
+  /**
+   * Ends a request that still has its connection. A reset alone waits until the body is written,
+   * and so keeps it in memory for as long as the node is frozen or cut off.
+   */
+  static void drop(HttpClientRequest request) {
+    request.reset();
+    var _ = ((ConnectionBase) request.connection()).channelHandlerContext().close();
   }
 }

@@ -3,6 +3,7 @@ package dev.unpick.client;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Grants;
+import dev.unpick.client.wire.HttpClients;
 import dev.unpick.client.wire.Schema;
 import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Catalog;
@@ -11,8 +12,6 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Inspector;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.URI;
@@ -127,12 +126,7 @@ public final class UnpickClient implements AutoCloseable {
   }
 
   private UnpickClient(Builder options) {
-    vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(options.threads)
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    vertx = Vertx.vertx(HttpClients.vertxOptions(options.threads).setUseDaemonThread(true));
     links =
         Stream.generate(() -> new Link(vertx, options.authority)).limit(options.threads).toList();
     seeds = options.seeds;

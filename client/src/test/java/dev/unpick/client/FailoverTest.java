@@ -144,4 +144,18 @@ class FailoverTest {
       }
     }
   }
+
+  @Test
+  void aProxysRefusalSaysNothingOfAnEarlierAttempt() {
+    first.answer =
+        _ -> {
+          first.notFound = true;
+          return FakeNode.HANG_UP;
+        };
+
+    assertThatThrownBy(() -> await(write("both", "a"))).hasMessageContaining("may have been saved");
+    assertThatThrownBy(() -> await(write("both", "b")))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.BAD_REQUEST));
+  }
 }

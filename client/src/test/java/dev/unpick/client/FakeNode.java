@@ -34,6 +34,9 @@ final class FakeNode implements AutoCloseable {
   volatile Function<JsonNode, String> answer = _ -> SAVED;
   volatile boolean frozen;
 
+  /** As a proxy does that has lost its route to the node. */
+  volatile boolean notFound;
+
   private final HttpServer server;
 
   FakeNode() throws IOException {
@@ -59,6 +62,10 @@ final class FakeNode implements AutoCloseable {
             .toList();
     received.addAll(requests);
     if (frozen) {
+      return;
+    }
+    if (notFound && path.equals("/v1/batch")) {
+      exchange.sendResponseHeaders(404, -1);
       return;
     }
     exchange.sendResponseHeaders(200, 0);

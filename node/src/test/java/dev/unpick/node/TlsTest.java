@@ -43,10 +43,12 @@ class TlsTest {
       }
       URI secure = shop.cluster.urls().getFirst();
       URI plain = URI.create(secure.toString().replace("https", "http"));
+      URI misnamed = URI.create("https://localhost:" + secure.getPort());
       for (UnpickClient.Builder stranger :
           List.of(
               UnpickClient.builder(List.of(plain), token),
               UnpickClient.builder(List.of(secure), token),
+              UnpickClient.builder(List.of(misnamed), token).trust(shop.cluster.authority()),
               UnpickClient.builder(List.of(secure), token).trust(other.cluster.authority()))) {
         assertThatThrownBy(stranger::connect)
             .isInstanceOf(RefusedException.class)

@@ -6,6 +6,7 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.dns.AddressResolverOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.ClientAuth;
 import io.vertx.core.net.NetClient;
@@ -78,6 +79,11 @@ public final class Links implements AutoCloseable {
                 .setInternalBlockingPoolSize(1)
                 .setBlockedThreadCheckInterval(5)
                 .setBlockedThreadCheckIntervalUnit(TimeUnit.SECONDS)
+                // By default the hosts file is read only once, and a peer may move.
+                .setAddressResolverOptions(
+                    new AddressResolverOptions()
+                        .setHostsRefreshPeriod(1)
+                        .setHostsRefreshPeriodUnit(TimeUnit.SECONDS))
                 .setFileSystemOptions(
                     new FileSystemOptions()
                         .setClassPathResolvingEnabled(false)
