@@ -33,6 +33,9 @@ import java.util.function.Supplier;
  * One partition's leader. It wires the live path, repair and the outbox together, and routes input.
  */
 final class Partition implements Machine, Outbox.Host {
+  /** Replies wait in memory for their drain, and a short request can ask for a large row. */
+  private static final long MAX_READ_CHARS_PER_DRAIN = 4 << 20;
+
   private final Parts parts;
   private final Outbox outbox;
   private final Repairs repairs;
@@ -44,6 +47,7 @@ final class Partition implements Machine, Outbox.Host {
   private final Queries queries;
   private final Sweeper sweeper;
   private final Doorstep doorstep;
+  private long readChars;
 
   Partition(Parts parts) {
     this.parts = parts;
@@ -88,9 +92,15 @@ final class Partition implements Machine, Outbox.Host {
 
   private Reply read(Command.Get get, long now) {
     Caller reader = get.reader();
-    return reader != null && reader.isAmong(liaison::isBlocked)
-        ? Reply.refuse(Problem.REVOKED, reader.principal() + " is revoked")
-        : reading.get(get, now);
+    if (reader != null && reader.isAmong(liaison::isBlocked)) {
+      return Reply.refuse(Problem.REVOKED, reader.principal() + " is revoked");
+    }
+    if (readChars >= MAX_READ_CHARS_PER_DRAIN) {
+      return Reply.refuse(Problem.OVERLOADED, "Too much is being read from this partition at once");
+    }
+    Reply reply = reading.get(get, now);
+    readChars += reply instanceof Reply.Read read ? read.chars() : 0;
+    return reply;
   }
 
   private void respond(long ticket, Supplier<Reply> read) {
@@ -163,6 +173,7 @@ final class Partition implements Machine, Outbox.Host {
 
   @Override
   public Ready drain(long now) {
+    readChars = 0;
     outbox.pump(now);
     lookups.flush(now);
     parts.calls().flush(now);

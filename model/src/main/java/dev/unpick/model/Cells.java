@@ -70,6 +70,19 @@ public final class Cells {
     return values.length;
   }
 
+  /** The length of its texts and bytes, beside which other values are small. */
+  public long chars() {
+    long chars = 0;
+    for (Value value : values) {
+      if (value instanceof Value.Text(String text)) {
+        chars += text.length();
+      } else if (value instanceof Value.Binary(String base64)) {
+        chars += base64.length();
+      }
+    }
+    return chars;
+  }
+
   public boolean exists() {
     return get(0).equals(Value.Flag.TRUE);
   }

@@ -3,6 +3,8 @@ package dev.unpick.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.Request;
+import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
@@ -10,11 +12,15 @@ import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Scope;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -151,6 +157,69 @@ class ApiTest {
     assertProblem(
         post(agent, "batch", "{}\n".repeat(Batches.MAX_REQUESTS + 1)), "too-large", "4096");
     assertProblem(post(agent, "batch", " ".repeat(Batches.MAX_BYTES + 1)), "too-large", "bytes");
+  }
+
+  @Test
+  void aHeadPastItsLimitGetsAProblemDocument() throws Exception {
+    assertProblem(shop.send(agent, "GET", "/" + "x".repeat(20_000), ""), "too-large", "line");
+    assertProblem(post(agent, "get", "{}", "Cookie", "x".repeat(70_000)), "too-large", "header");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/v1/audit?limit=%zz, Accept: */*", "/v1/schema, Content-Length: x"})
+  void aMalformedHeadIsNotWorthRetrying(String target, String header) throws IOException {
+    URI node = shop.cluster.urls().getFirst();
+    String request =
+        String.join(
+            "\r\n",
+            "GET " + target + " HTTP/1.1",
+            "Host: localhost",
+            "Connection: close",
+            "Authorization: Bearer " + shop.token("auditor", Role.AUDITOR),
+            header,
+            "\r\n");
+    try (var socket = new Socket(node.getHost(), node.getPort())) {
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+
+      assertThat(socket.getInputStream())
+          .asString(StandardCharsets.UTF_8)
+          .contains(" 400 ", "urn:unpick:problem:bad-request");
+    }
+  }
+
+  @Test
+  void aSemicolonInAQueryIsPartOfItsValue() throws Exception {
+    String insert = "{'service':'shop','table':'items','key':'%s','fields':{'note':'%s'}}";
+    ok(post(agent, "insert", insert.formatted("semi", "another row")));
+    ok(post(agent, "insert", insert.formatted("semi;colon", "this row")));
+    String history = "/v1/cells/history?service=shop&table=items&key=semi;colon";
+
+    assertThat(shop.send(shop.token("sam", Role.STAFF), "GET", history, "").body())
+        .contains("this row")
+        .doesNotContain("another row");
+  }
+
+  @Test
+  void aBatchOfLargeReadsIsAnsweredInPartAndTheClientFetchesTheRest() throws Exception {
+    String row = "'service':'shop','table':'items','key':'large'";
+    String note = "x".repeat(200_000);
+    ok(post(agent, "insert", "{%s,'fields':{'note':'%s'}}".formatted(row, note)));
+
+    assertThat(
+            post(agent, "batch", "{'op':'get',%s}\n".formatted(row).repeat(50))
+                .body()
+                .lines()
+                .map(line -> Json.read(line, JsonNode.class).at("/problem/status").asInt(200)))
+        .hasSize(50)
+        .containsOnly(200, 429);
+    try (UnpickClient client = shop.client()) {
+      var reads =
+          Stream.generate(() -> client.get(agent, Request.get("shop", "items", "large", "note")))
+              .limit(50)
+              .toList();
+      assertThat(reads)
+          .allMatch(read -> String.valueOf(UnpickClient.await(read).fields()).contains(note));
+    }
   }
 
   @Test

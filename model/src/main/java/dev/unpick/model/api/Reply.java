@@ -25,7 +25,11 @@ public sealed interface Reply
   record Done(ActionId action, String answer, @Nullable Receipt receipt) implements Reply {}
 
   /** The fields are null if the row does not exist. The receipt covers that too. */
-  record Read(@Nullable ObjectNode fields, Receipt receipt) implements Reply {}
+  record Read(@Nullable ObjectNode fields, Receipt receipt) implements Reply {
+    public long chars() {
+      return receipt.values().chars();
+    }
+  }
 
   /** The action is set if the refusal was recorded. */
   record Refused(Problem problem, String detail, @Nullable ActionId action) implements Reply {}

@@ -1,6 +1,7 @@
 package dev.unpick.node.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Receipts;
 import io.vertx.core.Context;
@@ -12,20 +13,27 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The results of one batch. Usually they go in one write, when the last is there. While some are
- * slow, those that are ready go ahead.
+ * slow, those that are ready go ahead. Rows wait here for as long as their client does not read, so
+ * past the first chunk they count against an allowance.
  */
 final class BatchResponse {
   private static final int CHUNK_BYTES = 256 * 1024;
 
-  private record Result(int index, Reply reply) {}
+  private static final Reply NO_ROOM =
+      Reply.refuse(Problem.OVERLOADED, "This node holds too many rows that are not yet sent");
+
+  private record Result(int index, Reply reply, long taken) {}
 
   private final Context context;
   private final HttpServerResponse response;
   private final Receipts receipts;
   private final Metrics metrics;
+  private final Allowance unsentRows;
+  private final AtomicLong rowChars = new AtomicLong();
   private final long receivedAt;
   private final Queue<Result> ready = new ConcurrentLinkedQueue<>();
   private final AtomicInteger awaited;
@@ -34,7 +42,13 @@ final class BatchResponse {
 
   /** Make it on the request's thread. */
   BatchResponse(
-      Context context, HttpServerResponse response, int size, Receipts receipts, Metrics metrics) {
+      Context context,
+      HttpServerResponse response,
+      int size,
+      Receipts receipts,
+      Metrics metrics,
+      Allowance unsentRows) {
+    this.unsentRows = unsentRows;
     this.context = context;
     this.response = response;
     this.receipts = receipts;
@@ -46,13 +60,22 @@ final class BatchResponse {
 
   /** Any thread may call it, once for each request. */
   void accept(int index, Reply reply) {
-    ready.add(new Result(index, reply));
+    long chars = reply instanceof Reply.Read read ? read.chars() : 0;
+    if (chars == 0 || rowChars.getAndAdd(chars) < CHUNK_BYTES) {
+      ready.add(new Result(index, reply, 0));
+    } else if (unsentRows.take(chars)) {
+      ready.add(new Result(index, reply, chars));
+    } else {
+      ready.add(new Result(index, NO_ROOM, 0));
+    }
     if (awaited.decrementAndGet() == 0) {
       flush();
     }
   }
 
-  /** Sends the results that are ready. Any thread may call it. */
+  /**
+   * Sends the results that are ready, or drops them if the client has gone. Any thread may call it.
+   */
   void flush() {
     if (!ready.isEmpty() && writeIsDue.compareAndSet(false, true)) {
       context.runOnContext(
@@ -63,19 +86,27 @@ final class BatchResponse {
     }
   }
 
+  /** One chunk a turn, or a client that keeps up would have the I/O thread to itself. */
   private void write() {
+    if (response.closed() || response.ended()) {
+      while (!ready.isEmpty()) {
+        next();
+      }
+    } else if (response.writeQueueFull()) {
+      response.drainHandler(_ -> flush());
+    } else if (!ready.isEmpty()) {
+      writeChunk();
+      flush();
+    }
+  }
+
+  private void writeChunk() {
     try {
-      while (!ready.isEmpty() && !response.closed() && !response.ended()) {
-        if (response.writeQueueFull()) {
-          response.drainHandler(_ -> write());
-          return;
-        }
-        Buffer chunk = nextChunk();
-        if (unwritten == 0) {
-          response.end(chunk);
-        } else {
-          (response.headWritten() ? response : response.setChunked(true)).write(chunk);
-        }
+      Buffer chunk = nextChunk();
+      if (unwritten == 0) {
+        response.end(chunk);
+      } else {
+        (response.headWritten() ? response : response.setChunked(true)).write(chunk);
       }
     } catch (IOException | RuntimeException e) {
       Responses.refuse(
@@ -84,12 +115,20 @@ final class BatchResponse {
     }
   }
 
+  private Result next() {
+    Result result = ready.remove();
+    if (result.taken() > 0) {
+      unsentRows.giveBack(result.taken());
+    }
+    return result;
+  }
+
   private Buffer nextChunk() throws IOException {
     var bytes = new ByteArrayOutputStream(0);
     long elapsed = System.nanoTime() - receivedAt;
     try (JsonGenerator out = Results.open(bytes)) {
       while (bytes.size() < CHUNK_BYTES && !ready.isEmpty()) {
-        Result result = ready.remove();
+        Result result = next();
         out.writeStartObject();
         out.writeNumberField("index", result.index());
         Results.write(out, result.reply(), receipts);

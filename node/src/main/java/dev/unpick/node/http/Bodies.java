@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads requests' bodies as text. Each counts against one budget until its response ends, so no
@@ -21,12 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Bodies {
   private static final long ARRIVAL_MILLIS = 10_000;
-  private static final long MOST_HELD_BYTES = 256 << 20;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
-  private final long budget =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2L * Batches.MAX_BYTES, MOST_HELD_BYTES);
-  private final AtomicLong held = new AtomicLong();
+  private final Allowance allowance = Allowance.ofHeap();
 
   /** Call it before the handler that received the request returns. */
   Future<CharBuffer> read(RoutingContext context) {
@@ -70,13 +66,12 @@ final class Bodies {
       if (text.future().isComplete()) {
         return;
       }
-      counted += chunk.length();
-      boolean affordable = held.addAndGet(chunk.length()) <= budget;
-      if (counted > Batches.MAX_BYTES) {
+      if (counted + chunk.length() > Batches.MAX_BYTES) {
         refuseAsTooLarge();
-      } else if (!affordable) {
+      } else if (!allowance.take(chunk.length())) {
         refuse(Problem.OVERLOADED, "This node holds too many unanswered requests");
       } else {
+        counted += chunk.length();
         bytes = bytes.length() == 0 ? chunk : bytes.appendBuffer(chunk);
       }
     }
@@ -107,7 +102,7 @@ final class Bodies {
 
     private void release() {
       context.vertx().cancelTimer(timer);
-      held.addAndGet(-counted);
+      allowance.giveBack(counted);
       counted = 0;
       if (!text.future().isComplete()) {
         refuse(Problem.UNAVAILABLE, "The connection closed");

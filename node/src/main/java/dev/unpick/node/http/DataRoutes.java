@@ -36,6 +36,7 @@ public final class DataRoutes {
   private final Credentials credentials;
   private final Admission admission;
   private final Metrics metrics;
+  private final Allowance unsentRows = Allowance.ofHeap();
 
   private record Line(int from, int to) {}
 
@@ -159,7 +160,9 @@ public final class DataRoutes {
             response,
             lines.size(),
             credentials.receipts(),
-            metrics);
+            metrics,
+            unsentRows);
+    context.addEndHandler(_ -> results.flush());
     String sharedToken = Routes.token(context.request());
     Instant now = groups.clock().instant();
     Map<Integer, Share> shares = new TreeMap<>();

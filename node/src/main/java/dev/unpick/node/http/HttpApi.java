@@ -1,5 +1,6 @@
 package dev.unpick.node.http;
 
+import dev.unpick.client.wire.HttpClients;
 import dev.unpick.model.Catalog;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Tokens;
@@ -9,12 +10,10 @@ import dev.unpick.node.config.TlsFiles;
 import dev.unpick.node.replica.Groups;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.PoolOptions;
 import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.util.function.Supplier;
 
@@ -41,11 +40,7 @@ public final class HttpApi implements AutoCloseable {
     Cluster layout = cluster.get();
     int cores = Runtime.getRuntime().availableProcessors();
     threads = Math.clamp(Math.min(layout.groupsOn(self).size(), cores / 2), 1, MAX_THREADS);
-    vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(threads)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    vertx = Vertx.vertx(HttpClients.vertxOptions(threads));
     options = serverOptions(layout, self);
     var rates = new Rates(layout.requestsPerSecond());
     var metrics = new Metrics();
@@ -65,7 +60,11 @@ public final class HttpApi implements AutoCloseable {
             catalog,
             groups,
             metrics,
-            vertx.createHttpClient(peerOptions(layout)))
+            HttpClients.create(
+                vertx,
+                new HttpClientOptions(),
+                new PoolOptions(),
+                layout.tls() ? layout.authority() : null))
         .mount(routes);
     vertx.setPeriodic(
         1000,
@@ -87,7 +86,13 @@ public final class HttpApi implements AutoCloseable {
     try {
       vertx
           .deployVerticle(
-              () -> _ -> vertx.createHttpServer(options).requestHandler(routes.router()).listen(),
+              () ->
+                  _ ->
+                      vertx
+                          .createHttpServer(options)
+                          .requestHandler(routes.router())
+                          .invalidRequestHandler(Routes::refuseAsUnreadable)
+                          .listen(),
               new DeploymentOptions().setInstances(threads))
           .await();
     } catch (Exception e) {
@@ -110,6 +115,7 @@ public final class HttpApi implements AutoCloseable {
             .setHandle100ContinueAutomatically(true)
             .setMaxHeaderSize(2 * Tokens.MAX_CHARS)
             .setMaxInitialLineLength(16 * 1024)
+            .setUseSemicolonAsQueryParamDelimiter(false)
             .setMaxChunkSize(1 << 20);
     if (cluster.tls()) {
       TlsFiles files = cluster.tlsFiles(self);
@@ -121,13 +127,6 @@ public final class HttpApi implements AutoCloseable {
                   .addKeyPath(files.key().toString()));
     }
     return options;
-  }
-
-  private static HttpClientOptions peerOptions(Cluster cluster) {
-    var options = new HttpClientOptions();
-    return cluster.tls()
-        ? options.setTrustOptions(new PemTrustOptions().addCertPath(cluster.authority().toString()))
-        : options;
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.handler.HttpException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
@@ -17,6 +18,8 @@ import org.slf4j.LoggerFactory;
 /** Writes whole responses. */
 public final class Responses {
   static final String JSON = "application/json";
+  static final Reply.Refused MALFORMED_TARGET =
+      Reply.refuse(Problem.BAD_REQUEST, "The path or the query is malformed");
 
   private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
 
@@ -50,7 +53,7 @@ public final class Responses {
     Throwable cause = failure.getCause();
     return switch (wraps && cause != null ? cause : failure) {
       case Refusal e -> e.refusal();
-
+      case HttpException e when e.getStatusCode() == 400 -> MALFORMED_TARGET;
       case StreamConstraintsException e -> Reply.refuse(Problem.TOO_LARGE, e.getOriginalMessage());
       case JsonProcessingException e -> Reply.refuse(Problem.BAD_REQUEST, e.getOriginalMessage());
       case IllegalArgumentException e ->

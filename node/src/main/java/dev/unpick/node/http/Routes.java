@@ -9,6 +9,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
+import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -59,7 +60,7 @@ public final class Routes {
     this.rates = rates;
     router = Router.router(vertx);
     router.errorHandler(
-        400, context -> refuse(context, Problem.BAD_REQUEST, "The path or the query is malformed"));
+        400, context -> Responses.refuse(context.response(), Responses.MALFORMED_TARGET));
     router.errorHandler(404, Routes::refuseAsUnknown);
     router.errorHandler(405, Routes::refuseAsUnknown);
     router.errorHandler(
@@ -179,15 +180,22 @@ public final class Routes {
     return token;
   }
 
-  private static void refuseAsUnknown(RoutingContext context) {
-    HttpServerRequest request = context.request();
-    refuse(
-        context,
-        Problem.NOT_FOUND,
-        "There is no endpoint %s %.200s".formatted(request.method(), request.path()));
+  /** For a request line or headers that could not be parsed. Vert.x then closes the connection. */
+  static void refuseAsUnreadable(HttpServerRequest request) {
+    Throwable cause = request.decoderResult().cause();
+    Responses.refuse(
+        request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE),
+        cause instanceof TooLongFrameException
+            ? Reply.refuse(Problem.TOO_LARGE, String.valueOf(cause.getMessage()))
+            : Reply.refuse(Problem.BAD_REQUEST, "The request line or a header is malformed"));
   }
 
-  private static void refuse(RoutingContext context, Problem problem, String detail) {
-    Responses.refuse(context.response(), Reply.refuse(problem, detail));
+  private static void refuseAsUnknown(RoutingContext context) {
+    HttpServerRequest request = context.request();
+    Responses.refuse(
+        context.response(),
+        Reply.refuse(
+            Problem.NOT_FOUND,
+            "There is no endpoint %s %.200s".formatted(request.method(), request.path())));
   }
 }

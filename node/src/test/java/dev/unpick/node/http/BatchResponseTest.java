@@ -1,0 +1,100 @@
+package dev.unpick.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Reply;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.auth.Receipts;
+import io.vertx.core.Context;
+import io.vertx.core.Handler;
+import io.vertx.core.http.HttpServerResponse;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ten rows, each larger than a chunk, on a node with room for three and an I/O thread by hand. */
+class BatchResponseTest {
+  private static final int ROWS = 10;
+  private static final int ROW_CHARS = 300_000;
+  private static final long ROOM = 3 * ROW_CHARS;
+
+  private final Allowance allowance = new Allowance(ROOM);
+  private final Queue<Handler<?>> turns = new ArrayDeque<>();
+  private final List<String> written = new ArrayList<>();
+  private final BatchResponse results;
+  private boolean full;
+  private boolean closed;
+
+  BatchResponseTest(@TempDir Path secrets) {
+    Context context = fake(Context.class, (_, _, given) -> turns.add((Handler<?>) given[0]));
+    HttpServerResponse response =
+        fake(
+            HttpServerResponse.class,
+            (self, method, given) ->
+                switch (method.getName()) {
+                  case "closed" -> closed;
+                  case "writeQueueFull" -> full;
+                  case "ended", "headWritten" -> false;
+                  case "write", "end" -> {
+                    written.add(given[0].toString());
+                    yield null;
+                  }
+                  default -> self;
+                });
+    var receipts = new Receipts("test", KeyRing.createIfMissing(secrets));
+    results = new BatchResponse(context, response, ROWS, receipts, new Metrics(), allowance);
+    Cells row = Cells.of(Value.Flag.TRUE, new Value.Text("x".repeat(ROW_CHARS)));
+    var read = new Reply.Read(null, new Receipt(1, new RowRef(1, "k"), 1, 3, row, 0, false));
+    for (int index = 0; index < ROWS; index++) {
+      results.accept(index, read);
+    }
+  }
+
+  private static <T> T fake(Class<T> type, InvocationHandler calls) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, calls));
+  }
+
+  @SuppressWarnings("NullAway") // Vert.x gives its tasks a null.
+  private void turn() {
+    turns.remove().handle(null);
+  }
+
+  @Test
+  void rowsPastTheAllowanceAreRefusedAndTheRestGoOneChunkATurn() {
+    turn();
+    assertThat(written).hasSize(1);
+    while (!turns.isEmpty()) {
+      turn();
+    }
+
+    assertThat(String.join("", written).lines())
+        .hasSize(ROWS)
+        .filteredOn(line -> line.contains("problem:overloaded"))
+        .hasSize(ROWS - 4);
+    assertThat(allowance.take(ROOM)).isTrue();
+  }
+
+  @Test
+  void aClientThatLeavesGivesItsRoomBack() {
+    full = true;
+    turn();
+    assertThat(allowance.take(1)).isFalse();
+
+    closed = true;
+    results.flush();
+    turn();
+
+    assertThat(written).isEmpty();
+    assertThat(allowance.take(ROOM)).isTrue();
+  }
+}
