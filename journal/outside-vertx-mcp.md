@@ -24,6 +24,7 @@ found, so how TLS closes is unread. MCP's authorization pages were skipped, sinc
 | The hosts file is heeded | `DnsAddressResolverProvider` reads it once. | It is reread after a second. The peers' links have the same option, with no test of their own. |
 | A request's timeout covers its answer | `HttpClientRequestBase.handleResponse` cancels it at the headers. A probe that stalled there never ended, and a call's deadline hangs on its probes. | The whole probe is timed. |
 | `reset` frees a request | `VertxConnection.writeClose` first waits to flush, so batches abandoned at a frozen node stayed in memory. The links already knew this. | The channel is closed. |
+| A failure that a future carries is handled | `ConnectionBase` and `HttpClientRequestImpl`, in `handleException`, also log it as an error unless they have a handler. A killed node filled an application's log. | They have one. |
 | Only `&` divides a query | So does `;`, by `QueryParamDecoderConfig`. `key=a;b` gave the history of row `a`. | Turned off. |
 | A bad query reaches the router's handler for 400 | `RoutingContextImpl.getQueryParams` throws later, on our thread. It was a retryable 503. | 400. |
 | Every error is a problem document | `DEFAULT_INVALID_REQUEST_HANDLER` answers 400, 414 and 431 with no body. | We answer. |

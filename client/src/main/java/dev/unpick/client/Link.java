@@ -60,13 +60,15 @@ final class Link {
   Future<HttpClientRequest> open(URI node, HttpMethod method, String path, long connectMillis) {
     boolean secure = "https".equals(node.getScheme());
     return http.request(
-        new RequestOptions()
-            .setMethod(method)
-            .setSsl(secure)
-            .setHost(node.getHost())
-            .setPort(node.getPort() >= 0 ? node.getPort() : secure ? 443 : 80)
-            .setURI(path)
-            .setConnectTimeout(connectMillis));
+            new RequestOptions()
+                .setMethod(method)
+                .setSsl(secure)
+                .setHost(node.getHost())
+                .setPort(node.getPort() >= 0 ? node.getPort() : secure ? 443 : 80)
+                .setURI(path)
+                .setConnectTimeout(connectMillis))
+        // The response's future has the failure, so it need not be logged.
+        .map(request -> request.exceptionHandler(_ -> {}));
   }
 
   static Future<Answer> exchange(HttpClientRequest request, @Nullable String body) {

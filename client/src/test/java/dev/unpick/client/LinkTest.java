@@ -11,6 +11,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -21,6 +22,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.TimeoutException;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,6 +99,28 @@ class LinkTest {
       assertThatThrownBy(written::await).isNotInstanceOf(InterruptedException.class);
       assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
           .isLessThan(moreThanSocketsHold);
+    }
+  }
+
+  @Test
+  void aNodeThatDiesFailsItsRequestAndPrintsNothing() throws IOException {
+    var printed = new ByteArrayOutputStream();
+    var handler = new StreamHandler(printed, new SimpleFormatter());
+    Logger log = Logger.getLogger("io.vertx");
+    log.addHandler(handler);
+    try {
+      HttpClientRequest request = link.open(node, HttpMethod.POST, "/", 0).await();
+      try (Socket socket = server.accept()) {
+        request.setChunked(true).write("half a body").await();
+        socket.setSoLinger(true, 0);
+      }
+
+      assertThatThrownBy(request.response()::await).isInstanceOf(IOException.class);
+      vertx.close().await();
+      handler.flush();
+      assertThat(printed.toString(US_ASCII)).isEmpty();
+    } finally {
+      log.removeHandler(handler);
     }
   }
 }

@@ -44,6 +44,8 @@ public final class HttpClients {
         .with(pool)
         // A name that stays unresolved is looked up for each new connection, and for no open one.
         .withAddressResolver(AddressResolver.<SocketAddress>mappingResolver(List::of))
+        // A connection's failure reaches its request. Unhandled, it would be logged as severe too.
+        .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
         .build();
   }
 }
