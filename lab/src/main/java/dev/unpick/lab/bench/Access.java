@@ -34,6 +34,10 @@ final class Access {
         principal, name -> mint(name, Firm.isStaff(name) ? Role.STAFF : Role.AGENT));
   }
 
+  void adopt(String name, String token) {
+    minted.put(name, token);
+  }
+
   String operatorToken() {
     return minted.computeIfAbsent(OPERATOR, _ -> freshOperatorToken());
   }

@@ -50,6 +50,7 @@ public final class Testbed implements AutoCloseable {
   public static final Quirks QUIRKS = Quirks.NONE.refusingVoids(10);
 
   private final Path folder;
+  private final Quirks quirks;
   private final boolean keepFiles;
   private final boolean elsewhere;
   private final @Nullable Path loadedIn;
@@ -66,6 +67,12 @@ public final class Testbed implements AutoCloseable {
   private volatile boolean leftRunning;
 
   public Testbed(Layout layout, SiteOptions site) throws IOException {
+    this(layout, site, QUIRKS);
+  }
+
+  /** The quirks are those of the stand-ins' processes. */
+  public Testbed(Layout layout, SiteOptions site, Quirks quirks) throws IOException {
+    this.quirks = quirks;
     Path parent = Files.createDirectories(site.folder).toAbsolutePath().normalize();
     folder = Files.createTempDirectory(parent, "tidewell-");
     keepFiles = site.keepFiles;
@@ -179,7 +186,7 @@ public final class Testbed implements AutoCloseable {
     var mail = (ConnectorConfig.Smtp) connector(Notifications.CONNECTOR);
     var carrier = (ConnectorConfig.Http) connector(Carrier.CONNECTOR);
     standIns =
-        StandIns.start(receivers(), mail.host(), mail.port(), carrier.url().getPort(), QUIRKS);
+        StandIns.start(receivers(), mail.host(), mail.port(), carrier.url().getPort(), quirks);
   }
 
   /** Starts the nodes. If they are on other machines, asks for that and waits. */
@@ -207,6 +214,11 @@ public final class Testbed implements AutoCloseable {
 
   public String token(String principal) {
     return access.token(principal);
+  }
+
+  /** Tasks whose principal is this name go under this token from now on. */
+  public void adopt(String name, String token) {
+    access.adopt(name, token);
   }
 
   public ClientGateway gateway(int threads) {

@@ -1,5 +1,6 @@
 package dev.unpick.lab.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.Operator;
 import dev.unpick.client.RefusedException;
@@ -8,8 +9,10 @@ import dev.unpick.client.wire.Orders;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
@@ -21,6 +24,7 @@ import dev.unpick.terminal.RepairText;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An operator who never lets the cluster rest. They revoke and reinstate the pricing agent, revoke
- * handfuls of other agents, approve, limit and discard plans, decide and take decisions back, with
- * several repairs open.
+ * handfuls of other agents and grants, approve, limit and discard plans, decide and take decisions
+ * back, with several repairs open.
  */
 final class Commander {
   private static final int MOST_UNFINISHED = 3;
@@ -49,11 +53,13 @@ final class Commander {
   private final Inspector inspector;
   private final Board board;
   private final Witness witness;
+  private final Deputies deputies;
   private final Logbook logbook;
   private final RandomGenerator random;
   private final String since;
   private final Map<String, Long> acknowledged = new HashMap<>();
   private final Map<Long, List<String>> blocking = new HashMap<>();
+  private final Map<String, ObjectNode> replacements = new HashMap<>();
   private long pricingRepair;
   private long lastDecided;
   private boolean pricingIsRevoked;
@@ -61,11 +67,18 @@ final class Commander {
   private int orders;
 
   Commander(
-      Testbed bed, Board board, Witness witness, Logbook logbook, long seed, long sinceMicros) {
+      Testbed bed,
+      Board board,
+      Witness witness,
+      Deputies deputies,
+      Logbook logbook,
+      long seed,
+      long sinceMicros) {
     this.operator = bed.operator();
     this.inspector = bed.inspector();
     this.board = board;
     this.witness = witness;
+    this.deputies = deputies;
     this.logbook = logbook;
     this.random = new SplittableRandom(seed);
     this.since = Instant.EPOCH.plus(sinceMicros, ChronoUnit.MICROS).toString();
@@ -101,10 +114,10 @@ final class Commander {
   void audit(List<RepairView> repairs) {
     var recorded = new HashMap<String, Set<Long>>();
     for (RepairView repair : repairs) {
-      repair
-          .orders()
-          .forEach(
-              one -> recorded.computeIfAbsent(one.reason(), _ -> new TreeSet<>()).add(repair.id()));
+      for (var order : repair.orders()) {
+        recorded.computeIfAbsent(order.reason(), _ -> new TreeSet<>()).add(repair.id());
+        auditReplacement(repair, order.reason());
+      }
     }
     acknowledged.forEach(
         (reason, repair) -> {
@@ -136,13 +149,7 @@ final class Commander {
               "Reinstate the pricing agent",
               reason -> operator.reinstate(Firm.PRICING_AGENT, reason, random.nextBoolean()));
     } else if (dice < 5) {
-      List<String> agents =
-          Stream.generate(() -> Firm.agent(new SplittableRandom(random.nextLong())))
-              .limit(AGENTS_AT_ONCE)
-              .distinct()
-              .toList();
-      var targets = agents.stream().map(agent -> new Orders.Target(agent, since, null)).toList();
-      blocking.put(revoke("Revoke other agents", targets), agents);
+      revokeOthers();
     } else if (dice < 8) {
       decide(null);
     } else if (dice == 8 && board.find(lastDecided).filter(Board::hasEnded).isPresent()) {
@@ -151,6 +158,26 @@ final class Commander {
       String reason = announce("Reopen " + decided);
       note(reason, inspector.reopen(decided, reason));
     }
+  }
+
+  private void revokeOthers() {
+    List<String> agents =
+        Stream.generate(() -> Firm.agent(new SplittableRandom(random.nextLong())))
+            .limit(AGENTS_AT_ONCE)
+            .distinct()
+            .toList();
+    var names = new ArrayList<>(agents);
+    var blocked = new ArrayList<>(agents);
+    deputies
+        .chooseRevocation(random)
+        .ifPresent(
+            target -> {
+              names.add(target.name());
+              // The first of them goes on trying every node.
+              blocked.addAll(random.nextBoolean() ? 0 : blocked.size(), target.grants());
+            });
+    var targets = names.stream().map(name -> new Orders.Target(name, since, null)).toList();
+    blocking.put(revoke("Revoke other agents and " + names.getLast(), targets), blocked);
   }
 
   private long revoke(String what, List<Orders.Target> targets) {
@@ -199,16 +226,54 @@ final class Commander {
     }
   }
 
-  /** A replacement vouches for one action's input as it is, and so drops its citations. */
+  /**
+   * A replacement changes one value of an edit. For a handler it vouches for the input as it is.
+   */
   private DecisionOrder choose(DecisionGroup group, List<Decision> open) {
     Decision first = open.getFirst();
     if (first.input() instanceof ObjectNode input && !group.outside() && random.nextInt(4) == 0) {
-      return DecisionOrder.of("replace", announce("replace " + first.id()), List.of(first.id()))
-          .withInput(input);
+      ObjectNode change = input.get("fields") instanceof ObjectNode fields ? alter(fields) : input;
+      String reason = announce("replace " + first.id() + " with " + change);
+      replacements.put(reason, change);
+      return DecisionOrder.of("replace", reason, List.of(first.id())).withInput(change);
     }
     String choice = group.outside() ? "send" : random.nextBoolean() ? "keep" : "undo";
     String reason = announce(choice + " " + open.size() + " of " + group.id());
     return DecisionOrder.of(choice, reason, open.stream().map(Decision::id).toList());
+  }
+
+  private static ObjectNode alter(ObjectNode fields) {
+    String name = fields.fieldNames().next();
+    JsonNode old = fields.get(name);
+    ObjectNode change = Json.MAPPER.createObjectNode();
+    ObjectNode altered = change.putObject("fields");
+    if (old.isNumber()) {
+      altered.put(name, old.asInt() + 1);
+    } else {
+      altered.put(name, old.asText() + " (amended)");
+    }
+    return change;
+  }
+
+  /** The oracle takes a replacement from the record, so the record is held to the order. */
+  private void auditReplacement(RepairView repair, String reason) {
+    ObjectNode change = replacements.get(reason);
+    if (change != null
+        && repair.rulings().stream()
+            .noneMatch(
+                ruling ->
+                    ruling instanceof Ruling.Verdict verdict
+                        && !verdict.input().isEmpty()
+                        && includes(Json.read(verdict.input(), JsonNode.class), change))) {
+      logbook.violation(Violation.WRONG_RECORDS, reason + " became " + repair.rulings());
+    }
+  }
+
+  private static boolean includes(JsonNode whole, JsonNode part) {
+    return part.isObject()
+        ? part.properties().stream()
+            .allMatch(one -> includes(whole.path(one.getKey()), one.getValue()))
+        : Json.write(part).equals(Json.write(whole));
   }
 
   private void note(String reason, Decided decided) {

@@ -2,6 +2,8 @@ package dev.unpick.lab.faults;
 
 import static java.util.function.Predicate.not;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.wire.Grants;
 import dev.unpick.lab.bench.Checker;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.NightWorkload;
@@ -10,6 +12,7 @@ import dev.unpick.lab.bench.Stores;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Acknowledgements;
 import dev.unpick.lab.load.ClientGateway;
+import dev.unpick.lab.load.Gateway;
 import dev.unpick.lab.load.Latencies;
 import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Schedule;
@@ -19,6 +22,7 @@ import dev.unpick.lab.load.Task;
 import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.view.DecisionFilter;
@@ -35,7 +39,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -46,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FaultRun implements AutoCloseable {
   private static final Duration LEAD_IN = Duration.ofSeconds(5);
+  private static final Duration HIRING = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration SETTLING_PATIENCE = Duration.ofMinutes(5);
 
@@ -91,9 +98,11 @@ final class FaultRun implements AutoCloseable {
     startNodes();
     try (ClientGateway gateway = bed.gateway(threads())) {
       var witness = new Witness(gateway, logbook);
-      if (storm(witness)) {
+      var deputies = new Deputies(witness, this::delegate, logbook);
+      if (storm(witness, deputies)) {
         figures.put("longest_refusal_ms", gateway.longestRefusalMillis());
-        checkStores(witness);
+        figures.put("revoked_grants", deputies.revokedGrants());
+        checkStores(witness, deputies);
       } else {
         terminal.warn("The cluster never came to rest, so its stores were not checked.");
       }
@@ -140,18 +149,20 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Returns whether the cluster came to rest afterwards. */
-  private boolean storm(Witness witness) {
+  private boolean storm(Witness witness, Deputies deputies) {
     var random = new SplittableRandom(options.seed);
     var board = new Board(bed.operator(), logbook);
     var commander =
-        new Commander(bed, board, witness, logbook, random.nextLong(), workload.sinceMicros());
+        new Commander(
+            bed, board, witness, deputies, logbook, random.nextLong(), workload.sinceMicros());
     List<String> services = bed.catalog().services().stream().map(Deployment::name).toList();
     var listings = new Listings(bed.inspector(), services, logbook, random.split());
     var probes = new Probes(bed, api, health, logbook);
     Topology topology = machines == null ? null : machines.topology();
     probes.start(watching, not(Topology::isLate), topology);
     probes.tryBlocks(watching, () -> witness.lastBlocked().map(bed::token));
-    LoadGenerator load = startLoad(witness);
+    watching.start(HIRING, deputies::hire);
+    LoadGenerator load = startLoad(deputies);
     try {
       Loops.sleep(LEAD_IN);
       Span span = Span.starting(Span.nowMicros(), options.length());
@@ -190,7 +201,7 @@ final class FaultRun implements AutoCloseable {
     return true;
   }
 
-  private LoadGenerator startLoad(Witness witness) {
+  private LoadGenerator startLoad(Gateway gateway) {
     Firm.principals().parallelStream().forEach(bed::token);
     long now = Span.nowMicros();
     Schedule schedule =
@@ -198,7 +209,20 @@ final class FaultRun implements AutoCloseable {
             new Everyday(workload.firm(), "live").live(options.rate, now),
             workload.onDamage(options.rate, now).onDamage(),
             estimates(now));
-    return new LoadGenerator(witness, acknowledgements).start(schedule, now, threads());
+    return new LoadGenerator(gateway, acknowledgements).start(schedule, now, threads());
+  }
+
+  /** Asks any node, since delegating must work without the coordinator. */
+  private Optional<Grants.Grant> delegate(String holder, String name) {
+    NodeSpec node = Loops.pick(bed.cluster().nodes(), ThreadLocalRandom.current());
+    JsonNode request = Json.MAPPER.valueToTree(new Grants.Delegate(name, null, null));
+    NodeApi.Answer answer = api.post(node, "/v1/grants", bed.token(holder), request);
+    if (!answer.isOk()) {
+      return Optional.empty();
+    }
+    Grants.Grant grant = Json.MAPPER.convertValue(answer.body(), Grants.Grant.class);
+    bed.adopt(grant.id(), grant.token());
+    return Optional.of(grant);
   }
 
   /** The new service's traffic begins as soon as the file lists it, before most nodes know it. */
@@ -272,10 +296,10 @@ final class FaultRun implements AutoCloseable {
     return settled;
   }
 
-  private void checkStores(Witness witness) throws IOException {
+  private void checkStores(Witness witness, Deputies deputies) throws IOException {
     var checker = new Checker(bed, terminal);
     try (var stores = new Stores(bed)) {
-      witness.audit(stores.all());
+      witness.audit(stores.all(), deputies::audit);
     }
     checker.checkAllButOutsideDecisions(acknowledgements, figures);
     terminal.progress("Comparing the replicas");

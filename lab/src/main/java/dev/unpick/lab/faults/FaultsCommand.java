@@ -6,12 +6,14 @@ import dev.unpick.lab.bench.NightWorkload;
 import dev.unpick.lab.bench.Stores;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Span;
+import dev.unpick.lab.standin.Quirks;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.store.Store;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +23,9 @@ import picocli.CommandLine.Mixin;
     name = "faults",
     description = "Breaks a cluster under load while it repairs, and checks every promise.")
 public final class FaultsCommand extends TerminalCommand {
+  private static final Quirks QUIRKS =
+      Testbed.QUIRKS.losingReplies(1).lagging(Duration.ofMillis(200));
+
   @Mixin private FaultOptions options = new FaultOptions();
 
   @Override
@@ -36,7 +41,7 @@ public final class FaultsCommand extends TerminalCommand {
     if (options.faults().contains(Fault.ADD_SERVICE)) {
       layout = layout.with(new Layout.Jar(new Latecomer(), Map.of()), 1);
     }
-    try (var bed = new Testbed(layout, options.site)) {
+    try (var bed = new Testbed(layout, options.site, QUIRKS)) {
       boolean right = false;
       try {
         Figures figures = run(bed, workload, terminal);

@@ -14,6 +14,8 @@ enum Violation {
   WRITES_WHILE_BLOCKED,
   /** A saved write that was repeated under its key, and got another answer. */
   CHANGED_ANSWERS,
+  /** A record that lacks a grant behind its request, or the input that a decision gave. */
+  WRONG_RECORDS,
   STATUS_REGRESSIONS,
   NEEDLESS_DECISIONS,
   /** A write that was kept waiting although its partition had a working majority. */

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -101,20 +102,21 @@ final class Witness implements Gateway {
     }
   }
 
-  /** Finds the writes that a client was told had not happened. */
-  void audit(List<Store> stores) {
-    stores.parallelStream().map(Archive::new).forEach(this::audit);
+  /** Finds the writes that a client was told had not happened, and passes on each saved request. */
+  void audit(List<Store> stores, Consumer<Origin.Request> saved) {
+    stores.parallelStream().forEach(store -> audit(new Archive(store), saved));
   }
 
-  private void audit(Archive archive) {
+  private void audit(Archive archive, Consumer<Origin.Request> saved) {
     List<Action> page = archive.actions(0, PAGE);
     for (; !page.isEmpty(); page = archive.actions(page.getLast().position().clock(), PAGE)) {
       for (Action action : page) {
-        if (action.origin() instanceof Origin.Request request
-            && action.run().isDone()
-            && refusedKeys.containsKey(request.idempotencyKey())) {
+        if (action.origin() instanceof Origin.Request request && action.run().isDone()) {
+          saved.accept(request);
           Problem told = refusedKeys.get(request.idempotencyKey());
-          logbook.violation(Violation.WRONG_REFUSALS, "Refused as " + told + ": " + action);
+          if (told != null) {
+            logbook.violation(Violation.WRONG_REFUSALS, "Refused as " + told + ": " + action);
+          }
         }
       }
     }

@@ -27,6 +27,22 @@ public record Quirks(
         lostReplyPercent, busyPercent, percent, voidMillis, searchLagMillis, keyLifetimeMillis);
   }
 
+  public Quirks losingReplies(int percent) {
+    return new Quirks(
+        percent, busyPercent, refusedVoidPercent, voidMillis, searchLagMillis, keyLifetimeMillis);
+  }
+
+  /** Voids stay pending for this long, and look-ups miss new keys for as long. */
+  public Quirks lagging(Duration lag) {
+    return new Quirks(
+        lostReplyPercent,
+        busyPercent,
+        refusedVoidPercent,
+        lag.toMillis(),
+        lag.toMillis(),
+        keyLifetimeMillis);
+  }
+
   /** Whether the carrier refuses to void bookings with this reference. */
   public boolean isCollected(String reference) {
     return Math.floorMod(Hashes.of(0, reference), 100) < refusedVoidPercent;

@@ -1,0 +1,135 @@
+package dev.unpick.lab.faults;
+
+import dev.unpick.client.wire.Grants;
+import dev.unpick.lab.load.Gateway;
+import dev.unpick.lab.load.Task;
+import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.history.Origin;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Passes a share of the agents' work to delegated grants, and judges whom a revocation reaches. The
+ * oracle takes an action's grants from its record, so this holds the record to who really sent it.
+ *
+ * <p>A grant goes by its id here, as the principal of its tasks.
+ */
+final class Deputies implements Gateway {
+  /** Asks the cluster for a grant, and makes its token known under its id. */
+  @FunctionalInterface
+  interface Issuer {
+    /** Empty if the node that was asked gave none. */
+    Optional<Grants.Grant> delegate(String holder, String name);
+  }
+
+  /** A name to revoke, and the grants that must be refused once that is confirmed. */
+  record Target(String name, List<String> grants) {}
+
+  /** Revoking any of its names revokes it. Its own id is the last. */
+  private record Deputy(List<String> names) {
+    String id() {
+      return names.getLast();
+    }
+  }
+
+  private static final int TASKS_PER_DELEGATED_ONE = 50;
+  private static final int WORKING = 9;
+
+  private final Gateway gateway;
+  private final Issuer issuer;
+  private final Logbook logbook;
+  private final List<Deputy> deputies = new CopyOnWriteArrayList<>();
+  private final Set<String> revoked = ConcurrentHashMap.newKeySet();
+  private final Map<String, Deputy> senders = new ConcurrentHashMap<>();
+
+  Deputies(Gateway gateway, Issuer issuer, Logbook logbook) {
+    this.gateway = gateway;
+    this.issuer = issuer;
+    this.logbook = logbook;
+  }
+
+  /** A new agent gives two grants under one name, and the first of those gives one more. */
+  void hire() {
+    String agent = "manager-" + deputies.size();
+    var root = new Deputy(List.of(agent));
+    grant(root).ifPresent(this::grant);
+    grant(root);
+  }
+
+  /**
+   * One grant at work, or a holder above it. Call it before the order, whose answer may be lost.
+   */
+  Optional<Target> chooseRevocation(RandomGenerator random) {
+    List<Deputy> working = working();
+    if (working.isEmpty()) {
+      return Optional.empty();
+    }
+    String name = Loops.pick(Loops.pick(working, random).names(), random);
+    List<String> grants =
+        deputies.stream().filter(one -> one.names().contains(name)).map(Deputy::id).toList();
+    revoked.addAll(grants);
+    return Optional.of(new Target(name, grants));
+  }
+
+  @Override
+  public CompletableFuture<Result> perform(Task task, String idempotencyKey) {
+    int dice = idempotencyKey.hashCode() & Integer.MAX_VALUE;
+    if (dice % TASKS_PER_DELEGATED_ONE != 0
+        || Firm.isStaff(task.principal())
+        || deputies.isEmpty()) {
+      return gateway.perform(task, idempotencyKey);
+    }
+    List<Deputy> working = working();
+    Deputy deputy = working.get(dice / TASKS_PER_DELEGATED_ONE % working.size());
+    senders.put(idempotencyKey, deputy);
+    return gateway
+        .perform(
+            new Task(deputy.id(), task.basis(), task.write(), task.nearDamage()), idempotencyKey)
+        .whenComplete(
+            (result, _) -> {
+              if (result instanceof Refused refusal
+                  && refusal.problem() == Problem.REVOKED
+                  && !revoked.contains(deputy.id())) {
+                logbook.violation(Violation.WRONG_REFUSALS, deputy + " got " + refusal);
+              }
+            });
+  }
+
+  /** Judges the record of one stored request. */
+  void audit(Origin.Request request) {
+    Deputy sender = senders.get(request.idempotencyKey());
+    if (sender != null && !request.via().containsAll(sender.names())) {
+      logbook.violation(Violation.WRONG_RECORDS, sender + " sent " + request);
+    }
+  }
+
+  int revokedGrants() {
+    return revoked.size();
+  }
+
+  private Optional<Deputy> grant(Deputy holder) {
+    Optional<Deputy> granted =
+        issuer
+            .delegate(holder.id(), "helper")
+            .map(
+                grant ->
+                    new Deputy(
+                        Stream.concat(holder.names().stream(), Stream.of(grant.id())).toList()));
+    granted.ifPresent(deputies::add);
+    return granted;
+  }
+
+  /** The newest, revoked or not. */
+  private List<Deputy> working() {
+    List<Deputy> all = List.copyOf(deputies);
+    return all.subList(Math.max(0, all.size() - WORKING), all.size());
+  }
+}
