@@ -76,7 +76,7 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
   }
 
   /** The catalog that the cluster file will give. */
-  Catalog catalog() {
+  public Catalog catalog() {
     var catalog = new Catalog();
     services().forEach(one -> catalog.add(one, partitions.getOrDefault(one.name(), 1)));
     return catalog;

@@ -19,9 +19,13 @@ public final class Stores implements AutoCloseable {
   private record Opened(Path folder, DiskStore store) {}
 
   public Stores(Testbed bed) {
+    this(bed, bed.catalog().partitionCount());
+  }
+
+  /** Of the first partitions only. */
+  public Stores(Testbed bed, int count) {
     partitions =
-        bed.cluster().groups().parallelStream()
-            .skip(1)
+        bed.cluster().groups().subList(1, 1 + count).parallelStream()
             .map(group -> furthest(bed.storeFolders(group)))
             .toList();
   }

@@ -128,6 +128,15 @@ public final class Testbed implements AutoCloseable {
    */
   public Map<String, Long> load(List<Phase> history, boolean overSockets, Consumer<String> progress)
       throws IOException {
+    return load(catalog, history, overSockets, progress);
+  }
+
+  /**
+   * Likewise, for only the first services. The others get no store, and nobody has heard of them.
+   */
+  public Map<String, Long> load(
+      Catalog founded, List<Phase> history, boolean overSockets, Consumer<String> progress)
+      throws IOException {
     if (loadedIn != null) {
       for (String part : List.of("data", "receivers")) {
         PathUtils.copyDirectory(loadedIn.resolve(part), folder.resolve(part));
@@ -140,13 +149,14 @@ public final class Testbed implements AutoCloseable {
       startStandIns();
       InstantSource time = () -> Instant.EPOCH.plus(clock.get(), ChronoUnit.MICROS);
       try (Connectors connectors = Connectors.open(cluster.connectors(), Map.of(), time)) {
-        return load(history, clock, connectors::dispatch, progress);
+        return load(founded, history, clock, connectors::dispatch, progress);
       }
     }
     Map<String, Long> refusals;
     try (var direct = new DirectStandIns(receivers(), QUIRKS)) {
       refusals =
           load(
+              founded,
               history,
               clock,
               (attempt, report) -> report.accept(direct.answer(attempt, clock.get())),
@@ -157,10 +167,14 @@ public final class Testbed implements AutoCloseable {
   }
 
   private Map<String, Long> load(
-      List<Phase> history, AtomicLong clock, BulkLoader.Outside outside, Consumer<String> progress)
+      Catalog founded,
+      List<Phase> history,
+      AtomicLong clock,
+      BulkLoader.Outside outside,
+      Consumer<String> progress)
       throws IOException {
     Path stores = folder.resolve("loading");
-    try (var loader = new BulkLoader(catalog, cluster.name(), stores, clock, outside)) {
+    try (var loader = new BulkLoader(founded, cluster.name(), stores, clock, outside)) {
       Map<String, Long> refusals = loader.play(history, progress);
       install(loader.finish());
       PathUtils.deleteDirectory(stores);
@@ -176,7 +190,7 @@ public final class Testbed implements AutoCloseable {
   }
 
   private void install(List<Checkpoint> checkpoints) {
-    for (GroupSpec group : cluster.groups()) {
+    for (GroupSpec group : cluster.groups().subList(0, checkpoints.size())) {
       storeFolders(group).parallelStream()
           .forEach(store -> DiskStore.install(checkpoints.get(group.number()), store));
     }

@@ -27,10 +27,8 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
-import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.local.StartCache;
-import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.Terminal;
@@ -44,7 +42,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,11 +127,6 @@ final class FaultRun implements AutoCloseable {
         terminal.warn("Clock faults, slow disks and full disks need Linux and cc: none will run.");
       }
       StartCache.prepare(terminal::progress);
-      for (GroupSpec late : bed.cluster().groups().stream().filter(Topology::isLate).toList()) {
-        for (NodeSpec node : late.replicas()) {
-          PathUtils.deleteDirectory(GroupsConfig.replicaFolder(node.data(), late.number()));
-        }
-      }
       for (NodeSpec node : machines.topology().nodes()) {
         Disks.unlink(node.data());
         machines.start(node);

@@ -9,6 +9,7 @@ import dev.unpick.lab.load.Span;
 import dev.unpick.lab.standin.Quirks;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.store.Store;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
@@ -38,13 +39,15 @@ public final class FaultsCommand extends TerminalCommand {
     var workload =
         new NightWorkload(firm, night, night.ordinaryActionsIn(options.history), Span.nowMicros());
     Layout layout = Layout.tidewell(options.shape, null);
+    // A coordinator whose history knew the late service would hold up every repair for it.
+    Catalog founded = layout.catalog();
     if (options.faults().contains(Fault.ADD_SERVICE)) {
       layout = layout.with(new Layout.Jar(new Latecomer(), Map.of()), 1);
     }
     try (var bed = new Testbed(layout, options.site, QUIRKS)) {
       boolean right = false;
       try {
-        Figures figures = run(bed, workload, terminal);
+        Figures figures = run(bed, founded, workload, terminal);
         right = figures.exitCode() == 0;
         terminal.say(figures.lines());
         terminal.say(right ? "The run is right." : "The run is WRONG.");
@@ -58,11 +61,11 @@ public final class FaultsCommand extends TerminalCommand {
     }
   }
 
-  private Figures run(Testbed bed, NightWorkload workload, Terminal terminal)
+  private Figures run(Testbed bed, Catalog founded, NightWorkload workload, Terminal terminal)
       throws IOException, InterruptedException {
-    bed.load(workload.history(), false, terminal::progress);
+    bed.load(founded, workload.history(), false, terminal::progress);
     long history;
-    try (var stores = new Stores(bed)) {
+    try (var stores = new Stores(bed, founded.partitionCount())) {
       history = stores.all().stream().mapToLong(Store::recordCount).sum();
     }
     try (var run = new FaultRun(options, bed, workload, terminal)) {
