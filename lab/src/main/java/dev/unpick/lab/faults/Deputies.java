@@ -75,7 +75,7 @@ final class Deputies implements Gateway {
     String name = Loops.pick(Loops.pick(working, random).names(), random);
     List<String> grants =
         deputies.stream().filter(one -> one.names().contains(name)).map(Deputy::id).toList();
-    revoked.addAll(grants);
+    revoked.add(name);
     return Optional.of(new Target(name, grants));
   }
 
@@ -97,7 +97,7 @@ final class Deputies implements Gateway {
             (result, _) -> {
               if (result instanceof Refused refusal
                   && refusal.problem() == Problem.REVOKED
-                  && !revoked.contains(deputy.id())) {
+                  && !isRevoked(deputy)) {
                 logbook.violation(Violation.WRONG_REFUSALS, deputy + " got " + refusal);
               }
             });
@@ -111,8 +111,13 @@ final class Deputies implements Gateway {
     }
   }
 
-  int revokedGrants() {
-    return revoked.size();
+  long revokedGrants() {
+    return deputies.stream().filter(this::isRevoked).count();
+  }
+
+  /** By name, since a holder can still delegate while it is being revoked. */
+  private boolean isRevoked(Deputy deputy) {
+    return deputy.names().stream().anyMatch(revoked::contains);
   }
 
   private Optional<Deputy> grant(Deputy holder) {
