@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class TestNode implements LogListener, AutoCloseable {
       throws IOException {
     name = config.self();
     entries.addAll(initial);
-    links = Links.open(config);
+    links = Links.open(config, InstantSource.system());
     replication = new JraftReplication(links, marks);
     try {
       log = replication.open("test", folder, members, this);

@@ -19,6 +19,7 @@ import io.vertx.core.http.RequestOptions;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -131,6 +132,7 @@ final class StatusRoutes {
     var nodes = new ArrayList<ClusterStatus.Node>();
     var replicas = new ArrayList<ReplicaStatus>();
     var tooSlow = new HashSet<String>();
+    var hears = new HashMap<String, List<String>>();
     RollCall.take(answers, RollCall.PROMPT, RollCall.LIMIT)
         .forEach(
             (name, found) -> {
@@ -144,6 +146,9 @@ final class StatusRoutes {
                       status == null ? null : status.traffic()));
               if (status != null) {
                 replicas.addAll(status.replicas());
+                if (status.hears() != null) {
+                  hears.put(name, status.hears());
+                }
               } else if (found.up()) {
                 tooSlow.add(name);
               }
@@ -157,7 +162,8 @@ final class StatusRoutes {
                     summarise(
                         group,
                         replicas.stream().filter(it -> it.group() == group.number()).toList(),
-                        tooSlow))
+                        tooSlow,
+                        hears))
             .toList());
   }
 
@@ -199,8 +205,11 @@ final class StatusRoutes {
                     : RollCall.Untold.REFUSED);
   }
 
-  private static ClusterStatus.Group summarise(
-      GroupSpec group, List<ReplicaStatus> reports, Set<String> tooSlow) {
+  static ClusterStatus.Group summarise(
+      GroupSpec group,
+      List<ReplicaStatus> reports,
+      Set<String> tooSlow,
+      Map<String, List<String>> hears) {
     // A leader that is too slow to speak for itself is known by those who follow it.
     Optional<ReplicaStatus> leader =
         reports.stream()
@@ -211,6 +220,10 @@ final class StatusRoutes {
             .map(ReplicaStatus::members)
             .filter(names -> !names.isEmpty())
             .orElse(group.nodeNames());
+    String leading =
+        leader
+            .map(it -> it.state() == ReplicaStatus.State.LEADER ? it.node() : it.leader())
+            .orElse(null);
     var troubles = new ArrayList<String>();
     for (String member : members) {
       ReplicaStatus report =
@@ -228,15 +241,12 @@ final class StatusRoutes {
                 + ": "
                 + state
                 + (report.problem() == null ? "" : " (" + report.problem() + ")"));
+      } else if (leading != null
+          && report.leader() == null
+          && !hears.getOrDefault(member, List.of(leading)).contains(leading)) {
+        troubles.add(member + ": cut off from " + leading + " (its log says why)");
       }
     }
-    return new ClusterStatus.Group(
-        group.number(),
-        group.name(),
-        leader
-            .map(it -> it.state() == ReplicaStatus.State.LEADER ? it.node() : it.leader())
-            .orElse(null),
-        members,
-        troubles);
+    return new ClusterStatus.Group(group.number(), group.name(), leading, members, troubles);
   }
 }

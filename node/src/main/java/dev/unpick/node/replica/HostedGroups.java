@@ -70,7 +70,7 @@ final class HostedGroups implements Groups {
     Connectors connectors = Connectors.open(config.connectors(), System.getenv(), clock);
     folderLock = lock(config.data());
     try {
-      links = Links.open(config.links());
+      links = Links.open(config.links(), clock);
     } catch (IOException | RuntimeException e) {
       folderLock.close();
       throw e;

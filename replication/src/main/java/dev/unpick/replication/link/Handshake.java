@@ -5,16 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.function.BiConsumer;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends prove that they know the cluster secret, without sending it.
+ * Both ends prove that they know the cluster secret, without sending it. They link only if their
+ * clocks roughly agree: a node that started in the future would otherwise come to lead, and expire
+ * history and idempotency keys for good.
  *
  * <pre>
- * listener: version, challenge
+ * listener: version, challenge, its times (0.2.0 has none, and passes over them)
  * dialer:   its name, the listener's name, lane, challenge, HMAC of all of the above
  * listener: HMAC of all of the above
  * </pre>
@@ -22,18 +27,32 @@ import javax.crypto.spec.SecretKeySpec;
 final class Handshake {
   private static final String VERSION = "unpick-link-1";
   private static final String ALGORITHM = "HmacSHA256";
+  private static final int MAX_CLOCK_GAP_MINUTES = 10;
+
+  /**
+   * In seconds. A node's time lags the system's after its machine was suspended. It is sound all
+   * the same, so another's is too far ahead only if it is ahead of both.
+   */
+  private record Times(long node, long system) {
+    boolean isFarAheadOf(Times other) {
+      return node - Math.max(other.node, other.system) > MAX_CLOCK_GAP_MINUTES * 60;
+    }
+  }
 
   private final SecureRandom random = new SecureRandom();
   private final String self;
   private final SecretKeySpec key;
+  private final InstantSource clock;
 
-  Handshake(String self, String secret) {
+  Handshake(String self, String secret, InstantSource clock) {
+    this.clock = clock;
     this.self = self;
     this.key = new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM);
   }
 
   void listen(Connection connection, BiConsumer<String, Lane> proved) {
-    String greeting = VERSION + " " + challenge();
+    Times own = times();
+    String greeting = VERSION + " " + challenge() + " " + own.node() + " " + own.system();
     connection.expectHandshake(
         frame -> {
           String hello = new String(frame.body(), UTF_8);
@@ -63,14 +82,36 @@ final class Handshake {
           String hello = claim + " " + sign(greeting, claim);
           connection.expectHandshake(
               second -> {
-                if (same(new String(second.body(), UTF_8), sign(greeting, hello))) {
+                String objection =
+                    same(new String(second.body(), UTF_8), sign(greeting, hello))
+                        ? judgeClock(greeting)
+                        : "it does not know the cluster secret";
+                if (objection == null) {
                   proved.run();
                 } else {
-                  connection.close("it does not know the cluster secret");
+                  connection.close(objection);
                 }
               });
           write(connection, hello);
         });
+  }
+
+  private @Nullable String judgeClock(String greeting) {
+    String[] words = greeting.split(" ", -1);
+    if (words.length < 4) {
+      return null;
+    }
+    var theirs = new Times(Long.parseLong(words[2]), Long.parseLong(words[3]));
+    Times own = times();
+    boolean isAhead = theirs.isFarAheadOf(own);
+    return isAhead || own.isFarAheadOf(theirs)
+        ? "its clock is over %d minutes %s this node's. Set the wrong one, and restart its node"
+            .formatted(MAX_CLOCK_GAP_MINUTES, isAhead ? "ahead of" : "behind")
+        : null;
+  }
+
+  private Times times() {
+    return new Times(clock.instant().getEpochSecond(), Instant.now().getEpochSecond());
   }
 
   private String challenge() {

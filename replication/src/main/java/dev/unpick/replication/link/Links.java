@@ -18,6 +18,7 @@ import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.TCPSSLOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,7 @@ public final class Links implements AutoCloseable {
   private volatile @Nullable Thread eventLoop;
   private volatile boolean closed;
 
-  private Links(LinkConfig config) {
+  private Links(LinkConfig config, InstantSource clock) {
     self = config.self();
     addresses = config.peers();
     vertx =
@@ -94,12 +95,13 @@ public final class Links implements AutoCloseable {
     options.setHostnameVerificationAlgorithm("");
     secure(options, config.tls());
     client = vertx.createNetClient(options);
-    handshake = new Handshake(self, config.secret());
+    handshake = new Handshake(self, config.secret(), clock);
     listener = new Listener(handshake, this::onLoop);
   }
 
-  public static Links open(LinkConfig config) throws IOException {
-    var links = new Links(config);
+  /** The clock is the one by which this node records and expires history. */
+  public static Links open(LinkConfig config, InstantSource clock) throws IOException {
+    var links = new Links(config, clock);
     try {
       links.listen(config).toCompletionStage().toCompletableFuture().join();
       return links;

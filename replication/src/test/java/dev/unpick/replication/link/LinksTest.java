@@ -15,6 +15,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LinksTest {
@@ -37,6 +40,8 @@ class LinksTest {
 
   private final Address address = FreePorts.next();
   private final List<String> callers = new CopyOnWriteArrayList<>();
+  private InstantSource serverClock = InstantSource.system();
+  private InstantSource clientClock = InstantSource.system();
   @TempDir Path folder;
 
   @Test
@@ -60,6 +65,32 @@ class LinksTest {
       assertNotDelivered(ask(guesser, "server", HELLO));
       assertNotDelivered(ask(mistaken, "other", HELLO));
       assertThat(callers).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P40D, PT0S, ahead of", "PT0S, P40D, behind", "PT15M, PT0S, ahead of"})
+  void aNodeThatStartedInTheFutureIsLinkedToNobody(Duration server, Duration own, String how)
+      throws IOException {
+    serverClock = InstantSource.offset(serverClock, server);
+    clientClock = InstantSource.offset(clientClock, own);
+    try (var _ = echo(null);
+        Links client = client("secret", null)) {
+      assertThatThrownBy(ask(client, "server", HELLO)::join)
+          .hasMessageContaining("its clock is over 10 minutes " + how);
+      assertThat(callers).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT5M, PT0S", "-PT8H, PT0S", "PT0S, -PT8H"})
+  void aLittleSkewOrASuspendedMachineIsNoObstacle(Duration server, Duration own)
+      throws IOException {
+    serverClock = InstantSource.offset(serverClock, server);
+    clientClock = InstantSource.offset(clientClock, own);
+    try (var _ = echo(null);
+        Links client = client("secret", null)) {
+      assertThat(ask(client, "server", HELLO).join()).isEqualTo(HELLO);
     }
   }
 
@@ -126,7 +157,8 @@ class LinksTest {
   }
 
   private Links echo(LinkConfig.@Nullable Tls tls) throws IOException {
-    Links server = Links.open(new LinkConfig("server", address, Map.of(), "secret", tls));
+    Links server =
+        Links.open(new LinkConfig("server", address, Map.of(), "secret", tls), serverClock);
     server.serve(
         Lane.COMMANDS,
         (peer, request, respond) -> {
@@ -138,7 +170,7 @@ class LinksTest {
 
   private Links client(String secret, LinkConfig.@Nullable Tls tls) throws IOException {
     Map<String, Address> peers = Map.of("server", address, "other", address);
-    return Links.open(new LinkConfig("client", FreePorts.next(), peers, secret, tls));
+    return Links.open(new LinkConfig("client", FreePorts.next(), peers, secret, tls), clientClock);
   }
 
   private static CompletableFuture<byte[]> ask(Links client, String peer, byte[] body) {

@@ -1,0 +1,32 @@
+package dev.unpick.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.replica.ReplicaStatus;
+import dev.unpick.node.replica.ReplicaStatus.State;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class StatusRoutesTest {
+  private static ReplicaStatus replica(String node, State state, @Nullable String leader) {
+    return new ReplicaStatus(0, node, state, leader, 2, 9, 9, List.of("a", "b", "c"), 0, null);
+  }
+
+  @Test
+  void aFollowerThatIsCutOffIsATrouble_butNotOneThatHasYetToLearnWhoWon() {
+    var group = new GroupSpec(0, "coordinator", List.of(), true);
+    var reports =
+        List.of(
+            replica("a", State.LEADER, "a"),
+            replica("b", State.FOLLOWER, null),
+            replica("c", State.FOLLOWER, null));
+    var hears = Map.of("a", List.of("b"), "b", List.of("a"), "c", List.<String>of());
+
+    assertThat(StatusRoutes.summarise(group, reports, new HashSet<>(), hears).troubles())
+        .containsExactly("c: cut off from a (its log says why)");
+  }
+}
