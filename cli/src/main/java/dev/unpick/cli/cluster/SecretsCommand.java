@@ -66,14 +66,14 @@ public final class SecretsCommand {
 
   @Command(
       name = "retire-key",
-      description = "End every token and receipt that the oldest key signed.")
+      description = "End every token and receipt that any key but the newest signed.")
   static final class RetireKey extends TerminalCommand {
     @Mixin private ClusterOption clusterOption = new ClusterOption();
 
     @Override
     protected Secrets run(Terminal terminal) throws IOException {
       Cluster cluster = clusterOption.read();
-      return changed(terminal, cluster, KeyRing.retireOldest(cluster.secrets()));
+      return changed(terminal, cluster, KeyRing.retireOlder(cluster.secrets()));
     }
   }
 

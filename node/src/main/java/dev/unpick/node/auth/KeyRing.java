@@ -47,6 +47,10 @@ public record KeyRing(List<OctetSequenceKey> keys) {
   }
 
   public static KeyRing createIfMissing(Path secrets) {
+    if (!Files.exists(secrets)) {
+      // By default the folder lies beside the cluster file, which is often in a repository.
+      createIfMissing(secrets.resolve(".gitignore"), "*\n");
+    }
     createIfMissing(secrets.resolve(PEER_FILE), generate().getKeyValue() + "\n");
     createIfMissing(secrets.resolve(FILE), text(List.of(generate())));
     return open(secrets);
@@ -81,13 +85,13 @@ public record KeyRing(List<OctetSequenceKey> keys) {
     return save(secrets, keys);
   }
 
-  /** Ends every token and receipt that the oldest key signed. */
-  public static KeyRing retireOldest(Path secrets) {
+  /** Ends every token and receipt but the newest key's. A leak takes all the keys in the file. */
+  public static KeyRing retireOlder(Path secrets) {
     List<OctetSequenceKey> keys = open(secrets).keys;
     if (keys.size() == 1) {
       throw new IllegalArgumentException("There is only one key. Rotate before you retire it");
     }
-    return save(secrets, keys.subList(1, keys.size()));
+    return save(secrets, List.of(keys.getLast()));
   }
 
   Optional<OctetSequenceKey> find(String id) {

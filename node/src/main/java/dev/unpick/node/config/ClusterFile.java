@@ -28,6 +28,10 @@ import java.util.regex.Pattern;
 /** Reads and checks a cluster file. It touches nothing else. */
 public final class ClusterFile {
   private static final int MAX_PARTITIONS = 4096;
+
+  /** The coordinator counts it in nanoseconds. */
+  private static final int MAX_RETENTION_DAYS = 100_000;
+
   private static final int DEFAULT_REQUESTS_PER_SECOND = 100_000;
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,62}");
   private static final ObjectMapper YAML = yaml();
@@ -70,7 +74,10 @@ public final class ClusterFile {
     List<NodeSpec> nodes = sites.stream().flatMap(site -> site.processes().stream()).toList();
     checkApart(nodes);
     int retentionDays = requireNonNullElse(document.retentionDays(), 30);
-    check(retentionDays >= 1, "retentionDays must be 1 or more");
+    check(
+        retentionDays >= 1 && retentionDays <= MAX_RETENTION_DAYS,
+        "retentionDays must be from 1 to %d",
+        MAX_RETENTION_DAYS);
     Document.Limits limits = requireNonNullElse(document.limits(), new Document.Limits(null));
     int rate = requireNonNullElse(limits.requestsPerSecond(), DEFAULT_REQUESTS_PER_SECOND);
     check(rate >= 0, "limits.requestsPerSecond must be 0, for no limit, or more");

@@ -8,27 +8,37 @@ import dev.unpick.replication.LogListener;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.PeerSnapshot;
 import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.disk.Durable;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.error.CorruptStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica from the opening of its files until it stops or fails. It applies the log to the store,
  * and leads when elected. The thread that creates it owns it; the log's threads only post events.
  */
 final class RunningReplica implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
+
   private static final long SNAPSHOT_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Replaying an entry costs about as much as this many of its bytes do. */
@@ -71,8 +81,22 @@ final class RunningReplica implements AutoCloseable {
       understudy.stop();
     }
     Path folder = GroupsConfig.replicaFolder(services.config().data(), group);
+    closeToOthers(folder);
     log = services.replication().open(name(), folder.resolve("raft"), firstMembers, new Listener());
     store.startEmptyUnlessLoaded();
+  }
+
+  /** Rows are not encrypted, and the usual umask would show them to every user of the machine. */
+  private static void closeToOthers(Path folder) throws IOException {
+    Durable.createDirectories(folder);
+    Set<PosixFilePermission> rights = Files.getPosixFilePermissions(folder);
+    try {
+      if (rights.retainAll(PosixFilePermissions.fromString("rwxrwx---"))) {
+        Files.setPosixFilePermissions(folder, rights);
+      }
+    } catch (FileSystemException e) {
+      LOG.warn("Other users may be able to read this replica: {}", e.getMessage());
+    }
   }
 
   /** Runs events and the leader's work, and then sleeps until there is more. */

@@ -118,6 +118,21 @@ class TokensTest {
   }
 
   @Test
+  void retiringEndsALeakedKey_alsoIfAnEarlierRotationWasLeftUnfinished() {
+    String forged = new Tokens("shop", KeyRing.rotate(secrets)).mint(agent);
+    KeyRing.rotate(secrets);
+    tokens = new Tokens("shop", KeyRing.retireOlder(secrets));
+    assertRefused(forged, "retired");
+  }
+
+  @Test
+  void aNewSecretsFolderStaysOutOfGit() {
+    KeyRing.createIfMissing(secrets.resolve("new"));
+    assertThat(secrets.resolve("new/.gitignore")).hasContent("*");
+    assertThat(secrets.resolve(".gitignore")).doesNotExist();
+  }
+
+  @Test
   void rotationKeepsOldTokensAndReceiptsUntilTheirKeyIsRetired() {
     var credentials = new Credentials("shop", secrets);
     String old = tokens.mint(agent);
@@ -129,7 +144,7 @@ class TokensTest {
     assertThat(new Receipts("shop", ring).verify(credentials.receipts().sign(RECEIPT)))
         .isEqualTo(RECEIPT);
 
-    KeyRing.retireOldest(secrets);
+    KeyRing.retireOlder(secrets);
     credentials.reload();
     assertThatThrownBy(() -> credentials.authenticate(old, now)).hasMessageContaining("retired");
     assertThatThrownBy(() -> credentials.receipts().verify(receipt))

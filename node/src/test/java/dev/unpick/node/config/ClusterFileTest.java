@@ -109,6 +109,7 @@ class ClusterFileTest {
           '{name: orders, partitions: 2}' | orders | services[0] must be settings
           jars: [{path: lib/shop.jar, settings: {rate: 1.10, on: yes}}] | 'connectors: {m: {type: smpt}}' | connectors.m needs a type, one of
           name: shop | replicas: 3 | name
+          jars: [{path: lib/shop.jar, settings: {rate: 1.10, on: yes}}] | 'retentionDays: 999999' | from 1 to 100000
           name: shop | name: shop{}: [ | line 1
           """)
   void namesTheMistake(String right, String wrong, String expected) {

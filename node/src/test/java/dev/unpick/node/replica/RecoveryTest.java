@@ -15,6 +15,7 @@ import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,18 @@ class RecoveryTest {
       cluster.start("c");
       cluster.awaitCaughtUp("c");
       assertThat(countOn(cluster, "c")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aReplicasFolderIsClosedToOtherUsers_alsoIfAnEarlierReleaseMadeIt() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE))) {
+      Path folder = Files.createDirectories(GroupsConfig.replicaFolder(cluster.data("c"), 0));
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+      cluster.startAll().add(0);
+      cluster.awaitCaughtUp("c");
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+          .isEqualTo("rwxr-x---");
     }
   }
 

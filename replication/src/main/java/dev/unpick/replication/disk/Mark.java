@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +48,27 @@ public final class Mark implements Closeable {
     }
     Files.createDirectories(
         marks, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    checkPrivate(marks);
     // By path, because any identity that is stored in the folder would be rolled back with it.
     byte[] name = replicaDirectory.toAbsolutePath().normalize().toString().getBytes(UTF_8);
     path = marks.resolve(UUID.nameUUIDFromBytes(name).toString());
+  }
+
+  /** Anybody can make the folder first, and a forged mark would vouch for a rolled-back disk. */
+  private static void checkPrivate(Path marks) throws IOException {
+    var folder = Files.readAttributes(marks, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    Path own = Files.createTempFile(marks, ".", ".tmp");
+    try {
+      if (!folder.isDirectory()
+          || !folder.owner().equals(Files.getOwner(own))
+          || folder.permissions().contains(PosixFilePermission.GROUP_WRITE)
+          || folder.permissions().contains(PosixFilePermission.OTHERS_WRITE)) {
+        throw new IOException(
+            "Other users can write to " + marks + ". Stop this user's nodes, and delete it");
+      }
+    } finally {
+      Files.deleteIfExists(own);
+    }
   }
 
   /** What the last process promised, if that is known. */
