@@ -4,14 +4,28 @@
   <baseDirectory>unpick</baseDirectory>
   <files>
     <file><source>../unpick</source><fileMode>0755</fileMode></file>
+    <!-- A Maven repository of what a service's author depends on. Its jars are listed below. -->
+    <file><source>../pom.xml</source><outputDirectory>repository/dev/unpick/unpick-parent/${project.version}</outputDirectory><destName>unpick-parent-${project.version}.pom</destName></file>
+    <file><source>../sdk/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-sdk/${project.version}</outputDirectory><destName>unpick-sdk-${project.version}.pom</destName></file>
+    <file><source>../model/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-model/${project.version}</outputDirectory><destName>unpick-model-${project.version}.pom</destName></file>
+    <file><source>../core/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-core/${project.version}</outputDirectory><destName>unpick-core-${project.version}.pom</destName></file>
+    <file><source>../client/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-client/${project.version}</outputDirectory><destName>unpick-client-${project.version}.pom</destName></file>
+    <file><source>../testkit/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-testkit/${project.version}</outputDirectory><destName>unpick-testkit-${project.version}.pom</destName></file>
   </files>
   <fileSets>
     <fileSet>
       <directory>..</directory><outputDirectory>.</outputDirectory>
-      <includes><include>README.md</include><include>LICENSE</include><include>CHANGELOG.md</include><include>docs/**</include><include>deploy/**</include></includes>
+      <includes><include>README.md</include><include>LICENSE</include><include>CHANGELOG.md</include><include>docs/**</include><include>deploy/**</include>
+        <include>journal/**</include><include>examples/*/src/**</include><include>clients/python/pyproject.toml</include><include>clients/python/unpick/*</include></includes>
+      <excludes><exclude>**/__pycache__/**</exclude></excludes>
     </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet><outputDirectory>lib</outputDirectory></dependencySet>
+    <dependencySet>
+      <outputDirectory>repository/dev/unpick</outputDirectory>
+      <outputFileNameMapping>${artifact.artifactId}/${artifact.version}/${artifact.artifactId}-${artifact.version}.jar</outputFileNameMapping>
+      <includes><include>*:unpick-sdk</include><include>*:unpick-model</include><include>*:unpick-core</include><include>*:unpick-client</include><include>*:unpick-testkit</include></includes>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -71,6 +71,16 @@ import picocli.CommandLine.TypeConversionException;
       LabCommand.class
     })
 public final class Unpick {
+  /** The script answers these. In the annotation, every command would inherit the text. */
+  private static final String SCRIPT_OPTIONS =
+      """
+      To build a service or a client:
+        --java-home   Print the folder of the JDK that Unpick uses.
+        --sdk         Print the class path of the SDK.
+        --repository  Print the URL of a Maven repository with the SDK, the Java
+                        client and the test kit.\
+      """;
+
   private Unpick() {}
 
   public static void main(String[] arguments) {
@@ -78,8 +88,9 @@ public final class Unpick {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Unpick())
-        .registerConverter(QualifiedName.class, parsing(QualifiedName::parse))
+    var root = new CommandLine(new Unpick());
+    root.getCommandSpec().usageMessage().footer(SCRIPT_OPTIONS);
+    return root.registerConverter(QualifiedName.class, parsing(QualifiedName::parse))
         .registerConverter(Instant.class, parsing(Times::moment))
         .registerConverter(Duration.class, parsing(Times::span))
         .setCaseInsensitiveEnumValuesAllowed(true)
