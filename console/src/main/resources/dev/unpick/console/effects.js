@@ -209,7 +209,7 @@ export function recordTab({ repair, verdicts }) {
       "small",
       {},
       "For the whole audit report, run ",
-      h("code", {}, `./unpick export audit ${repair.id} audit.jsonl`),
+      h("code", {}, `unpick export audit ${repair.id} audit.jsonl`),
       ".",
     ),
   ];

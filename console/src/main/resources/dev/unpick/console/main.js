@@ -70,7 +70,7 @@ function signOut(error) {
   };
   const hint = [
     "Make one with ",
-    h("code", {}, "./unpick token NAME --role operator"),
+    h("code", {}, "unpick token NAME --role operator"),
     ". It stays in this tab.",
   ];
   const fields = [field("Token", token, hint), h("button.primary", { type: "submit" }, "Sign in")];

@@ -54,6 +54,11 @@ public final class Words {
             + " more";
   }
 
+  /** One word of a command that somebody will paste into a shell. */
+  public static String quoted(String word) {
+    return "'" + word.replace("'", "'\\''") + "'";
+  }
+
   /** Indents every line by two spaces. */
   public static String indent(String text) {
     return text.indent(2).stripTrailing();

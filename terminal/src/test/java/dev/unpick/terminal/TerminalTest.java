@@ -3,6 +3,7 @@ package dev.unpick.terminal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.RepairView;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
@@ -26,6 +27,13 @@ class TerminalTest {
   void storedTextCannotSteerTheTerminal() {
     new Terminal(new PrintWriter(out), new PrintWriter(err), false, true).say("key\u001b[2J\rfake");
     assertThat(out.toString()).doesNotContain("\u001b", "\r").contains("key", "fake");
+  }
+
+  @Test
+  void aShellReadsAQuotedWordBackUnchanged() throws IOException {
+    String word = "O'Brien's $HOME; echo `echo` \\ \"";
+    Process shell = new ProcessBuilder("sh", "-c", "printf %s " + Words.quoted(word)).start();
+    assertThat(shell.getInputStream()).hasContent(word);
   }
 
   @Test

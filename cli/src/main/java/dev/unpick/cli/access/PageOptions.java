@@ -3,6 +3,7 @@ package dev.unpick.cli.access;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
 import java.util.ArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class PageOptions {
     } while (cursor != null && items.size() < limit);
     items.forEach(item -> terminal.say(text.apply(item)));
     if (cursor != null) {
-      terminal.say("\nFor more, add --after '" + cursor + "'");
+      terminal.say("\nFor more, add --after " + Words.quoted(cursor));
     } else if (items.isEmpty()) {
       terminal.say("There are none.");
     }

@@ -78,11 +78,13 @@ public final class DecisionCommand {
     }
 
     private List<String> examples(DecisionGroup first) {
-      String which = "--group '" + first.id() + "'" + (plan == null ? "" : " --plan " + plan);
+      String which =
+          "--group " + Words.quoted(first.id()) + (plan == null ? "" : " --plan " + plan);
       String choice = first.outside() ? "resolve --outcome CHOICE" : "CHOICE";
       return List.of(
           "unpick decision list " + which,
-          "unpick decision %s %s --seen '%s' --reason TEXT".formatted(choice, which, first.seen()));
+          "unpick decision %s %s --seen %s --reason TEXT"
+              .formatted(choice, which, Words.quoted(first.seen())));
     }
   }
 

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The demo's steps, and what it says at each. */
 final class Story {
+  /** What the user typed to run Unpick, as the script passes it on. */
+  private static final String COMMAND = System.getProperty("unpick.command", "unpick");
+
   private final Trial trial;
   private final Testbed bed;
   private final BadNight night;
@@ -61,22 +64,28 @@ final class Story {
     chapter("The cluster is still up. Try:");
     say(
         """
-        ./unpick status
-        ./unpick repair show 1
-        ./unpick decision list
-        ./unpick history orders.lines %s
-        ./unpick why orders.lines %s price
+        %1$s status
+        %1$s repair show 1
+        %1$s decision list
+        %1$s history orders.lines %2$s
+        %1$s why orders.lines %2$s price
+
+        The console is at %3$s. Sign in with what this prints:
+
+        %1$s token me --role operator
 
         To stop it, with the mail server and the carrier, and delete its files:
 
-        ./unpick down && kill %s && rm -r %s\
+        %1$s down --cluster %4$s && kill %5$s && rm -r %6$s\
         """,
+        COMMAND,
         line,
-        line,
+        bed.cluster().urls().getFirst(),
+        Words.quoted(bed.cluster().file().toString()),
         bed.standIns().stream()
             .map(one -> Long.toString(one.pid()))
             .collect(Collectors.joining(" ")),
-        bed.folder());
+        Words.quoted(bed.folder().toString()));
   }
 
   private void playNight() throws IOException {
@@ -113,9 +122,7 @@ final class Story {
 
   private RepairClock plan() {
     chapter("The operator revokes the agent");
-    say(
-        "$ ./unpick revoke %s --since %s --reason ...",
-        Firm.PRICING_AGENT, Words.time(sinceMicros));
+    say("$ unpick revoke %s --since %s --reason ...", Firm.PRICING_AGENT, Words.time(sinceMicros));
     RepairClock clock = trial.revoke(false);
     long repair = clock.await(RepairWatch::isDrafted).id();
     say(
@@ -130,7 +137,7 @@ final class Story {
     long repair = clock.view().id();
     int orders = bed.catalog().serviceOrThrow("orders").firstPartition();
     LocalNode leader = bed.leaderOf(orders);
-    say("$ ./unpick repair apply %d", repair);
+    say("$ unpick repair apply %d", repair);
     UnpickClient.await(bed.operator().apply(repair, "The plan is right", null));
     bed.kill(leader);
     say("Killed %s (kill -9), which led the orders service. A replica takes over.", leader.name());

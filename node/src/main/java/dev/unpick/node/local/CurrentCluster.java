@@ -20,10 +20,14 @@ public final class CurrentCluster {
     Files.writeString(POINTER, clusterFile.toAbsolutePath() + "\n");
   }
 
-  /** The one last started from this folder, or else {@code cluster.yaml}. */
+  /** The one last started from this folder, unless it has been deleted, or {@code cluster.yaml}. */
   public static Optional<Path> find() throws IOException {
-    return Files.exists(POINTER)
-        ? Optional.of(Path.of(Files.readString(POINTER).strip()))
-        : Optional.of(CONVENTIONAL).filter(Files::exists);
+    if (Files.exists(POINTER)) {
+      Path started = Path.of(Files.readString(POINTER).strip());
+      if (!Files.notExists(started)) {
+        return Optional.of(started);
+      }
+    }
+    return Optional.of(CONVENTIONAL).filter(Files::exists);
   }
 }
