@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -206,11 +207,15 @@ class CommandsTest {
   void aReplicaMovesToWhereTheFileNowPlacesIt() throws IOException {
     Files.writeString(
         clusterFile, Files.readString(clusterFile).replace("[n2, n3, n1]", "[n2, n3, n4]"));
+    Ran unmoved = statusOnceItSays("unpick replica move");
+    assertThat(unmoved.out()).contains("cafe/1: its replicas are on n1, n2, n3, but");
+    assertThat(unmoved.exitCode()).isEqualTo(TerminalCommand.NEEDS_ATTENTION);
     assertThat(ok("replica", "move", "--reason=Test", "--json").json().get("groups").fieldNames())
         .toIterable()
         .containsExactly("cafe/1");
     assertThat(ok("replica", "list", "cafe/1").out()).contains("n4").doesNotContain("n1");
     assertThat(ok("replica", "move", "--reason=Again").out()).contains("No group needs that");
+    assertThat(run("status").out()).doesNotContain("unpick replica move");
   }
 
   @Test
@@ -226,6 +231,19 @@ class CommandsTest {
     Path token = Files.writeString(folder.resolve("token"), ok("token", "helper").out());
     assertThat(run("revoke", "nobody", "--reason=x", "--token-file=" + token).err())
         .contains("(forbidden)");
+    String url = LocalCluster.of(clusterFile).cluster().urls().getFirst().toString();
+    assertThat(run("status", "--url=" + url, "--token-file=" + token).err())
+        .contains("--authority");
+  }
+
+  /** Nodes take a moment to read a changed file. */
+  private static Ran statusOnceItSays(String text) {
+    long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    Ran status;
+    do {
+      status = run("status");
+    } while (!status.out().contains(text) && System.nanoTime() - deadline < 0);
+    return status;
   }
 
   private static Ran ok(String... arguments) {

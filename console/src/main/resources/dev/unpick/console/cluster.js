@@ -4,7 +4,7 @@ import { card, h, region, table } from "./dom.js";
 import { badge, count, plural } from "./format.js";
 import { liveTraffic, millis } from "./live.js";
 
-function verdict(down, leaderless, nodeCount) {
+function verdict(down, leaderless, troubled, nodeCount) {
   if (leaderless.length > 0)
     return h(
       "p.banner.bad",
@@ -13,6 +13,8 @@ function verdict(down, leaderless, nodeCount) {
     );
   if (down.length > 0)
     return h("p.banner.warn", {}, `Down: ${down.join(", ")}. Every partition still has a leader.`);
+  if (troubled.length > 0)
+    return h("p.banner.warn", {}, `Replicas need attention in ${troubled.join(", ")}.`);
   return h(
     "p.banner.good",
     {},
@@ -77,6 +79,7 @@ export function clusterPage(page) {
     health.show(
       down,
       status.groups.filter((group) => !group.leader).map((group) => group.name),
+      status.groups.filter((group) => group.troubles.length > 0).map((group) => group.name),
       status.nodes.length,
     );
     groups.show(status.groups, down);

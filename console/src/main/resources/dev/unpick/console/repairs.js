@@ -18,7 +18,7 @@ function row(repair) {
     h("td", {}, badge(repair.state)),
     h("td.number", {}, count(sum(handlers, total))),
     h("td", {}, time(repair.createdMicros)),
-    h("td.wide", {}, order && [order.reason, h("small", {}, ` ${order.principal}`)]),
+    h("td", {}, order && [order.reason, h("small", {}, ` ${order.principal}`)]),
   );
 }
 

@@ -107,6 +107,11 @@ final class Browser implements AutoCloseable {
     return driver.findElements(By.cssSelector(selector)).size();
   }
 
+  /** Runs the body of a function in the page, and gives what it returns or promises. */
+  Object run(String script) {
+    return driver.executeScript(script);
+  }
+
   /** Uncaught errors, failed requests and breaches of the content security policy. */
   List<String> complaints() {
     return driver.manage().logs().get(LogType.BROWSER).getAll().stream()

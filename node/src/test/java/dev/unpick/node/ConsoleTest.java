@@ -29,6 +29,18 @@ class ConsoleTest {
   }
 
   /** The pricer sets a good price and then a bad one. Two quotes follow, and a note on each. */
+  private static final String WITH_A_FAILED_REPLICA =
+      """
+      const real = fetch;
+      window.fetch = async (url, options) => {
+        const answer = await real(url, options);
+        if (!String(url).includes("v1/status")) return answer;
+        const status = await answer.json();
+        status.groups[0].troubles.push("n1: failed");
+        return Response.json(status);
+      };
+      """;
+
   private static void badNight(ShopCluster shop, UnpickClient client) {
     String pricer = shop.token("pricer", Role.AGENT);
     client.write(pricer, Request.insert("shop", "items", "tea", json("{\"price\":1.10}"))).join();
@@ -98,6 +110,14 @@ class ConsoleTest {
       browser.sees("undone in repair 1");
       browser.click("Cluster");
       browser.sees("Every partition has a leader");
+      browser.run(WITH_A_FAILED_REPLICA);
+      browser.sees("Replicas need attention in coordinator");
+      browser.click("Repairs");
+      browser.sees("Revoke pricer");
+      String title = "document.querySelector('tr:last-child td a')";
+      assertThat(browser.run("return " + title + ".getClientRects().length"))
+          .as("lines of a repair's title")
+          .isEqualTo(1L);
 
       assertThat(browser.complaints()).isEmpty();
       String admin = shop.token("admin", Role.OPERATOR);

@@ -29,10 +29,14 @@ public record Connection(UnpickClient client, String token) implements AutoClose
       if (refused.problem() != Problem.UNAVAILABLE) {
         throw refused;
       }
+      boolean mayDistrust =
+          authority == null && urls.stream().anyMatch(url -> "https".equals(url.getScheme()));
       throw new CommandFailure(
-          "No node answers at %s. Is the cluster up? (%s)"
+          "No node answers at %s. Is the cluster up%s? (%s)"
               .formatted(
-                  Words.some(urls.stream().map(URI::toString).toList()), refused.getMessage()),
+                  Words.some(urls.stream().map(URI::toString).toList()),
+                  mayDistrust ? ", and does it need --authority" : "",
+                  refused.getMessage()),
           refused);
     }
   }

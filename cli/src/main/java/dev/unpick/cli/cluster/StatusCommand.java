@@ -21,8 +21,8 @@ import picocli.CommandLine.Command;
 @Command(
     name = "status",
     description =
-        "Show the nodes, the leaders, and what holds any repair up. Exits 3 if a node is down or a"
-            + " group has no leader.")
+        "Show the nodes, the leaders, and what holds any repair up. Exits 3 if a node is down, a"
+            + " group has no leader, or a replica is unwell or misplaced.")
 public final class StatusCommand extends ConnectedCommand {
   private static final int REPAIRS_EXAMINED = 100;
   private static final int HEALTHY_NODES_LISTED = 20;

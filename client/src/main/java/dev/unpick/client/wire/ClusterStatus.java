@@ -24,7 +24,7 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
    * The coordinator or a partition.
    *
    * @param leader null if no node that is up claims to lead
-   * @param troubles one line for each replica that is not well
+   * @param troubles one line for each replica that is not well, and one if they are misplaced
    */
   public record Group(
       int number,

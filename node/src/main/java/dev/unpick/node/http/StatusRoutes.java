@@ -225,6 +225,12 @@ final class StatusRoutes {
             .map(it -> it.state() == ReplicaStatus.State.LEADER ? it.node() : it.leader())
             .orElse(null);
     var troubles = new ArrayList<String>();
+    // After a resume, a group may have one replica left, while every node looks well.
+    if (!Set.copyOf(members).equals(Set.copyOf(group.nodeNames()))) {
+      troubles.add(
+          "its replicas are on %s, but the cluster file says %s. Run unpick replica move"
+              .formatted(sorted(members), sorted(group.nodeNames())));
+    }
     for (String member : members) {
       ReplicaStatus report =
           reports.stream().filter(it -> it.node().equals(member)).findFirst().orElse(null);
@@ -248,5 +254,9 @@ final class StatusRoutes {
       }
     }
     return new ClusterStatus.Group(group.number(), group.name(), leading, members, troubles);
+  }
+
+  private static String sorted(List<String> nodes) {
+    return String.join(", ", nodes.stream().sorted().toList());
   }
 }

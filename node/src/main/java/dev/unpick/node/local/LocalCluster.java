@@ -156,7 +156,11 @@ public final class LocalCluster {
             },
             patience);
     if (!ready) {
-      throw waiting.getFirst().failure("is not ready after " + patience.toSeconds() + " s");
+      throw waiting
+          .getFirst()
+          .failure(
+              "runs, but is not ready after %d s. `unpick status` says why"
+                  .formatted(patience.toSeconds()));
     }
   }
 
