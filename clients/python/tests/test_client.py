@@ -33,14 +33,22 @@ class LosesAnswers(http.server.BaseHTTPRequestHandler):
         send(os.environ["UNPICK_AGENT"], self.path, body)
 
 
+class KnowsNoPath(http.server.BaseHTTPRequestHandler):
+    """A proxy that has lost its route to the nodes."""
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_error(404)
+
+
 class ClientTest(unittest.TestCase):
     def connect(self, urls=(URL,), token="UNPICK_AGENT", **options):
         client = Client(urls, os.environ[token], **options)
         self.addCleanup(client.close)
         return client
 
-    def lossy_url(self):
-        server = http.server.HTTPServer(("127.0.0.1", 0), LosesAnswers)
+    def proxy(self, handler):
+        server = http.server.HTTPServer(("127.0.0.1", 0), handler)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
@@ -57,19 +65,26 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(session.get("shop", "items", "py/é", "note"), {"note": None})
 
     def test_a_write_whose_answer_is_lost_runs_once(self):
-        session = self.connect([self.lossy_url(), URL]).session()
+        session = self.connect([self.proxy(LosesAnswers), URL]).session()
         session.invoke("shop", "sell", {"item": "py-once", "count": 3})
         self.assertEqual(session.get("shop", "items", "py-once")["sold"], 3)
 
     def test_an_unknown_outcome_names_the_key_to_repeat(self):
         sale = {"item": "py-unknown", "count": 1}
         with self.assertRaises(Refused) as caught:
-            self.connect([self.lossy_url()], deadline=0.2).session().invoke("shop", "sell", sale)
+            self.connect([self.proxy(LosesAnswers)], deadline=0.2).session().invoke("shop", "sell", sale)
         self.assertEqual(caught.exception.problem, "unavailable")
 
         session = self.connect().session()
         session.invoke("shop", "sell", sale, idempotency_key=caught.exception.idempotency_key)
         self.assertEqual(session.get("shop", "items", "py-unknown")["sold"], 1)
+
+    def test_a_proxys_refusal_says_nothing_of_an_earlier_attempt(self):
+        sale = {"item": "py-proxy", "count": 1}
+        for proxies, problem in [([KnowsNoPath], "bad-request"), ([LosesAnswers, KnowsNoPath], "unavailable")]:
+            with self.assertRaises(Refused) as caught:
+                self.connect([self.proxy(each) for each in proxies]).session().invoke("shop", "sell", sale)
+            self.assertEqual(caught.exception.problem, problem)
 
     def test_a_rejection_says_why(self):
         with self.assertRaises(Refused) as caught:

@@ -29,6 +29,10 @@ class Refused(Exception):
         self.idempotency_key: str | None = None
 
 
+class _TurnedAway(Refused):
+    """A refusal by something other than a node, such as a proxy."""
+
+
 class Connection:
     """Stays with one node until that one fails. Each thread has its own socket."""
 
@@ -58,7 +62,11 @@ class Connection:
                     self._turn += 1
                 if not refusal.retryable or time.monotonic() + pause > give_up:
                     # These come before the key is looked up, so say nothing of an earlier attempt.
-                    inconclusive = refusal.retryable or refusal.problem == "unauthenticated"
+                    inconclusive = (
+                        refusal.retryable
+                        or refusal.problem == "unauthenticated"
+                        or isinstance(refusal, _TurnedAway)
+                    )
                     unknown = key is not None and may_have_run and inconclusive
                     final = Refused("unavailable", refusal.detail, True) if unknown else refusal
                     final.idempotency_key = key
@@ -83,7 +91,7 @@ class Connection:
         if response.getheader("Content-Type") != "application/problem+json":
             retryable = response.status >= 500 or response.status == 429
             detail = f"{node.netloc} answered with HTTP {response.status}"
-            raise Refused("unavailable" if retryable else "bad-request", detail, retryable)
+            raise _TurnedAway("unavailable" if retryable else "bad-request", detail, retryable)
         problem = _json.loads(payload)
         name = problem["type"].removeprefix(_PROBLEM)
         raise Refused(name, problem["detail"], problem["retryable"], problem.get("action"))
