@@ -16,6 +16,7 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.node.config.Installation;
 import dev.unpick.sdk.Handler;
 import java.io.IOException;
 import java.util.List;
@@ -24,13 +25,15 @@ import org.jspecify.annotations.Nullable;
 /** Turns a request into a partition's command, if its sender's rights and the limits allow it. */
 final class Admission {
   private final Catalog catalog;
+  private final Installation installation;
   private final Credentials credentials;
   private final Rates rates;
 
   record Routed(int group, Command command) {}
 
-  Admission(Catalog catalog, Credentials credentials, Rates rates) {
+  Admission(Catalog catalog, Installation installation, Credentials credentials, Rates rates) {
     this.catalog = catalog;
+    this.installation = installation;
     this.credentials = credentials;
     this.rates = rates;
   }
@@ -42,10 +45,7 @@ final class Admission {
     checkLength("service", name.length(), Limits.KEY_CHARS);
     identity.require(op == Op.GET ? Permission.READ : Permission.WRITE, name);
     Deployment service =
-        catalog
-            .find(name)
-            .orElseThrow(
-                () -> new RefusedException(Problem.NOT_FOUND, "There is no service " + name));
+        catalog.find(name).orElseThrow(() -> unknown("There is no service " + name));
     return switch (op) {
       case INVOKE -> invoke(identity, service, request);
       case GET -> get(identity, service, request);
@@ -60,8 +60,7 @@ final class Admission {
       throws IOException {
     Handler<?> handler = service.latest(required("handler", request.handler));
     if (handler == null) {
-      throw new RefusedException(
-          Problem.NOT_FOUND,
+      throw unknown(
           "%s has no handler %.80s. It has: %s"
               .formatted(
                   service.name(),
@@ -93,7 +92,7 @@ final class Admission {
             receipts(request.receipts)));
   }
 
-  private static Routed get(Identity identity, Deployment service, Envelope request) {
+  private Routed get(Identity identity, Deployment service, Envelope request) {
     String key = required("key", request.key);
     return new Routed(
         partition(service, key),
@@ -114,14 +113,23 @@ final class Admission {
             identity.caller(), idempotencyKey(request), edit, receipts(request.receipts)));
   }
 
-  private static String table(Deployment service, Envelope request) {
+  private String table(Deployment service, Envelope request) {
     String table = required("table", request.table);
     checkLength("table", table.length(), Limits.KEY_CHARS);
     try {
       return service.table(service.tableNumberOrThrow(table)).name();
     } catch (IllegalArgumentException e) {
-      throw new RefusedException(Problem.NOT_FOUND, String.valueOf(e.getMessage()));
+      throw unknown(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** In a rolling restart, a node that knows the name may already have saved this very request. */
+  private RefusedException unknown(String detail) {
+    return installation.hasChanged()
+        ? new RefusedException(
+            Problem.UNAVAILABLE,
+            "This node has yet to restart with its new cluster file or jars. " + detail)
+        : new RefusedException(Problem.NOT_FOUND, detail);
   }
 
   private static int partition(Deployment service, String key) {

@@ -5,6 +5,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.Installation;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TlsFiles;
 import dev.unpick.node.replica.Groups;
@@ -47,7 +48,11 @@ public final class HttpApi implements AutoCloseable {
     routes = new Routes(vertx, credentials, rates, groups.clock());
     data =
         new DataRoutes(
-            self.name(), groups, credentials, new Admission(catalog, credentials, rates), metrics);
+            self.name(),
+            groups,
+            credentials,
+            new Admission(catalog, new Installation(layout), credentials, rates),
+            metrics);
     data.mount(routes);
     new DiscoveryRoutes(cluster, catalog, groups, credentials).mount(routes);
     new RepairRoutes(groups).mount(routes);
