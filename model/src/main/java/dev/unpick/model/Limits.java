@@ -29,8 +29,14 @@ public final class Limits {
   public static final int LOOKUPS = 256;
   public static final int SCAN_ROWS = 10_000;
 
-  /** How deep a chain of calls that exist only in a replay may go. */
+  /**
+   * How deep a chain of calls that exist only in a replay may go unasked. Each decision to run it
+   * on doubles that.
+   */
   public static final int REPLAY_DEPTH = 32;
+
+  /** From here on each call needs a decision, since positions grow with depth. */
+  public static final int REPLAY_DEPTH_DOUBLED = 256;
 
   public static final Duration IDEMPOTENCY_LIFETIME = Duration.ofHours(24);
   public static final Duration RECEIPT_LIFETIME = Duration.ofHours(24);

@@ -15,6 +15,11 @@ public record Decision(ActionId action, String handler, String key, Doubt doubt)
     return new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0);
   }
 
+  /** For a call that is too deep. */
+  public Ruling.Verdict run() {
+    return Ruling.Verdict.run(action);
+  }
+
   public Ruling.Verdict replace(Record input) {
     return new Ruling.Verdict(action, Ruling.Choice.REPLACE, Json.write(input), 0);
   }

@@ -33,6 +33,7 @@ import picocli.CommandLine.Parameters;
       DecisionCommand.Keep.class,
       DecisionCommand.Undo.class,
       DecisionCommand.Replace.class,
+      DecisionCommand.Run.class,
       DecisionCommand.Resolve.class,
       DecisionCommand.Reopen.class
     })
@@ -165,6 +166,14 @@ public final class DecisionCommand {
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
       return decide(terminal, connection, "replace", input);
+    }
+  }
+
+  @Command(name = "run", description = "Let chains of calls that are too deep run on.")
+  static final class Run extends Deciding {
+    @Override
+    protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+      return decide(terminal, connection, "run", null);
     }
   }
 

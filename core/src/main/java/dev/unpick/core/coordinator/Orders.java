@@ -229,12 +229,10 @@ final class Orders {
         Problem.CONFLICT,
         "The action " + verdict.action() + " has expired");
     require(
-        (verdict.choice() == Ruling.Choice.REPLACE) != verdict.input().isEmpty()
+        (verdict.choice() == Ruling.Choice.REPLACE || verdict.input().isEmpty())
             && verdict.input().length() <= Limits.INPUT_CHARS,
         Problem.BAD_REQUEST,
-        "A replacement, and only a replacement, takes an input of up to "
-            + Limits.INPUT_CHARS
-            + " characters");
+        "Only a replacement takes an input, of up to " + Limits.INPUT_CHARS + " characters");
   }
 
   private static void require(boolean condition, Problem problem, String detail) {

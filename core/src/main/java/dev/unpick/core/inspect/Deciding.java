@@ -37,7 +37,7 @@ final class Deciding {
   private static final int MOST_VERDICTS = 25_000;
 
   private static final int MOST_INPUT_CHARS = 4 * 1024 * 1024;
-  private static final List<String> ON_ACTIONS = List.of("keep", "undo", "replace");
+  private static final List<String> ON_ACTIONS = List.of("keep", "undo", "replace", "run");
   private static final List<String> ON_EFFECTS = List.of("happened", "send", "leave", "failed");
 
   private final Partitions partitions;
@@ -189,25 +189,31 @@ final class Deciding {
   }
 
   private Decided rule(Query.Selection selection, List<Query.Open> chosen) {
-    var choice = Ruling.Choice.valueOf(order.choice().toUpperCase(Locale.ROOT));
     List<Query.Open> taken = chosen.subList(0, Math.min(chosen.size(), MOST_VERDICTS));
-    if (choice == Ruling.Choice.REPLACE) {
-      taken = find(selection, taken.stream().map(Query.Open::id).toList(), order.input());
+    ObjectNode patch =
+        order.choice().equals("run") ? Json.MAPPER.createObjectNode() : order.input();
+    if (patch != null) {
+      taken = find(selection, taken.stream().map(Query.Open::id).toList(), patch);
     }
     var verdicts = new ArrayList<Ruling.Verdict>();
     long chars = 0;
     for (Query.Open open : taken) {
       chars += open.input().length();
       if (chars <= MOST_INPUT_CHARS) {
-        verdicts.add(
-            new Ruling.Verdict(
-                ActionId.parse(open.id()),
-                choice,
-                open.input(),
-                choice == Ruling.Choice.KEEP ? open.seen() : 0));
+        verdicts.add(verdict(open));
       }
     }
     return submit(verdicts, chosen.size() - verdicts.size(), this::notOpen);
+  }
+
+  private Ruling.Verdict verdict(Query.Open open) {
+    ActionId action = ActionId.parse(open.id());
+    return switch (order.choice()) {
+      case "keep" -> new Ruling.Verdict(action, Ruling.Choice.KEEP, "", open.seen());
+      case "undo" -> new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0);
+      case "run" -> Ruling.Verdict.run(action);
+      default -> new Ruling.Verdict(action, Ruling.Choice.REPLACE, open.input(), 0);
+    };
   }
 
   /** With no verdicts, this asks which repair took an earlier try of the same order. */

@@ -175,7 +175,7 @@ public final class Inspection implements Inspector {
           "Repair "
               + repair
               + " has applied nobody's decision to keep or undo. A replacement cannot be taken"
-              + " back");
+              + " back, nor can a run");
     }
     var order = new Control.Decide(author, null, verdicts);
     RepairView followUp =

@@ -10,7 +10,6 @@ import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.Why;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +72,7 @@ final class Tracing {
         List<RepairView.Order> orders =
             view.orders().stream().filter(order -> order.command().equals("decide")).toList();
         boolean reopened = verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == 0;
-        String choice = reopened ? "reconsider" : verdict.choice().name().toLowerCase(Locale.ROOT);
+        String choice = reopened ? "reconsider" : verdict.word();
         return orders.size() == 1
             ? sentence(orders.getFirst(), "decided to " + choice + " it")
             : "A decision on plan %d was to %s it.".formatted(view.id(), choice);

@@ -40,6 +40,13 @@ public enum DecisionCause {
           "replace",
           "It runs again at its own time with the input that you give, and what depends on it is"
               + " repaired. This cannot be taken back.");
+  private static final Option RUN =
+      new Option(
+          "run",
+          "It runs, and the chain may grow twice as deep before you are asked again. Check first"
+              + " that it is no endless loop. This cannot be taken back.");
+  private static final Option KEEP_UNRUN =
+      new Option("keep", "The chain stays as it is, and this call is not run now.");
   private static final Option HAPPENED =
       new Option(
           "happened",
@@ -78,7 +85,8 @@ public enum DecisionCause {
     return switch (this) {
       case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, NOW_THROWS ->
           List.of(KEEP, UNDO, REPLACE);
-      case HANDLER_MISSING, TOO_DEEP -> List.of(KEEP, UNDO);
+      case HANDLER_MISSING -> List.of(KEEP, UNDO);
+      case TOO_DEEP -> List.of(RUN, KEEP_UNRUN, UNDO);
       case ROW_MISSING -> List.of(KEEP_WITHOUT_ROW, UNDO);
       case NO_COMPENSATION, KIND_MISSING -> List.of(HAPPENED, LEAVE);
       case OUTCOME_UNKNOWN -> List.of(HAPPENED, SEND_IN_DOUBT, LEAVE);

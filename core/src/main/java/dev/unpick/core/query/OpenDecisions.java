@@ -153,7 +153,7 @@ final class OpenDecisions {
         : null;
   }
 
-  private static Doubt doubt(Touch touch) {
+  static Doubt doubt(Touch touch) {
     return Objects.requireNonNull(touch.revision().doubt());
   }
 

@@ -196,7 +196,7 @@ final class Provenance {
           new ActionRecord.Repaired(
               revision.repair(),
               revision.status(),
-              verdict == null ? null : Words.lower(verdict.choice()),
+              verdict == null ? null : verdict.word(),
               execution(revision.run())));
     }
     return new ActionRecord(

@@ -7,6 +7,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
 import java.util.Set;
 
 /** Makes the inputs of decisions to replace. A bad one is refused here, before any is on record. */
@@ -20,6 +21,14 @@ final class Replacements {
   /** Throws an {@link IllegalArgumentException} unless the action could run with the result. */
   String patched(Touch touch, ObjectNode patch) {
     Action action = touch.action();
+    if (patch.isEmpty()) {
+      if (OpenDecisions.doubt(touch).cause() != Doubt.Cause.TOO_DEEP) {
+        throw new IllegalArgumentException(
+            "run is only for a call that is too deep, and %s is none"
+                .formatted(new ActionId(parts.id(), action.position())));
+      }
+      return "";
+    }
     String original = touch.after().input();
     if (original.isEmpty() || !(Words.parse(original) instanceof ObjectNode input)) {
       throw refusal(action, "It has no input");

@@ -126,12 +126,10 @@ final class Judge {
         return revision(last.withReads(input, reads), null, false);
       }
     }
-    if (!replaced
-        && action.origin() instanceof Origin.Called call
-        && call.depth() > Limits.REPLAY_DEPTH) {
+    if (!replaced && action.origin() instanceof Origin.Called call && isTooDeep(call)) {
       return doubt(
           Doubt.Cause.TOO_DEEP,
-          "Over " + Limits.REPLAY_DEPTH + " calls in a row exist only in the replay",
+          "Over " + (call.depth() - 1) + " calls in a row exist only in the replay",
           input,
           Reads.NONE);
     }
@@ -176,6 +174,14 @@ final class Judge {
     }
     return revision(
         run.placedAfter(action.run()).withReads(input, run.reads().citing(citations)), null, false);
+  }
+
+  /** A chain stops at the limit, and at each double of it, until somebody lets it run on. */
+  private boolean isTooDeep(Origin.Called call) {
+    int above = call.depth() - 1;
+    return above >= Limits.REPLAY_DEPTH
+        && (Integer.bitCount(above) == 1 || above > Limits.REPLAY_DEPTH_DOUBLED)
+        && (verdict == null || verdict.choice() != Ruling.Choice.REPLACE);
   }
 
   /** Its client was told no, and has acted on that. */

@@ -98,7 +98,8 @@ final class Judge {
       Subject subject, Run last, boolean citationsHold, boolean replaced) {
     if (!replaced
         && subject.action().origin() instanceof Origin.Called called
-        && called.depth() > Limits.REPLAY_DEPTH) {
+        && needsLeave(called.depth())
+        && !chose(rulings.verdict(subject.id()), Choice.REPLACE)) {
       return Cause.TOO_DEEP;
     }
     if (!citationsHold) {
@@ -118,6 +119,15 @@ final class Judge {
     Handler<?> handler = handler(subject);
     boolean isFact = handler != null && handler.isFact();
     return isFact && last.isDone() && !isNewlyReplaced(subject) ? Cause.FACT_CHANGED : null;
+  }
+
+  private static boolean needsLeave(int depth) {
+    for (int limit = Limits.REPLAY_DEPTH; limit < Limits.REPLAY_DEPTH_DOUBLED; limit *= 2) {
+      if (depth == limit + 1) {
+        return true;
+      }
+    }
+    return depth > Limits.REPLAY_DEPTH_DOUBLED;
   }
 
   /** Whoever replaces a fact's input vouches for it as the world then is, but not for ever. */

@@ -8,6 +8,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
@@ -166,6 +167,10 @@ final class Operator {
     Revision latest = revised.latest();
     if (latest != null && latest.doubt() != null && dice.percent(50)) {
       return new Ruling.Verdict(id, Ruling.Choice.KEEP, "", latest.doubt().seen());
+    }
+    Doubt doubt = latest == null ? null : latest.doubt();
+    if (doubt != null && doubt.cause() == Doubt.Cause.TOO_DEEP && dice.percent(60)) {
+      return Ruling.Verdict.run(id);
     }
     String input = replacement(action);
     return input == null || dice.percent(40)

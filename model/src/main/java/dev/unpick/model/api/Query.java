@@ -71,7 +71,8 @@ public sealed interface Query extends Command {
   /**
    * Those of the ids that are open. Answered with {@link Opens}.
    *
-   * @param patch if set, each comes with its input so patched and checked
+   * @param patch if set, each comes with its input so patched and checked. An empty one asks to run
+   *     each as it is, which only a call that is too deep can
    */
   record FindOpen(Selection selection, List<String> ids, @Nullable ObjectNode patch)
       implements Query {}
