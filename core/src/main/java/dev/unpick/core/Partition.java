@@ -60,7 +60,12 @@ final class Partition implements Machine, Outbox.Host {
     liaison = new Liaison(parts, repairs, outbox);
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
     sweeper =
-        new Sweeper(parts.staging(), parts.history(), parts.rows(), parts.settings().retention());
+        new Sweeper(
+            parts.staging(),
+            parts.history(),
+            parts.rows(),
+            parts.serials(),
+            parts.settings().retention());
     doorstep = new Doorstep(parts.post());
     queries = new Queries(parts, repairs, outbox, liaison::isBlocked);
   }

@@ -3,6 +3,8 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -10,6 +12,8 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,12 +28,14 @@ final class SerialTest {
   private final Field<Long> number = ticket.integer("number");
   private final Endpoint<Entry> issue = new Endpoint<>("hall", "issue", Entry.class, "show");
   private final Endpoint<Entry> order = new Endpoint<>("hall", "order", Entry.class, "show");
+  private final Endpoint<Entry> offer = new Endpoint<>("hall", "offer", Entry.class, "show");
   private final TestCluster unpick =
       TestCluster.of(
           Service.named("hall")
               .tables(show, ticket)
               .handler(Handler.of(issue, 1, this::issue))
               .handler(Handler.of(order, 1, (context, in) -> context.call("it", issue, in)))
+              .handler(Handler.of(offer, 1, this::offer))
               .build());
   private final Actor ann = unpick.as("ann");
 
@@ -39,6 +45,12 @@ final class SerialTest {
       throw new Rejection("Sold out");
     }
     context.row(ticket, in.show() + "/" + in.guest()).insert().set(number, drawn);
+  }
+
+  private void offer(Context context, Entry in) {
+    if (context.row(show, in.show()).get(seats) > 0) {
+      issue(context, in);
+    }
   }
 
   @BeforeEach
@@ -58,6 +70,40 @@ final class SerialTest {
 
     assertThat(unpick.get(number, "a/early")).isBetween(1L, 2L);
     assertThat(unpick.get(number, "a/late")).isBetween(3L, 4L);
+  }
+
+  @Test
+  void aReplaysNumberIsRememberedForAsLongAsItsAction() {
+    ann.set(seats, "a", 100L);
+    for (int guest = 0; guest < 40; guest++) {
+      unpick.as("early-bot").set(seats, "a", 0L);
+      ann.call(offer, new Entry("a", "early" + guest));
+    }
+    unpick.revoke("early-bot");
+    unpick.advance(Duration.ofDays(20));
+    unpick.as("late-bot").set(seats, "a", 0L);
+    ann.call(offer, new Entry("a", "late"));
+    unpick.revoke("late-bot");
+    Long late = unpick.get(number, "a/late");
+    assertThat(claims()).hasSize(41);
+
+    passDays(20);
+
+    assertThat(claims()).hasSize(1);
+    unpick.reinstate("late-bot");
+    unpick.revoke("late-bot");
+    assertThat(unpick.get(number, "a/late")).isNotNull().isEqualTo(late);
+  }
+
+  private void passDays(int days) {
+    unpick.advance(Duration.ofDays(days));
+    ann.set(seats, "a", 100L);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+  }
+
+  private List<Store.Entry> claims() {
+    Store store = unpick.cluster().partitionOf("hall", "a").store();
+    return store.scan(Spaces.SERIALS, new byte[] {'r'}, new byte[] {'s'}, 100);
   }
 
   @Test

@@ -1,35 +1,57 @@
 package dev.unpick.core.history;
 
+import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
+import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Sequences. Each partition of a service issues every n-th number, and never takes one back. */
 public final class Serials {
+  private static final char CLAIMS = 'r';
+
+  /** Release 0.2.0 and earlier store no clock. */
+  private static final long UNDATED = 0;
+
+  private static final Codec<Granted> GRANTED =
+      new Codec<>(
+          (out, granted) -> out.number(granted.number).number(granted.clock),
+          in -> new Granted(in.number(), in.hasMore() ? in.number() : UNDATED));
+
+  private final Clock clock;
   private final Shelf<String, Long> issued;
-  private final Shelf<Claim, Long> replayed;
+  private final Shelf<Claim, Granted> replayed;
   private final int shard;
   private final int shards;
 
-  private record Claim(long action, String sequence, String name) {}
+  private record Claim(long action, String sequence, String name) {
+    byte[] key() {
+      return new Encoder().fixed(action).text(sequence).text(name).toBytes();
+    }
 
-  public Serials(Staging staging, Deployment service, int partition) {
+    static Claim of(byte[] tagged) {
+      var in = new Decoder(Arrays.copyOfRange(tagged, 1, tagged.length));
+      return new Claim(in.fixed(), in.text(), in.text());
+    }
+  }
+
+  /** The clock is at or after every position that the claim's action has had. */
+  private record Granted(long number, long clock) {}
+
+  public Serials(Staging staging, Deployment service, int partition, Clock clock) {
+    this.clock = clock;
     issued =
         staging.shelf(
             Spaces.SERIALS, 's', name -> new Encoder().text(name).toBytes(), Codec.NUMBER);
-    replayed =
-        staging.shelf(
-            Spaces.SERIALS,
-            'r',
-            claim ->
-                new Encoder().fixed(claim.action).text(claim.sequence).text(claim.name).toBytes(),
-            Codec.NUMBER);
+    replayed = staging.shelf(Spaces.SERIALS, CLAIMS, Claim::key, GRANTED);
     shard = partition - service.firstPartition();
     shards = service.partitions();
   }
@@ -54,12 +76,34 @@ public final class Serials {
       return first.number();
     }
     var claim = new Claim(action.random(""), sequence, name);
-    Long number = replayed.get(claim);
-    if (number == null) {
-      number = issue(sequence);
-      replayed.put(claim, number);
+    Granted granted = replayed.get(claim);
+    long at = action.position().clock();
+    if (granted == null || (granted.clock != UNDATED && granted.clock < at)) {
+      granted = new Granted(granted == null ? issue(sequence) : granted.number, at);
+      replayed.put(claim, granted);
     }
-    return number;
+    return granted.number;
+  }
+
+  /**
+   * Passes some claims, and drops those of expired actions. Returns where to go on from, or null at
+   * the end. The first call is from an empty key.
+   */
+  byte @Nullable [] sweep(byte[] from, int limit, long expiredBefore) {
+    var claims =
+        replayed.scan(
+            from.length == 0 ? new byte[] {CLAIMS} : from, new byte[] {CLAIMS + 1}, limit);
+    for (Shelf.Found<Granted> found : claims) {
+      Granted granted = found.value();
+      if (granted.clock == UNDATED) {
+        replayed.put(Claim.of(found.key()), new Granted(granted.number, clock.read()));
+      } else if (granted.clock < expiredBefore) {
+        replayed.put(Claim.of(found.key()), null);
+      }
+    }
+    return claims.size() < limit
+        ? null
+        : Arrays.copyOf(claims.getLast().key(), claims.getLast().key().length + 1);
   }
 
   private long count(String sequence) {

@@ -13,9 +13,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the graves and the replays' index entries that only expired history needed. Neither is
- * keyed by time, and an index by time would cost every delete and every replay another write. So a
- * slow pass goes over both, a few times in each period of retention.
+ * Deletes the graves, and the replays' serial numbers and index entries, that only expired history
+ * needed. None is keyed by time, and an index by time would cost every delete and every replay
+ * another write. So a slow pass goes over them, a few times in each period of retention.
  */
 public final class Sweeper {
   private static final int PASSES_PER_RETENTION = 8;
@@ -23,6 +23,7 @@ public final class Sweeper {
 
   private final History history;
   private final Rows rows;
+  private final Serials serials;
   private final long strideMicros;
 
   /** The expiry that the last whole pass covered. A new leader starts a pass afresh. */
@@ -34,6 +35,7 @@ public final class Sweeper {
     final Position before;
     @Nullable RowRef lastGrave;
     boolean gravesDone;
+    byte @Nullable [] nextClaim = {};
     long nextTerm;
 
     Pass(long clock) {
@@ -41,7 +43,8 @@ public final class Sweeper {
     }
   }
 
-  public Sweeper(Staging staging, History history, Rows rows, Duration retention) {
+  public Sweeper(Staging staging, History history, Rows rows, Serials serials, Duration retention) {
+    this.serials = serials;
     this.history = history;
     this.rows = rows;
     strideMicros = TimeUnit.MICROSECONDS.convert(retention) / PASSES_PER_RETENTION;
@@ -58,6 +61,8 @@ public final class Sweeper {
     }
     if (!pass.gravesDone) {
       pass.gravesDone = sweepGraves(pass);
+    } else if (pass.nextClaim != null) {
+      pass.nextClaim = serials.sweep(pass.nextClaim, STEPS_PER_TICK, pass.before.clock());
     } else if (sweepPostings(pass)) {
       swept.set(pass.before.clock());
       pass = null;

@@ -63,7 +63,7 @@ public record Parts(
         rows,
         new PastValues(history, rows),
         new CounterImages(staging, history, rows, clock),
-        new Serials(staging, service, id),
+        new Serials(staging, service, id, clock),
         new Listings(staging),
         new Executor(catalog, service, settings),
         post,
