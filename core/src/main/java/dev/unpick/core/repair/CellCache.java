@@ -34,6 +34,10 @@ final class CellCache<T> {
     return entry;
   }
 
+  void forEach(Consumer<T> visitor) {
+    entries.values().forEach(visitor);
+  }
+
   void forEach(RowRef row, long cells, Consumer<T> visitor) {
     for (long rest = entries.isEmpty() ? 0 : cells; rest != 0; rest &= rest - 1) {
       T entry = entries.get(new Cell(row, Cells.first(rest)));

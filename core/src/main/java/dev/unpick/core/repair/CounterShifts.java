@@ -8,7 +8,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Write;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class CounterShifts {
   private static final int CHECKPOINT_SPACING = 8;
-  private static final int MAX_CELLS = 16_384;
+  private static final int SUMS_BETWEEN_THINNINGS = 100_000;
 
   private final long epoch;
   private final Parts parts;
   private final Drafts drafts;
-
-  /** For each cell, the sum of the changed adds before some positions. Only a cache. */
-  private final CellCache<TreeMap<Position, Long>> sums = new CellCache<>(MAX_CELLS, TreeMap::new);
+  private final RunningSums sums = new RunningSums(SUMS_BETWEEN_THINNINGS);
 
   CounterShifts(long epoch, Parts parts, Drafts drafts) {
     this.epoch = epoch;
@@ -77,17 +74,16 @@ final class CounterShifts {
   }
 
   private long shift(RowRef row, int cell, Position position, Runnable step) {
-    TreeMap<Position, Long> known = sums.findOrAdd(new Cell(row, cell));
-    var from = known.floorEntry(position);
-    long sum = from == null ? 0 : from.getValue();
-    Position at =
-        drafts.nextChange(row, Cells.bit(cell), from == null ? Position.START : from.getKey());
+    var counter = new Cell(row, cell);
+    var from = sums.floor(counter, position);
+    long sum = from.getValue();
+    Position at = drafts.nextChange(row, Cells.bit(cell), from.getKey());
     for (int passed = 1; at.isBefore(position); passed++) {
       sum += delta(drafts.write(at, row), cell) - delta(parts.counters().firstWrite(at, row), cell);
       Position after = at.successor();
       at = drafts.nextChange(row, Cells.bit(cell), after);
       if (passed % CHECKPOINT_SPACING == 0 || !at.isBefore(position)) {
-        known.put(after, sum);
+        sums.put(counter, after, sum);
         step.run();
       }
     }
@@ -99,6 +95,6 @@ final class CounterShifts {
   }
 
   void redrafted(RowRef row, long cells, Position position) {
-    sums.forEach(row, cells, known -> known.tailMap(position, false).clear());
+    sums.forgetAfter(row, cells, position);
   }
 }
