@@ -53,7 +53,9 @@ public final class RepairText {
     return switch (repair.state()) {
       case WAITING -> "waiting for another repair to finish";
       case DRAFTING, PLANNED -> repair.state() + ": " + actions;
-      case APPLYING -> "applying: " + published + " of " + actions;
+      // A new coordinator has no counts until the partitions report again.
+      case APPLYING ->
+          repair.partitions().isEmpty() ? "applying" : "applying: " + published + " of " + actions;
       case NEEDS_APPROVAL -> "waiting for approval after " + published + " of " + actions;
       case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
       case DISCARDED -> "discarded";
