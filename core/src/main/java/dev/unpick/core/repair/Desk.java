@@ -1,7 +1,9 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
@@ -21,11 +23,14 @@ record Desk(
     Tallies tallies,
     Pace pace,
     ChainSigns signs,
+    Register<Position> frontier,
     Fencing fencing) {
   static Desk open(long epoch, Parts parts) {
     int space = Spaces.ofEpoch(epoch);
     var drafts = new Drafts(parts, space);
 
+    Register<Position> frontier =
+        parts.staging().register(space, 'F', Codec.POSITION, Position.START);
     return new Desk(
         epoch,
         parts,
@@ -38,7 +43,8 @@ record Desk(
         new Tallies(parts.staging(), space),
         new Pace(parts.settings().sliceSteps()),
         new ChainSigns(),
-        new Fencing(parts, space, drafts));
+        frontier,
+        new Fencing(parts, space, drafts, frontier));
   }
 
   /** The action at a position, which may so far exist only in this epoch. */

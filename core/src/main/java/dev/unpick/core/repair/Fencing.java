@@ -31,10 +31,11 @@ final class Fencing {
    */
   private final Register<Long> siegeClock;
 
-  private Position frontier = Position.START;
+  private final Register<Position> frontier;
   private boolean inherited;
 
-  Fencing(Parts parts, int space, Drafts drafts) {
+  Fencing(Parts parts, int space, Drafts drafts, Register<Position> frontier) {
+    this.frontier = frontier;
     this.parts = parts;
     this.drafts = drafts;
     siegeClock = parts.staging().register(space, 's', Codec.NUMBER, NO_SIEGE);
@@ -51,7 +52,6 @@ final class Fencing {
       number = drive.fence();
       until = Math.max(until, now + drive.fenceMicros());
     }
-    frontier = Position.max(frontier, drive.frontier());
   }
 
   boolean isUp(long now) {
@@ -72,7 +72,7 @@ final class Fencing {
     for (long rest = isSiege() ? cells : 0; rest != 0; rest &= rest - 1) {
       long cell = Long.lowestOneBit(rest);
       Position change =
-          drafts.nextChange(row, cell, Position.before(frontier.clock() - LATELY_MICROS));
+          drafts.nextChange(row, cell, Position.before(frontier.get().clock() - LATELY_MICROS));
       boolean circulating = !drafts.nextChange(row, cell, change.successor()).equals(Position.END);
       besieged |= circulating && isStillWritten(row, cell) ? cell : 0;
     }

@@ -56,7 +56,7 @@ public final class Workspace {
     publisher = new Publisher(desk, outbox, guards);
     applying =
         parts.staging().register(space, 'y', new Codec<>(Encoder::flag, Decoder::flag), false);
-    frontier = parts.staging().register(space, 'F', Codec.POSITION, Position.START);
+    frontier = desk.frontier();
     latestNotice = parts.staging().register(space, 'N', Codec.POSITION, Position.START);
   }
 
