@@ -3,6 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -37,7 +38,7 @@ final class RunningSums {
     sums.findOrAdd(cell).put(position, sum);
   }
 
-  private static void thin(TreeMap<Position, Long> known) {
+  private static void thin(NavigableMap<Position, Long> known) {
     boolean keep = true;
     for (var positions = known.descendingKeySet().iterator(); positions.hasNext(); keep = !keep) {
       positions.next();
