@@ -50,6 +50,9 @@ final class Lane {
       new PriorityQueue<>((one, other) -> Long.signum(one.notBefore - other.notBefore));
   private final Queue<Pending<?>> again = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>();
+  private static final String DESIGN = System.getProperty("unpick.retry", "old");
+  private final Queue<Pending<?>> held = new ArrayDeque<>();
+  private int passed;
   private long lastSent;
   private int lastSize;
   private boolean pacing;
@@ -155,8 +158,14 @@ final class Lane {
     watching = false;
     long now = System.nanoTime();
     while (!postponed.isEmpty() && now - postponed.element().notBefore >= 0) {
-      again.add(postponed.remove());
+      Pending<?> due = postponed.remove();
+      (DESIGN.equals("probe") && due.underRepair ? held : again).add(due);
     }
+    expire(held, now);
+    for (int left = 50 + 2 * passed; left > 0 && !held.isEmpty(); left--) {
+      again.add(held.remove());
+    }
+    passed = 0;
     expire(again, now);
     expire(fresh, now);
     URI target = finder.target();
@@ -188,6 +197,7 @@ final class Lane {
   void answered(Pending<?> pending, Object outcome) {
     if (!(outcome instanceof Reply.Refused refusal)) {
       open.decrementAndGet();
+      passed += pending.underRepair ? 1 : 0;
       pending.succeed(outcome);
     } else if (refusal.problem().retryable()) {
       retry(pending, refusal);
@@ -198,7 +208,11 @@ final class Lane {
   }
 
   private void retry(Pending<?> pending, Reply.Refused refusal) {
-    pending.postpone(refusal, System.nanoTime());
+    pending.underRepair = refusal.problem() == Problem.UNDER_REPAIR;
+    pending.postpone(
+        refusal,
+        System.nanoTime(),
+        DESIGN.equals("crowd") && pending.underRepair ? postponed.size() * 100_000L : 0);
     if (client.isClosed() || pending.notBefore - pending.deadline > 0) {
       open.decrementAndGet();
       pending.giveUp();
@@ -233,7 +247,7 @@ final class Lane {
         () -> {
           List.copyOf(flights)
               .forEach(flight -> flight.abandon("had not answered when the client closed"));
-          for (Queue<Pending<?>> queue : List.of(postponed, again, fresh)) {
+          for (Queue<Pending<?>> queue : List.of(postponed, held, again, fresh)) {
             while (!queue.isEmpty()) {
               open.decrementAndGet();
               queue.remove().giveUp();

@@ -18,6 +18,7 @@ final class Pending<T> {
   final CompletableFuture<T> future = new CompletableFuture<>();
   long notBefore;
   boolean turnedAway;
+  boolean underRepair;
 
   private final Class<T> type;
   private int refusals;
@@ -37,10 +38,10 @@ final class Pending<T> {
   }
 
   /** Notes an attempt that is to be repeated, and when. */
-  void postpone(Reply.Refused refusal, long now) {
+  void postpone(Reply.Refused refusal, long now, long least) {
     lastRefusal = refusal;
     mayHaveRun |= refusal.problem() == Problem.UNAVAILABLE;
-    long pause = FIRST_PAUSE << Math.min(refusals++, MOST_DOUBLINGS);
+    long pause = Math.max(least, FIRST_PAUSE << Math.min(refusals++, MOST_DOUBLINGS));
     notBefore = now + ThreadLocalRandom.current().nextLong(pause / 2, pause);
   }
 
