@@ -8,7 +8,6 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -46,13 +45,9 @@ final class Lane {
   private final Queue<Pending<?>> fresh = new ConcurrentLinkedQueue<>();
   private final AtomicInteger open = new AtomicInteger();
   private final AtomicBoolean flushIsDue = new AtomicBoolean();
-  private final Queue<Pending<?>> postponed =
-      new PriorityQueue<>((one, other) -> Long.signum(one.notBefore - other.notBefore));
+  private final Retries retries = new Retries(System.nanoTime());
   private final Queue<Pending<?>> again = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>();
-  private static final String DESIGN = System.getProperty("unpick.retry", "old");
-  private final Queue<Pending<?>> held = new ArrayDeque<>();
-  private int passed;
   private long lastSent;
   private int lastSize;
   private boolean pacing;
@@ -157,15 +152,7 @@ final class Lane {
   private void watch() {
     watching = false;
     long now = System.nanoTime();
-    while (!postponed.isEmpty() && now - postponed.element().notBefore >= 0) {
-      Pending<?> due = postponed.remove();
-      (DESIGN.equals("probe") && due.underRepair ? held : again).add(due);
-    }
-    expire(held, now);
-    for (int left = 50 + 2 * passed; left > 0 && !held.isEmpty(); left--) {
-      again.add(held.remove());
-    }
-    passed = 0;
+    retries.release(now, again::add, this::giveUp);
     expire(again, now);
     expire(fresh, now);
     URI target = finder.target();
@@ -189,36 +176,36 @@ final class Lane {
 
   private void expire(Queue<Pending<?>> queue, long now) {
     while (!queue.isEmpty() && now - queue.element().deadline > 0) {
-      open.decrementAndGet();
-      queue.remove().giveUp();
+      giveUp(queue.remove());
     }
+  }
+
+  private void giveUp(Pending<?> pending) {
+    open.decrementAndGet();
+    pending.giveUp();
   }
 
   void answered(Pending<?> pending, Object outcome) {
     if (!(outcome instanceof Reply.Refused refusal)) {
       open.decrementAndGet();
-      passed += pending.underRepair ? 1 : 0;
+      retries.ended(pending);
       pending.succeed(outcome);
     } else if (refusal.problem().retryable()) {
       retry(pending, refusal);
     } else {
       open.decrementAndGet();
+      retries.ended(pending);
       pending.fail(refusal);
     }
   }
 
   private void retry(Pending<?> pending, Reply.Refused refusal) {
-    pending.underRepair = refusal.problem() == Problem.UNDER_REPAIR;
-    pending.postpone(
-        refusal,
-        System.nanoTime(),
-        DESIGN.equals("crowd") && pending.underRepair ? postponed.size() * 100_000L : 0);
+    pending.postpone(refusal, System.nanoTime());
     if (client.isClosed() || pending.notBefore - pending.deadline > 0) {
-      open.decrementAndGet();
-      pending.giveUp();
+      giveUp(pending);
       return;
     }
-    postponed.add(pending);
+    retries.add(pending);
     if (refusal.problem() == Problem.UNAVAILABLE) {
       finder.search();
     }
@@ -247,10 +234,10 @@ final class Lane {
         () -> {
           List.copyOf(flights)
               .forEach(flight -> flight.abandon("had not answered when the client closed"));
-          for (Queue<Pending<?>> queue : List.of(postponed, held, again, fresh)) {
+          retries.drainTo(again);
+          for (Queue<Pending<?>> queue : List.of(again, fresh)) {
             while (!queue.isEmpty()) {
-              open.decrementAndGet();
-              queue.remove().giveUp();
+              giveUp(queue.remove());
             }
           }
           then.run();

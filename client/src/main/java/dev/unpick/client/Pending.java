@@ -18,7 +18,6 @@ final class Pending<T> {
   final CompletableFuture<T> future = new CompletableFuture<>();
   long notBefore;
   boolean turnedAway;
-  boolean underRepair;
 
   private final Class<T> type;
   private int refusals;
@@ -38,11 +37,15 @@ final class Pending<T> {
   }
 
   /** Notes an attempt that is to be repeated, and when. */
-  void postpone(Reply.Refused refusal, long now, long least) {
+  void postpone(Reply.Refused refusal, long now) {
     lastRefusal = refusal;
     mayHaveRun |= refusal.problem() == Problem.UNAVAILABLE;
-    long pause = Math.max(least, FIRST_PAUSE << Math.min(refusals++, MOST_DOUBLINGS));
+    long pause = FIRST_PAUSE << Math.min(refusals++, MOST_DOUBLINGS);
     notBefore = now + ThreadLocalRandom.current().nextLong(pause / 2, pause);
+  }
+
+  boolean awaitsRepair() {
+    return lastRefusal.problem() == Problem.UNDER_REPAIR;
   }
 
   void giveUp() {

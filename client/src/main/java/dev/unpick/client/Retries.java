@@ -1,0 +1,80 @@
+package dev.unpick.client;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One lane's requests that wait to be sent again. When a repair has refused a crowd of them, only a
+ * few go at a time, and more as those pass. Otherwise their retries would take the thread that
+ * repairs the partition, and the place of requests for other rows.
+ */
+final class Retries {
+  static final int CROWD = 2048;
+
+  /** How many of a crowd each {@link #release} lets go, if none has passed. */
+  static final int PROBES = 50;
+
+  private static final long SWEEP_EVERY = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final Comparator<Pending<?>> SOONEST =
+      (one, other) -> Long.signum(one.notBefore - other.notBefore);
+
+  private final Queue<Pending<?>> pausing = new PriorityQueue<>(SOONEST);
+
+  /** Refused by a repair, and past their pause. */
+  private final Queue<Pending<?>> held = new ArrayDeque<>();
+
+  private int passed;
+  private long sweptAt;
+
+  Retries(long now) {
+    sweptAt = now;
+  }
+
+  void add(Pending<?> pending) {
+    pausing.add(pending);
+  }
+
+  /** Notes a request's final answer. */
+  void ended(Pending<?> pending) {
+    passed += pending.awaitsRepair() ? 1 : 0;
+  }
+
+  /** Hands on those that may be sent now, and apart from them those that were held too long. */
+  void release(long now, Consumer<Pending<?>> send, Consumer<Pending<?>> giveUp) {
+    while (!pausing.isEmpty() && now - pausing.element().notBefore >= 0) {
+      Pending<?> due = pausing.remove();
+      if (due.awaitsRepair()) {
+        held.add(due);
+      } else {
+        send.accept(due);
+      }
+    }
+    if (now - sweptAt >= SWEEP_EVERY) {
+      sweptAt = now;
+      for (int left = held.size(); left > 0; left--) {
+        Pending<?> next = held.remove();
+        if (now - next.deadline > 0) {
+          giveUp.accept(next);
+        } else {
+          held.add(next);
+        }
+      }
+    }
+    int allowed = held.size() + pausing.size() < CROWD ? CROWD : PROBES + 2 * passed;
+    passed = 0;
+    for (; allowed > 0 && !held.isEmpty(); allowed--) {
+      send.accept(held.remove());
+    }
+  }
+
+  void drainTo(Queue<Pending<?>> queue) {
+    queue.addAll(pausing);
+    queue.addAll(held);
+    pausing.clear();
+    held.clear();
+  }
+}

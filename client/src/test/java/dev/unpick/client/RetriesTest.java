@@ -1,0 +1,76 @@
+package dev.unpick.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RetriesTest {
+  private static final long TICK = Duration.ofMillis(10).toNanos();
+  private static final long DEADLINE = Duration.ofSeconds(30).toNanos();
+
+  private final Retries retries = new Retries(0);
+  private final List<Pending<?>> givenUp = new ArrayList<>();
+  private long now;
+
+  private void refuse(int count, Problem problem) {
+    for (int i = 0; i < count; i++) {
+      Request request = Request.get("shop", "row", "k" + i);
+      refuse(new Pending<>("token", request, new byte[0], Object.class, DEADLINE), problem);
+    }
+  }
+
+  private void refuse(Pending<?> pending, Problem problem) {
+    pending.postpone(Reply.refuse(problem, "As told"), now);
+    retries.add(pending);
+  }
+
+  private List<Pending<?>> tick() {
+    now += TICK;
+    var sent = new ArrayList<Pending<?>>();
+    retries.release(now, sent::add, givenUp::add);
+    return sent;
+  }
+
+  @Test
+  void aFewRefusedByARepairAndAnyNumberRefusedOtherwiseGoAtOnce() {
+    refuse(Retries.CROWD - 1, Problem.UNDER_REPAIR);
+    assertThat(tick()).hasSize(Retries.CROWD - 1);
+
+    refuse(50_000, Problem.UNAVAILABLE);
+    assertThat(tick()).hasSize(50_000);
+  }
+
+  @Test
+  void aCrowdProbesWhileItIsRefusedAndThenDoublesEachRound() {
+    refuse(50_000, Problem.UNDER_REPAIR);
+    for (int round = 0; round < 100; round++) {
+      List<Pending<?>> sent = tick();
+      assertThat(sent).hasSize(Retries.PROBES);
+      sent.forEach(pending -> refuse(pending, Problem.UNDER_REPAIR));
+    }
+
+    var passed = new ArrayList<Pending<?>>();
+    for (int round = 0; round < 11; round++) {
+      List<Pending<?>> sent = tick();
+      sent.forEach(retries::ended);
+      passed.addAll(sent);
+    }
+    assertThat(passed.stream().distinct().count()).isEqualTo(50_000).isEqualTo(passed.size());
+  }
+
+  @Test
+  void thoseThatAreHeldStillMeetTheirDeadline() {
+    refuse(50_000, Problem.UNDER_REPAIR);
+    int sent = tick().size();
+
+    now = DEADLINE;
+
+    assertThat(tick()).isEmpty();
+    assertThat(givenUp.size()).isEqualTo(50_000 - sent);
+  }
+}
