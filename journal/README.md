@@ -10,7 +10,9 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Counters](counters.md) | Making a changed counter cost nothing for the adds and guards that it leaves alone |
 | [The night's speed](night-speed.md) | The baseline, where a repair's time goes, and what was done about it |
 | [Deep chains](deep-chains.md) | Hints that lost to a scout, for a chain that the first engine never finished |
-| [Ending under load](ending-under-load.md) | Bounded run-ahead and the siege, for damage that spreads as fast as it is repaired |
+| [Look-ups](look-ups.md) | Damage that travels by reads of other partitions, and the notices that nobody needed |
+| [Too deep](too-deep.md) | Letting a person finish a chain that a replay had stopped |
+| [Ending under load](ending-under-load.md) | Bounded run-ahead, the siege and its clients' retries, for damage that spreads as fast as it is repaired |
 | [The outbox](outbox.md) | One reconciling function for every state of an outside effect |
 | [Inspection](inspection.md) | Queries between live writes, and deciding a group that is still growing |
 
@@ -43,4 +45,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The PostgreSQL reference](postgres-reference.md) | Making the comparison fair to PostgreSQL |
 | [Stored data](stored-data.md) | A data folder that later releases must still read |
 | [Outside assumptions](outside-assumptions.md) | The code read against its libraries and protocols |
+| [RocksDB](outside-rocksdb.md), [Vert.x and MCP](outside-vertx-mcp.md), [mail](outside-mail.md) | The same against their sources and specifications, and the faults that this found |
+| [Caveats](caveats.md) | Each warning and default reread, and the clock that could expire all history |
+| [A design review](design-review.md) | One write and one repair, followed by a new maintainer |
 | [A stranger's review](strangers-review.md) | An auction house written from the docs alone, and a reading of the code |

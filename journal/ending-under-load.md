@@ -36,3 +36,26 @@ bounds between 512 and 8,192. The night never leaves the unbounded state.
 If history is still replayed more slowly than it is written, only refusing writes can end the repair, and the later that starts, the longer it lasts.
 A siege breaks the 250 ms limit on refusals, so it is narrow. It needs 2 s of evidence from a frontier that moves, and covers only cells that
 the repair has changed at least twice lately and that clients still write. A bad tariff or a bulk import is changed once, and is never besieged.
+
+## The retries of the besieged
+
+The siege was meant to cost only its own rows, yet writes to other rows waited for up to 54 s. The cause was in the Java client. It retried
+every 32 to 64 ms, and retries went before fresh requests. After one second of a siege at 5,000 writes a second, that is 100,000 retries a
+second, on the thread that should be repairing. Each runs its handler before it is refused.
+
+Both remedies are in `1d62cb8`, behind a property. The runs are `hot-row --kill-every 1 --rate 2000` on 8 cores, two at a time on a
+machine that did nothing else, old and new alternating. That is far harder than any target: 27 JVMs restart on those cores, and no leader lives long
+enough to be compiled. Every run that ended was right. The times are `actions_repaired` over `actions_per_s`, since the output was cut before `repair_s`. That also lost the latencies.
+
+| Design | Seconds to repair |
+|---|---|
+| Every retry after 32 to 64 ms | 112, 130, 160, 185. A third pair was cut off after 400 s, load and check included. On a busy machine, one run took 895 |
+| A pause of 0.1 ms for each request that waits | 62, 150, 262 |
+| **50 probes every 10 ms, and two more for each that has passed** | 102, 113, 119 |
+
+Three runs do not separate the first two, and we do not know why the second spreads so widely. The probes were the steadiest, and bound the load by
+construction. They also end quickly, since the window doubles each round trip, where the pause drains at a fixed 13,000 a second. What was kept
+(`ba33d69`) probes only while 2,048 or more wait, because under an ordinary fence all should try each gap. Other clients get no such help.
+
+We had guessed that the retries were most of the siege's length. They are not. Cold leaders replay about 2,500 actions a second, and no siege begins while they
+work through the old damage, since the frontier then gains on the clock. So 120,000 to 270,000 more writes have joined the closure by the end.
