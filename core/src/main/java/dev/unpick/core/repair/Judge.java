@@ -107,7 +107,19 @@ final class Judge {
 
   private boolean hasSameOrders(Revision revision) {
     return Objects.equals(revision.offered(), offered)
-        && Objects.equals(revision.verdict(), verdict);
+        && Objects.equals(revision.verdict(), verdict)
+        && !overlookedRun(revision);
+  }
+
+  /** A leader of 0.2.0 records a decision to run, and still finds the call too deep. */
+  private boolean overlookedRun(Revision revision) {
+    return isLetRun()
+        && revision.doubt() != null
+        && revision.doubt().cause() == Doubt.Cause.TOO_DEEP;
+  }
+
+  private boolean isLetRun() {
+    return verdict != null && verdict.choice() == Ruling.Choice.REPLACE;
   }
 
   private Revision replay(String input, boolean replaced) {
@@ -181,7 +193,7 @@ final class Judge {
     int above = call.depth() - 1;
     return above >= Limits.REPLAY_DEPTH
         && (Integer.bitCount(above) == 1 || above > Limits.REPLAY_DEPTH_DOUBLED)
-        && (verdict == null || verdict.choice() != Ruling.Choice.REPLACE);
+        && !isLetRun();
   }
 
   /** Its client was told no, and has acted on that. */
