@@ -1,6 +1,6 @@
 # A stranger's review
 
-Two reviews, each made without having written any of Unpick: first from the docs alone, and then in the code.
+Three reviews, each made without having written any of Unpick: first from the docs alone, and then in the code.
 
 ## An auction house
 
@@ -103,3 +103,47 @@ normal form is another key, which the docs now say.
 What stays slow is damage that travels by look-ups: 9,000 to 16,000 actions a second on the large farm. In the starved run each
 `pkgs` partition sent about ten repair messages for each action that it published, evenly to the five partitions that read its
 table. That points at notices which nobody needed, but no profile confirms it.
+
+## A chess ladder, and the rest of the docs
+
+The third review ran what the first two had not: the distribution, a Maven project outside the checkout, `demo --keep`, the
+console, the runbook and the systemd unit's command.
+
+`arena.play` scans a league for the nearest rating, draws the winner with `random`, looks up the league's stake in another
+service, moves decimal points, gives a title a serial number, and answers its client. The damage came through **one of two
+grants with the same name**, which played matches and changed stakes in 150 leagues of 200. Without those matches, everyone
+later meets other opponents. Live play went on in all leagues, through the Java client. A model replayed the clients' log, and
+was compared with every rating, title and count of wins. It demanded unique titles, and the first number for each that the
+same match still awards. The decisions were not modelled.
+
+| Step, as a whole command | First run, load average about 100 | Second, at 743dc71, about 20 | Against the model |
+|---|---|---|---|
+| Revoke the grant, up to the plan | 2.9 s | 2.3 s | |
+| Apply | 2.9 s, 43,346 actions | 1.8 s, 45,364 | Equal |
+| Reinstate, with a node killed and started | 9.9 s, 52,818 | 6.7 s, 52,129 | Equal |
+| Revoke and apply again | 20.4 s, 68,765 | 5.4 s, 59,051 | Equal |
+
+Live writes ran at 620 to 1,070 a second meanwhile. The slowest took 751 ms in the first run, and 484 in the second.
+The same model agreed with the test kit after a revocation, a reinstatement and a revocation of the delegator.
+
+No value was wrong. The faults were all around the engine:
+
+| Found | Now |
+|---|---|
+| After `replica resume` on one survivor, the runbook said that replacements of the same name need no command. That left **every group with one copy**, while `status` exited 0. The console's banner ignored replicas' troubles altogether. | Both report a group that is not where the cluster file says, and the runbook has the `replica move`. |
+| The docs said to depend on `dev.unpick:unpick-testkit`, which no repository held. Nor did they say where the client was. | The distribution has a Maven repository, and CI builds the tutorial against it. `mvn install` was the other choice, but needs a checkout. |
+| A project that used the client got `jackson-core` 2.21 beside `jackson-databind` 2.23. The distribution had Jackson 3 only if Maven itself ran on a new JDK. | One version, whoever builds. Nothing had failed yet. |
+| The distribution lacked the Python client, and eight of its docs' links were broken. | It has them, and CI checks the links there. |
+| `demo --keep` gave no console address, said `./unpick` in any folder, and ended in an unquoted `rm -r`. Its deleted cluster then hid the folder's own `cluster.yaml`. | Fixed, and CI runs all that it prints. |
+| Started with `unpick up`, a node that awaited its replicas failed after a minute, with no reason. | The runbook gives `--no-wait`, and the error points to `status`. It still waits. |
+| There was no word on backups. | The runbook has a cold backup. Restoring all three nodes, and one with two left empty, gave the backup's rows. With one or two restored, the newer won. |
+| A certificate that was not trusted read as "Is the cluster up?". The console broke repairs' titles at each word. | Fixed. |
+
+The unit's command ran as an unprivileged user with no home and an empty environment, over TLS, and stopped with 143 in under
+0.4 s. It has still never run under systemd. The docs did not get shorter: what stood twice was less than what was missing.
+
+Still weak:
+
+- A backup needs the whole cluster stopped.
+- A decision about a write that cited a handler's answer shows neither answer, since the receipt holds only a hash.
+- Adding one node means pinning every other group first.
