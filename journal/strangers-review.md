@@ -124,6 +124,7 @@ same match still awards. The decisions were not modelled.
 | Revoke and apply again | 20.4 s, 68,765 | 5.4 s, 59,051 | Equal |
 
 Live writes ran at 620 to 1,070 a second meanwhile. The slowest took 751 ms in the first run, and 484 in the second.
+A third run, at 2ddd48c under a load average of 33, took 4.5, 2.7, 9.0 and 9.4 s, and was equal too.
 The same model agreed with the test kit after a revocation, a reinstatement and a revocation of the delegator.
 
 No value was wrong. The faults were all around the engine:
