@@ -3,6 +3,7 @@
 import http.server
 import json
 import os
+import socket
 import threading
 import unittest
 import urllib.request
@@ -41,6 +42,21 @@ class KnowsNoPath(http.server.BaseHTTPRequestHandler):
         self.send_error(404)
 
 
+def refusing(name):
+    class Refuses(http.server.BaseHTTPRequestHandler):
+        """A node with other keys or services."""
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(400)
+            self.send_header("Content-Type", "application/problem+json")
+            self.end_headers()
+            problem = {"type": "urn:unpick:problem:" + name, "detail": "As told", "retryable": False}
+            self.wfile.write(json.dumps(problem).encode())
+
+    return Refuses
+
+
 class ClientTest(unittest.TestCase):
     def connect(self, urls=(URL,), token="UNPICK_AGENT", **options):
         client = Client(urls, os.environ[token], **options)
@@ -49,7 +65,7 @@ class ClientTest(unittest.TestCase):
 
     def proxy(self, handler):
         server = http.server.HTTPServer(("127.0.0.1", 0), handler)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
         return f"http://127.0.0.1:{server.server_port}"
@@ -85,6 +101,18 @@ class ClientTest(unittest.TestCase):
             with self.assertRaises(Refused) as caught:
                 self.connect([self.proxy(each) for each in proxies]).session().invoke("shop", "sell", sale)
             self.assertEqual(caught.exception.problem, problem)
+
+    def test_a_node_with_other_keys_or_services_says_nothing_of_an_earlier_attempt(self):
+        lossy = self.proxy(LosesAnswers)
+        with socket.socket() as unused:
+            unused.bind(("127.0.0.1", 0))
+            down = f"http://127.0.0.1:{unused.getsockname()[1]}"
+        for name in ["bad-request", "forbidden", "not-found", "stale-receipt", "too-large"]:
+            other = self.proxy(refusing(name))
+            for first, problem in [(lossy, "unavailable"), (down, name)]:
+                with self.assertRaises(Refused) as caught:
+                    self.connect([first, other]).session().invoke("shop", "sell", {"item": "py-keys", "count": 1})
+                self.assertEqual(caught.exception.problem, problem)
 
     def test_a_rejection_says_why(self):
         with self.assertRaises(Refused) as caught:

@@ -16,6 +16,12 @@ _ATTEMPT_SECONDS = 5.0
 _FIRST_PAUSE_SECONDS = 0.01
 _LONGEST_PAUSE_SECONDS = 0.5
 
+# A proxy, or a node with other keys, services or limits, can give these without a look at the
+# idempotency key. They then say nothing of an earlier attempt.
+_MAY_PRECEDE_KEY = frozenset(
+    ["bad-request", "unauthenticated", "forbidden", "not-found", "stale-receipt", "too-large"]
+)
+
 
 class Refused(Exception):
     """A refusal. After "unavailable" a write may have been saved: repeat it under its key."""
@@ -27,10 +33,6 @@ class Refused(Exception):
         self.retryable = retryable
         self.action = action
         self.idempotency_key: str | None = None
-
-
-class _TurnedAway(Refused):
-    """A refusal by something other than a node, such as a proxy."""
 
 
 class Connection:
@@ -57,16 +59,11 @@ class Connection:
                 return self._attempt(path, text, headers)
             except Refused as refusal:
                 if refusal.problem == "unavailable":
-                    may_have_run = True
+                    may_have_run |= not isinstance(refusal.__cause__, ConnectionRefusedError)
                     self.close()
                     self._turn += 1
                 if not refusal.retryable or time.monotonic() + pause > give_up:
-                    # These come before the key is looked up, so say nothing of an earlier attempt.
-                    inconclusive = (
-                        refusal.retryable
-                        or refusal.problem == "unauthenticated"
-                        or isinstance(refusal, _TurnedAway)
-                    )
+                    inconclusive = refusal.retryable or refusal.problem in _MAY_PRECEDE_KEY
                     unknown = key is not None and may_have_run and inconclusive
                     final = Refused("unavailable", refusal.detail, True) if unknown else refusal
                     final.idempotency_key = key
@@ -91,7 +88,7 @@ class Connection:
         if response.getheader("Content-Type") != "application/problem+json":
             retryable = response.status >= 500 or response.status == 429
             detail = f"{node.netloc} answered with HTTP {response.status}"
-            raise _TurnedAway("unavailable" if retryable else "bad-request", detail, retryable)
+            raise Refused("unavailable" if retryable else "bad-request", detail, retryable)
         problem = _json.loads(payload)
         name = problem["type"].removeprefix(_PROBLEM)
         raise Refused(name, problem["detail"], problem["retryable"], problem.get("action"))

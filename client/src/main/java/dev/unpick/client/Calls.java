@@ -8,6 +8,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
+import java.net.ConnectException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -47,11 +48,12 @@ final class Calls {
     var result = new CompletableFuture<String>();
     open.add(result);
     long deadline = System.nanoTime() + patience.toNanos();
-    link.run(() -> attempt(call, deadline, nodes.size(), result));
+    link.run(() -> attempt(call, deadline, nodes.size(), false, result));
     return result.whenComplete((_, _) -> open.remove(result));
   }
 
-  private void attempt(Call call, long deadline, int untried, CompletableFuture<String> result) {
+  private void attempt(
+      Call call, long deadline, int untried, boolean mayHaveRun, CompletableFuture<String> result) {
     List<URI> known = nodes;
     int turn = current;
     URI node = known.get(Math.floorMod(turn, known.size()));
@@ -71,12 +73,27 @@ final class Calls {
               int left = outcome.succeeded() ? 0 : untried - 1;
               if (!refusal.problem().retryable()
                   || (left <= 0 && System.nanoTime() - deadline > 0)) {
-                result.completeExceptionally(new RefusedException(refusal));
+                result.completeExceptionally(failure(refusal, mayHaveRun));
                 return;
               }
+              boolean inDoubt =
+                  mayHaveRun
+                      || (call.method().equals(HttpMethod.POST)
+                          && refusal.problem() == Problem.UNAVAILABLE
+                          && !(outcome.cause() instanceof ConnectException));
               current = turn + 1;
-              link.later(left > 0 ? 0 : PAUSE_MILLIS, () -> attempt(call, deadline, left, result));
+              link.later(
+                  left > 0 ? 0 : PAUSE_MILLIS,
+                  () -> attempt(call, deadline, left, inDoubt, result));
             });
+  }
+
+  private static RefusedException failure(Reply.Refused refusal, boolean mayHaveRun) {
+    return mayHaveRun && refusal.problem().mayPrecedeKey()
+        ? new RefusedException(
+            Problem.UNAVAILABLE,
+            refusal.detail() + ". An earlier attempt may have been carried out")
+        : new RefusedException(refusal);
   }
 
   private Future<Link.Answer> exchange(URI node, Call call, long deadline) {

@@ -63,8 +63,7 @@ final class Flight {
     if (response.statusCode() != 200) {
       return response
           .body()
-          .onSuccess(
-              body -> turnAway(Calls.refusal(node, new Link.Answer(response.statusCode(), body))))
+          .onSuccess(body -> end(Calls.refusal(node, new Link.Answer(response.statusCode(), body))))
           .mapEmpty();
     }
     if (response.headers().contains(Batches.FORWARDED)) {
@@ -75,16 +74,6 @@ final class Flight {
         .end()
         .onSuccess(
             _ -> end(Reply.refuse(Problem.UNAVAILABLE, node + " left a request unanswered")));
-  }
-
-  /** The batch was refused as a whole, perhaps by a proxy, so none of its keys was looked up. */
-  private void turnAway(Reply.Refused refusal) {
-    for (Pending<?> pending : unanswered) {
-      if (pending != null) {
-        pending.turnedAway = !refusal.problem().retryable();
-      }
-    }
-    end(refusal);
   }
 
   private void read(Buffer chunk) {

@@ -17,7 +17,6 @@ final class Pending<T> {
   final long deadline;
   final CompletableFuture<T> future = new CompletableFuture<>();
   long notBefore;
-  boolean turnedAway;
 
   private final Class<T> type;
   private int refusals;
@@ -53,10 +52,7 @@ final class Pending<T> {
   }
 
   void fail(Reply.Refused refusal) {
-    // These refusals come before the key is looked up, so they say nothing of an earlier attempt.
-    boolean inconclusive =
-        turnedAway || refusal.problem().retryable() || refusal.problem() == Problem.UNAUTHENTICATED;
-    if (mayHaveRun && inconclusive && request instanceof Request.Write write) {
+    if (mayHaveRun && refusal.problem().mayPrecedeKey() && request instanceof Request.Write write) {
       future.completeExceptionally(
           new RefusedException(
               Problem.UNAVAILABLE,

@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The service "both" is on two nodes, of which the first leads, and "lone" is on the second. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -157,5 +160,34 @@ class FailoverTest {
     assertThatThrownBy(() -> await(write("both", "b")))
         .isInstanceOfSatisfying(
             RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.BAD_REQUEST));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BAD_REQUEST", "FORBIDDEN", "NOT_FOUND", "STALE_RECEIPT", "TOO_LARGE"})
+  void aNodeWithOtherKeysOrServicesSaysNothingOfAnEarlierAttempt(Problem later) {
+    var attempts = new AtomicInteger();
+    first.answer =
+        _ -> attempts.getAndIncrement() == 0 ? FakeNode.HANG_UP : FakeNode.refusal(later);
+
+    assertThatThrownBy(() -> await(write("both", "a"))).hasMessageContaining("may have been saved");
+    assertThatThrownBy(() -> await(write("both", "b")))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(later));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, UNAVAILABLE", "false, BAD_REQUEST"})
+  void anOrderIsInDoubtOnlyIfAnAttemptReachedANode(boolean reached, Problem expected) {
+    first.answer = _ -> FakeNode.HANG_UP;
+    second.notFound = true;
+
+    try (var fresh = UnpickClient.connect(List.of(first.url(), second.url()), "token")) {
+      if (!reached) {
+        first.close();
+      }
+      assertThatThrownBy(() -> await(fresh.operator("token").discard(1, "a test")))
+          .isInstanceOfSatisfying(
+              RefusedException.class, e -> assertThat(e.problem()).isEqualTo(expected));
+    }
   }
 }

@@ -64,7 +64,7 @@ final class FakeNode implements AutoCloseable {
     if (frozen) {
       return;
     }
-    if (notFound && path.equals("/v1/batch")) {
+    if (notFound && exchange.getRequestMethod().equals("POST")) {
       exchange.sendResponseHeaders(404, -1);
       return;
     }

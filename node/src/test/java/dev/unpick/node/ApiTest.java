@@ -101,6 +101,23 @@ class ApiTest {
   }
 
   @Test
+  void aSavedWriteKeepsItsAnswerWhereItsReceiptCannotBeVerified() throws Exception {
+    String sell =
+        "{'input':{'count':2,'item':'rotated'},'service':'shop','handler':'sell','receipts':['%s']}";
+    String receipt = item("rotated").get("receipt").asText();
+    String foreign = (receipt.startsWith("A") ? "B" : "A") + receipt.substring(1);
+    JsonNode first = ok(post(agent, "invoke", sell.formatted(receipt), "Idempotency-Key", "r1"));
+
+    assertThat(ok(post(agent, "invoke", sell.formatted(foreign), "Idempotency-Key", "r1")))
+        .isEqualTo(first);
+    assertProblem(
+        post(agent, "invoke", sell.formatted(foreign), "Idempotency-Key", "r2"),
+        "stale-receipt",
+        "retired key");
+    assertThat(item("rotated").at("/fields/sold").asInt()).isEqualTo(2);
+  }
+
+  @Test
   void aRepeatedKeyGetsTheFirstAnswer() throws Exception {
     String sell = "{'input':{'count':2,'item':'once'},'service':'shop','handler':'sell'}";
     JsonNode first = ok(post(agent, "invoke", sell, "Idempotency-Key", "k"));

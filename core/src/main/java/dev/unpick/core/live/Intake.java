@@ -70,7 +70,9 @@ final class Intake {
       if (Math.max(now, parts.clock().read()) - receipt.clock() > RECEIPT_LIFETIME_MICROS) {
         throw new Refusal(
             Problem.STALE_RECEIPT,
-            "A receipt lasts " + Limits.RECEIPT_LIFETIME.toHours() + " hours. Read again");
+            receipt.equals(Receipt.UNVERIFIED)
+                ? Receipt.WHY_UNVERIFIED
+                : "A receipt lasts " + Limits.RECEIPT_LIFETIME.toHours() + " hours. Read again");
       }
       if (!parts.catalog().hasTable(receipt.partition(), receipt.row().table())) {
         throw new Refusal(

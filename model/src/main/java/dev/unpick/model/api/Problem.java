@@ -38,4 +38,16 @@ public enum Problem {
   public boolean retryable() {
     return retryable;
   }
+
+  /**
+   * Whether it can be given without a look at the idempotency key: by a proxy, or by a node with
+   * other keys, services or limits. It then says nothing of an earlier attempt.
+   */
+  public boolean mayPrecedeKey() {
+    return switch (this) {
+      case REVOKED, CONFLICT, REJECTED, KEY_REUSED, HANDLER_FAILED -> false;
+      case BAD_REQUEST, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, STALE_RECEIPT, TOO_LARGE -> true;
+      case UNDER_REPAIR, OVERLOADED, UNAVAILABLE -> true;
+    };
+  }
 }

@@ -26,6 +26,16 @@ public record Receipt(
     boolean suspect) {
   private static final int FORMAT = 1;
 
+  /**
+   * Stands in for one that the node cannot verify. A partition of any release finds it too old, but
+   * first looks for an earlier attempt under the write's key.
+   */
+  public static final Receipt UNVERIFIED =
+      new Receipt(0, new RowRef(0, ""), 0, 0, Cells.EMPTY, 0, true);
+
+  public static final String WHY_UNVERIFIED =
+      "A receipt was altered, is another cluster's, or was signed with a retired key. Read again";
+
   public Reads.Remote citation() {
     return new Reads.Remote(partition, row, Position.after(clock), mask, values, true);
   }

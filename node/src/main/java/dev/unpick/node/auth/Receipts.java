@@ -68,10 +68,7 @@ public final class Receipts {
         return Receipt.fromBytes(body);
       }
     }
-    throw new RefusedException(
-        Problem.STALE_RECEIPT,
-        "A receipt was altered, is another cluster's, or was signed with a retired key. Read"
-            + " again");
+    throw new RefusedException(Problem.STALE_RECEIPT, Receipt.WHY_UNVERIFIED);
   }
 
   private static byte[] tag(Mac prototype, byte[] body) {

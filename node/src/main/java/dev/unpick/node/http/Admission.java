@@ -144,9 +144,19 @@ final class Admission {
   }
 
   private List<Receipt> receipts(@Nullable List<String> signed) {
-    return signed == null
-        ? List.of()
-        : signed.stream().map(credentials.receipts()::verify).toList();
+    return signed == null ? List.of() : signed.stream().map(this::receipt).toList();
+  }
+
+  /** A node with other keys may have accepted this very write, so its partition has the say. */
+  private Receipt receipt(String signed) {
+    try {
+      return credentials.receipts().verify(signed);
+    } catch (RefusedException e) {
+      if (e.problem() != Problem.STALE_RECEIPT) {
+        throw e;
+      }
+      return Receipt.UNVERIFIED;
+    }
   }
 
   static void checkLength(String what, int length, int limit) {

@@ -28,7 +28,9 @@ final class Tools {
       "Reads and handlers' answers come with a receipt. With every write, pass the receipts of all"
           + " that you read to decide on it, so that the write is looked at again if that data"
           + " turns out to be wrong. If an error is retryable, call again with the same"
-          + " idempotencyKey. After a stale receipt, read again and reconsider.";
+          + " idempotencyKey. After a stale receipt, read again and reconsider. A write that got"
+          + " no result, or unavailable, may have been saved even if its repeat is refused: read"
+          + " before you send it under a new key.";
 
   private static final int DECISIONS_PER_PAGE = 20;
 
