@@ -25,6 +25,7 @@ Python's `email` package parsed what arrived. Each fix has a test that was seen 
 | Our subjects fit | 800 blanks and then 800 letters made one line, which aiosmtpd refused. An encoded line had 81 characters, where RFC 2047 allows 76. | Words of 39 bytes. |
 | Line ends are mended on the wire | Not inside base64, which the library picks for a body in Russian. | Mended first. |
 | STARTTLS suits any remote port | On 465 each side would wait for the other. Found by reading. | TLS there. |
+| A login that is set is used | If the server offers no `AUTH`, the library skips it silently. A refusal to relay then refused each mail for good. | Not sent, and tried again. |
 | The library's message names the cause | A timeout was "Could not connect". | The cause is added. |
 
 `java.net.IDN` was the other way to send to `faß.example`. It maps ß to ss, which is somebody else's domain. The library
@@ -46,6 +47,5 @@ hide the code (`smtp-sink -Q .` did not; it takes a reset or silence).
 ## What stays
 
 - `EHLO` names the domain of `from`, where the RFC wants the machine's name or address.
-- If the server offers no `AUTH`, the library skips the login silently. A refusal to relay then becomes a decision.
 - The library reads a reply of any length, so a mail server could exhaust a node's memory.
 - `References` of a correction for 1,000 mails is about 50 KB by estimate. A server that refuses it makes a decision.

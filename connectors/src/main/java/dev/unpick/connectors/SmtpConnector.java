@@ -157,6 +157,11 @@ class SmtpConnector implements Connector {
         if (!open) {
           connect(config.host(), config.port(), config.username(), password);
           open = true;
+          // The library would go on without the login, and a refusal to relay is for good.
+          if (password != null && !supportsExtension("AUTH") && !supportsExtension("AUTH=LOGIN")) {
+            hangUp();
+            return Outcome.notSent("A username is set, but the server offers no login", 0);
+          }
         }
         if (microsLeft.applyAsLong(attempt) < 0) {
           // The connection stays, or a server that greets slowly would never get a mail.

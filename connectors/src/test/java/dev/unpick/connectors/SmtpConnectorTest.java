@@ -234,6 +234,24 @@ class SmtpConnectorTest {
   }
 
   @Test
+  void aLoginIsUsedOrNothingIsSent() throws IOException {
+    SERVER.setUser("shop@example.com", "shop", "s3");
+    try (var server = new Scripted("none", "", Integer.MAX_VALUE);
+        Sender offered = loggingIn(SERVER.getSmtp().getPort());
+        Sender notOffered = loggingIn(server.listener.getLocalPort())) {
+      assertThat(send(offered)).isEqualTo(Outcome.Kind.DONE);
+      assertThat(List.of(send(notOffered), send(notOffered))).containsOnly(Outcome.Kind.NOT_SENT);
+      assertThat(server.heard).noneMatch(line -> line.startsWith("MAIL"));
+    }
+  }
+
+  private static Sender loggingIn(int port) {
+    return new Sender(
+        new ConnectorConfig.Smtp(
+            "127.0.0.1", port, "shop@example.com", null, "shop", "SECRET", null));
+  }
+
+  @Test
   void aFailureNamesItsCause() throws IOException {
     try (Sender sender = to(Sender.closedPort())) {
       assertThat(sender.attempt(Attempt.Verb.SEND, "ann@example.com", MAIL).text())
