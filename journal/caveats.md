@@ -12,6 +12,7 @@ that change something was read, with one question: what happens to somebody who 
 | Marks are in `/dev/shm` | Anybody can make that folder first, and a forged mark would vouch for a rolled-back disk. Found by reading. | It must be ours alone. |
 | `secrets` lies beside the cluster file | Nothing kept it out of `git add`. | A new folder ignores itself. |
 | `retentionDays` has no top | 999,999 overflowed in the coordinator. | At most 100,000. |
+| A decimal has 100 digits | An edit with `1e101` was recorded as `handler-failed`, a 500. | `too-large`, before it runs. Oversized counters already got a 4xx. |
 
 **The clock.** The coordinator takes the lesser of its own time and the furthest partition's, which is no second opinion
 when one node leads both. Limiting how fast the horizon moves would still lose some history, and would not save idempotency
@@ -34,5 +35,4 @@ widen either. By reading: TLS turns on for `listen: 0.0.0.0`, and an operator's 
   still judges tokens by it, so a client that asks that node is told that its token has expired.
 - `apply` through the API sets no limit on outside effects unless it is given one. The command line and the console do.
 - Unknown query parameters are ignored, so `since` for `sinceMicros` lists everything.
-- An edit with a decimal of over 100 digits is refused as `handler-failed`, not as `too-large`.
 - Editing a handler version that has history, and restarting a node that was declared gone, are only warned of.

@@ -117,6 +117,23 @@ class ApiTest {
     assertThat(item("rotated").at("/fields/sold").asInt()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "price, 1e101, too-large",
+    "price, -1e-101, too-large",
+    "price, 1e2147483647, too-large",
+    "price, 1e-2147483647, too-large",
+    "price, 1e99999999999, bad-request",
+    "sold, 1000000000000000001, rejected",
+    "sold, 9223372036854775808, bad-request",
+    "sold, 1e999999999, bad-request",
+  })
+  void anOversizedNumberIsTheSendersFault(String field, String number, String problem)
+      throws Exception {
+    String edit = "{'service':'shop','table':'items','key':'huge','fields':{'%s':%s}}";
+    assertProblem(post(agent, "insert", edit.formatted(field, number)), problem, "");
+  }
+
   @Test
   void aRepeatedKeyGetsTheFirstAnswer() throws Exception {
     String sell = "{'input':{'count':2,'item':'once'},'service':'shop','handler':'sell'}";

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.JsonValues;
+import dev.unpick.model.Limits;
 import dev.unpick.model.Value;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Rejection;
@@ -44,6 +47,18 @@ public final class Edits {
       throw new IllegalArgumentException("A delete takes no fields");
     }
     return new Program.Edit(edit.kind(), table, KeyReader.checkRowKey(edit.key()), mask, values);
+  }
+
+  /** For a new edit, which would otherwise be recorded as a failure of this handler. */
+  public static void checkDecimals(Program.Edit edit) {
+    for (Field<?> field : edit.table().fields()) {
+      if (edit.values().get(field.number()) instanceof Value.Decimal(BigDecimal number)
+          && OwnRow.isTooLong(number)) {
+        throw new Refusal(
+            Problem.TOO_LARGE,
+            "%s may have at most %d digits".formatted(field, Limits.DECIMAL_DIGITS));
+      }
+    }
   }
 
   /** A whole-row save, as a set of only the fields that differ from what its author read. */

@@ -106,6 +106,7 @@ final class Intake {
 
   private Runner.Task prepare(Origin origin, Command.Edit command, String input) {
     Program.Edit edit = Edits.compile(parts.service(), command.edit());
+    Edits.checkDecimals(edit);
     String key = RowRef.partitionKey(parts.requireOwn(edit.key()));
     if (edit.kind() != EditInput.Kind.SAVE) {
       return new Runner.Task(origin, key, Action.EDIT, 1, input, edit, command.receipts(), false);

@@ -1,11 +1,13 @@
 package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.exec.Edits;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import java.util.Set;
@@ -40,7 +42,12 @@ final class Replacements {
     switch (parts.executor().load(action.handler(), action.version(), patched)) {
       case null -> throw refusal(action, "Its handler's version is not loaded. Keep it or undo it");
       case Program.Broken broken -> throw refusal(action, broken.reason());
-      case Program.Edit _ -> {
+      case Program.Edit edit -> {
+        try {
+          Edits.checkDecimals(edit);
+        } catch (Refusal e) {
+          throw refusal(action, e.refusal().detail());
+        }
         if (!patch
             .propertyStream()
             .allMatch(member -> Set.of("fields", "clear").contains(member.getKey()))) {
