@@ -39,7 +39,10 @@ export function rowLink(qualifiedTable, key, field) {
   );
 }
 
+const isAnswer = (change) => change.table.endsWith(".$answer");
+
 function cellValue(change, json, tag) {
+  if (json?.unknown && isAnswer(change)) return h(`${tag}.value.word`, {}, "not shown");
   if (json?.unknown) return h(`${tag}.value.word`, {}, "its earlier value");
   if (change.field === "$exists") return h(`${tag}.value.word`, {}, json ? "exists" : "no row");
   if (change.delta && json === 0) return h(`${tag}.value.word`, {}, "no change");
@@ -48,7 +51,9 @@ function cellValue(change, json, tag) {
 }
 
 const cellName = (change) =>
-  rowLink(change.table, change.key, change.field === "$exists" ? null : change.field);
+  isAnswer(change)
+    ? `the answer of action ${change.key}`
+    : rowLink(change.table, change.key, change.field === "$exists" ? null : change.field);
 
 /** A wrong value and the right one. */
 export function correction(change) {

@@ -52,7 +52,8 @@ final class DecisionInbox {
     Iterator<Query.Decisions> examples = partitions.askAll(asks, Query.Decisions.class).iterator();
     var groups = new ArrayList<DecisionGroup>();
     counts.forEach(
-        (id, parts) -> groups.add(group(GroupKey.parse(id), parts, examples.next().items())));
+        (id, parts) ->
+            groups.add(group(GroupKey.parse(id), parts, withAnswers(selection, examples.next()))));
     groups.sort(Comparator.comparingLong(group -> -group.count()));
     return groups;
   }
@@ -88,9 +89,14 @@ final class DecisionInbox {
           return new Partitions.Part<>(
               open.items().isEmpty()
                   ? List.of()
-                  : partitions.ask(partition, query, Query.Decisions.class).items(),
+                  : withAnswers(selection, partitions.ask(partition, query, Query.Decisions.class)),
               open.next());
         });
+  }
+
+  private List<Decision> withAnswers(Query.Selection selection, Query.Decisions shown) {
+    var finder = new AnswerFinder(partitions, selection.plan(), shown.items());
+    return shown.items().stream().map(finder::fill).toList();
   }
 
   /** The partitions that can hold a group's members, or anything that the viewer may see. */

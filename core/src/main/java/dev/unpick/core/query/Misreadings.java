@@ -36,17 +36,9 @@ final class Misreadings {
     for (Reads.Remote one : saw.remotes()) {
       right.remotes().stream()
           .filter(other -> other.partition() == one.partition() && other.row().equals(one.row()))
-          .filter(other -> other.point().equals(one.point()) && one.row().table() != RowRef.ANSWERS)
+          .filter(other -> other.point().equals(one.point()))
           .findFirst()
-          .ifPresent(
-              other ->
-                  differing(
-                      one.partition(),
-                      one.row(),
-                      one.mask() & other.mask(),
-                      one.values(),
-                      other.values(),
-                      changes));
+          .ifPresent(other -> differing(one, other, changes));
     }
     flippedGuards(saw, right, changes);
     phantoms(saw, right, changes);
@@ -92,6 +84,20 @@ final class Misreadings {
     return finder.keys().stream()
         .filter(key -> key.compareTo(scan.to()) < 0 && !found.contains(key))
         .toList();
+  }
+
+  private void differing(Reads.Remote saw, Reads.Remote right, Set<Change> changes) {
+    if (saw.row().table() != RowRef.ANSWERS) {
+      differing(
+          saw.partition(),
+          saw.row(),
+          saw.mask() & right.mask(),
+          saw.values(),
+          right.values(),
+          changes);
+    } else if (!saw.values().equals(right.values())) {
+      changes.add(CitedAnswers.change(words, saw, right));
+    }
   }
 
   private void differing(

@@ -242,7 +242,7 @@ final class Provenance {
       String service = words.service(owner);
       String action = new ActionId(owner, Position.parse(row.key())).toString();
       return new ActionRecord.Read(
-          service + ".$answer", action, Json.MAPPER.createObjectNode(), cited);
+          service + CitedAnswers.TABLE, action, Json.MAPPER.createObjectNode(), cited);
     }
     Table table = words.table(owner, row);
     boolean absent = Cells.has(mask, 0) && !values.exists();

@@ -44,6 +44,7 @@ public final class Queries {
       case Query.ListRows list -> new Provenance(evidence).rows(list);
       case Query.ListVersions list -> new Provenance(evidence).versions(list);
       case Query.ShowAction show -> new Provenance(evidence).action(show.position());
+      case Query.ListAnswers list -> CitedAnswers.list(evidence, list);
       case Query.ListActions list -> new Provenance(evidence).actions(list);
       case Query.FindSpan find -> new Senders(parts).span(find.principal(), find.range());
       case Query.CountRequests count -> new Senders(parts).histogram(count);

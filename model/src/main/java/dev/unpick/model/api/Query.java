@@ -91,6 +91,9 @@ public sealed interface Query extends Command {
   /** Answered with {@link Records} of one action. */
   record ShowAction(Position position) implements Query {}
 
+  /** The short answers that an action has given, or gives in a plan. Answered with {@link Said}. */
+  record ListAnswers(Repair plan, Position position) implements Query {}
+
   /** Answered with {@link Records}. A cursor is a position, so that partitions can share one. */
   record ListActions(@Nullable String principal, TimeRange range, Paging paging) implements Query {}
 
@@ -116,6 +119,8 @@ public sealed interface Query extends Command {
   }
 
   record Rows(List<KeyedRow> items, @Nullable String next) implements Answer, Listing<KeyedRow> {}
+
+  record Said(List<String> answers) implements Answer {}
 
   record KeyedRow(String key, ObjectNode fields) {}
 

@@ -63,9 +63,28 @@ public record Run(
     return null;
   }
 
+  /** The length of the texts and bytes that it wrote, sent and answered. */
+  public long outputChars() {
+    long chars = answer.length();
+    for (Write write : writes) {
+      chars += write.values().chars();
+    }
+    for (Call call : calls) {
+      chars += call.input().length();
+    }
+    for (Effect effect : effects) {
+      chars += effect.payload().length();
+    }
+    return chars;
+  }
+
   /** The row that a receipt for the answer covers. */
   public Cells answerCells() {
-    return isDone() ? Cells.of(ABSENT, new Value.Whole(Hashes.of(0, answer))) : Cells.EMPTY;
+    return isDone() ? answerCells(answer) : Cells.EMPTY;
+  }
+
+  public static Cells answerCells(String answer) {
+    return Cells.of(ABSENT, new Value.Whole(Hashes.of(0, answer)));
   }
 
   public Run withReads(String otherInput, Reads other) {

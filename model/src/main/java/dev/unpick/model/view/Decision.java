@@ -29,4 +29,20 @@ public record Decision(
     @Nullable Diff undoing,
     @Nullable OutsideEffect effect,
     List<DecisionGroup.Option> options,
-    String seen) {}
+    String seen) {
+  public Decision withReads(List<Change> other) {
+    return new Decision(
+        id,
+        group,
+        repair,
+        action,
+        detail,
+        other,
+        inputChanges,
+        input,
+        undoing,
+        effect,
+        options,
+        seen);
+  }
+}
