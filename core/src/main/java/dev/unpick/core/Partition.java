@@ -179,6 +179,7 @@ final class Partition implements Machine, Outbox.Host {
   @Override
   public Ready drain(long now) {
     readChars = 0;
+    requests.drained();
     outbox.pump(now);
     lookups.flush(now);
     parts.calls().flush(now);

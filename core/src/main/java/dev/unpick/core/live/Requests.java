@@ -25,8 +25,18 @@ import org.jspecify.annotations.Nullable;
 /** Clients' writes: checks each, answers a repeated one from history, and runs the rest. */
 public final class Requests {
   private static final int MAX_WAITING = 50_000;
+
+  /** A short request can write or answer megabytes, which stay in memory until they commit. */
+  private static final long MAX_GROWTH_CHARS_PER_DRAIN = 4 << 20;
+
+  /** This much of each is not counted, since the number of requests bounds it. */
+  private static final int ORDINARY_GROWTH_CHARS = 1024;
+
   private static final long PATIENCE_MICROS = 2_000_000;
   private static final long KEY_LIFETIME_MICROS = Limits.IDEMPOTENCY_LIFETIME.toNanos() / 1000;
+
+  private static final Reply NO_ROOM =
+      Reply.refuse(Problem.OVERLOADED, "Too much is being written and answered here at once");
 
   private final Parts parts;
   private final Intake intake;
@@ -37,6 +47,9 @@ public final class Requests {
 
   /** Those that wait for a look-up, oldest first. */
   private final Set<Pending> waiting = new LinkedHashSet<>();
+
+  /** By how much what was written and answered since the last drain exceeds what was sent in. */
+  private long growthChars;
 
   private final class Pending {
     final long ticket;
@@ -72,7 +85,8 @@ public final class Requests {
       requireRoom();
     } catch (Refusal e) {
       // What was once accepted keeps its answer, even if a deployment has since changed the rules.
-      Reply first = firstAnswer(origin, null, now);
+      Reply first =
+          growthChars >= MAX_GROWTH_CHARS_PER_DRAIN ? NO_ROOM : firstAnswer(origin, null, now);
       parts.post().respond(ticket, Objects.requireNonNullElse(first, e.refusal()));
       return;
     }
@@ -90,7 +104,10 @@ public final class Requests {
    * Everything is checked again after each wait, when a twin may have run or a revocation arrived.
    */
   private void attempt(Pending request, long now) {
-    Reply reply = firstAnswer(request.origin, request.task, now);
+    Reply reply =
+        growthChars >= MAX_GROWTH_CHARS_PER_DRAIN
+            ? NO_ROOM
+            : firstAnswer(request.origin, request.task, now);
     if (reply == null
         && (isBlocked.test(request.origin.principal())
             || request.origin.via().stream().anyMatch(isBlocked))) {
@@ -150,6 +167,8 @@ public final class Requests {
   /** A repeated answer may have been overtaken by a repair, so its receipt is always checked. */
   private Reply answer(Action action, boolean repeated) {
     Run run = action.run();
+    long grown = repeated ? run.answer().length() : run.outputChars() - run.input().length();
+    growthChars += Math.max(0, grown - ORDINARY_GROWTH_CHARS);
     var id = new ActionId(parts.id(), action.position());
     if (!run.isDone()) {
       return new Reply.Refused(
@@ -169,6 +188,10 @@ public final class Requests {
                 repairs.standing().lastDone(),
                 repeated);
     return new Reply.Done(id, run.answer(), receipt);
+  }
+
+  public void drained() {
+    growthChars = 0;
   }
 
   /** Gives up on requests whose look-ups have had no answer. */

@@ -17,14 +17,24 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The results of one batch. Usually they go in one write, when the last is there. While some are
- * slow, those that are ready go ahead. Rows wait here for as long as their client does not read, so
- * past the first chunk they count against an allowance.
+ * slow, those that are ready go ahead. Rows and answers wait here for as long as their client does
+ * not read, so past the first chunk they count against an allowance.
  */
 final class BatchResponse {
   private static final int CHUNK_BYTES = 256 * 1024;
 
+  /** Up to here an answer takes no more room than a refusal would, so it is always kept. */
+  private static final int SMALL_ANSWER_CHARS = 256;
+
   private static final Reply NO_ROOM =
       Reply.refuse(Problem.OVERLOADED, "This node holds too many rows that are not yet sent");
+
+  /** Not {@code overloaded}, which would say that nothing was done. */
+  private static final Reply NO_ROOM_FOR_ANSWER =
+      Reply.refuse(
+          Problem.UNAVAILABLE,
+          "The write was saved, but this node holds too many answers that are not yet sent. Repeat"
+              + " it under its idempotency key for the answer");
 
   private record Result(int index, Reply reply, long taken) {}
 
@@ -60,13 +70,19 @@ final class BatchResponse {
 
   /** Any thread may call it, once for each request. */
   void accept(int index, Reply reply) {
-    long chars = reply instanceof Reply.Read read ? read.chars() : 0;
+    long chars =
+        switch (reply) {
+          case Reply.Read read -> read.chars();
+          case Reply.Done done when done.answer().length() > SMALL_ANSWER_CHARS ->
+              done.answer().length();
+          default -> 0;
+        };
     if (chars == 0 || rowChars.getAndAdd(chars) < CHUNK_BYTES) {
       ready.add(new Result(index, reply, 0));
     } else if (unsentRows.take(chars)) {
       ready.add(new Result(index, reply, chars));
     } else {
-      ready.add(new Result(index, NO_ROOM, 0));
+      ready.add(new Result(index, reply instanceof Reply.Done ? NO_ROOM_FOR_ANSWER : NO_ROOM, 0));
     }
     if (awaited.decrementAndGet() == 0) {
       flush();

@@ -2,7 +2,9 @@ package dev.unpick.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.Receipt;
@@ -53,6 +55,9 @@ class BatchResponseTest {
                 });
     var receipts = new Receipts("test", KeyRing.createIfMissing(secrets));
     results = new BatchResponse(context, response, ROWS, receipts, new Metrics(), allowance);
+  }
+
+  private void readRows() {
     Cells row = Cells.of(Value.Flag.TRUE, new Value.Text("x".repeat(ROW_CHARS)));
     var read = new Reply.Read(null, new Receipt(1, new RowRef(1, "k"), 1, 3, row, 0, false));
     for (int index = 0; index < ROWS; index++) {
@@ -71,6 +76,7 @@ class BatchResponseTest {
 
   @Test
   void rowsPastTheAllowanceAreRefusedAndTheRestGoOneChunkATurn() {
+    readRows();
     turn();
     assertThat(written).hasSize(1);
     while (!turns.isEmpty()) {
@@ -86,6 +92,7 @@ class BatchResponseTest {
 
   @Test
   void aClientThatLeavesGivesItsRoomBack() {
+    readRows();
     full = true;
     turn();
     assertThat(allowance.take(1)).isFalse();
@@ -95,6 +102,23 @@ class BatchResponseTest {
     turn();
 
     assertThat(written).isEmpty();
+    assertThat(allowance.take(ROOM)).isTrue();
+  }
+
+  @Test
+  void answersPastTheAllowanceAreDroppedWithoutDenyingTheirWrites() {
+    var done = new Reply.Done(new ActionId(1, Position.START), "1".repeat(ROW_CHARS), null);
+    for (int index = 0; index < ROWS; index++) {
+      results.accept(index, done);
+    }
+    while (!turns.isEmpty()) {
+      turn();
+    }
+
+    assertThat(String.join("", written).lines().map(line -> line.contains("problem:unavailable")))
+        .hasSize(ROWS)
+        .filteredOn(dropped -> dropped)
+        .hasSize(ROWS - 4);
     assertThat(allowance.take(ROOM)).isTrue();
   }
 }

@@ -1,0 +1,67 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Short requests with large results must not all be in memory at once. */
+final class LargeOutputTest {
+  private static final int REQUESTS = 30;
+  private static final String LARGE = "x".repeat(250_000);
+
+  record Ask(String id) {}
+
+  private final Table page = Table.of("press", "page");
+  private final Field<String> text = page.text("text");
+  private final TestCluster unpick =
+      TestCluster.of(
+          Service.named("press")
+              .tables(page)
+              .handler(Handler.answering(endpoint("answer"), 1, (_, _) -> LARGE))
+              .handler(
+                  Handler.of(
+                      endpoint("write"),
+                      1,
+                      (context, in) -> context.row(page, in.id()).insert().set(text, LARGE)))
+              .build());
+
+  private static Endpoint<Ask> endpoint(String name) {
+    return new Endpoint<>("press", name, Ask.class, "id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"answer", "write"})
+  void theRestOfABurstIsOverloadedAndRunsWhenRepeated(String handler) {
+    unpick.settle();
+    Group press = unpick.cluster().partitionOf("press", "a");
+    var replies = new ArrayList<Reply>();
+    for (int index = 0; index < REQUESTS; index++) {
+      press.submit(request(handler, index), replies::add);
+    }
+    unpick.settle();
+
+    assertThat(replies)
+        .hasSize(REQUESTS)
+        .filteredOn(
+            reply -> reply instanceof Reply.Refused it && it.problem() == Problem.OVERLOADED)
+        .hasSize(REQUESTS - 17);
+    assertThat(unpick.cluster().call(press, request(handler, REQUESTS - 1)))
+        .isInstanceOf(Reply.Done.class);
+  }
+
+  private static Command request(String handler, int index) {
+    return new Command.Invoke(Caller.of("ann"), "k" + index, handler, "{\"id\":\"a\"}", List.of());
+  }
+}
