@@ -130,8 +130,10 @@ class ApiTest {
   })
   void anOversizedNumberIsTheSendersFault(String field, String number, String problem)
       throws Exception {
-    String edit = "{'service':'shop','table':'items','key':'huge','fields':{'%s':%s}}";
-    assertProblem(post(agent, "insert", edit.formatted(field, number)), problem, "");
+    String edit =
+        "{'service':'shop','table':'items','key':'huge','fields':{'%s':%s}}"
+            .formatted(field, number);
+    assertProblem(post(agent, "insert", edit), problem, "");
   }
 
   @Test
