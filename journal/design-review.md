@@ -10,6 +10,7 @@ It found no wrong answer or lost write.
 |---|---|
 | A leader never forgot which snapshot a follower had accepted. A second refill from the same one looked like a [stuck follower](catching-up.md), and cost a needless snapshot. | `Refills` forgets it once the follower matches an entry from there on. Any successful append would not do: a heartbeat can name the start of the log. |
 | About sixty one-letter tags, chosen class by class, keep stored tables apart. None clashed, but nothing would have noticed one that did. | `Staging` refuses a tag that is taken, so a clash fails any test that opens the machine. |
+| A decision about a write that cited a handler's answer showed no values, since a citation holds only a hash. | The answering partition lists what the action has said, and the hashes pick the two. Storing the text would have changed a format. |
 | The map said that followers never run handlers. The understudy does. | Corrected, and the map now covers a replica's classes. |
 
 ## Split and merged
@@ -28,5 +29,6 @@ A search for methods, constants and types that nothing names found only override
 
 - `Replica` both restarts a replica and does its upkeep. The two share most of its state.
 - Two unrelated classes are called `SteadyClock`, two `Inbox`, two `Shelf` and two `Dispatcher`.
-- Expiry does not reach a repair's list of actions, the marks on counters, or the serials that replays took. They grow with what has been
-  repaired, not with traffic. The filter of replayed terms is never emptied either, and only rules less out as it fills.
+- Expiry does not reach a repair's list of actions, or the marks on counters. A listing skips the actions that have expired, so
+  nobody sees their entries, but the bytes stay. Both grow with what has been repaired, not with traffic. A mark says which of a counter's
+  notes can be trusted, so dropping one early would make a repair wrong, and they were left. The filter of replayed terms is never emptied either, and only rules less out as it fills.

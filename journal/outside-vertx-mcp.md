@@ -46,6 +46,22 @@ partitions in slices would refuse nothing, but costs every large batch more roun
 no sum over batches. So a partition stops reading at 4 Mi characters a drain, and the node counts rows that wait for a
 socket. A batch's first chunk is free, so that a stalled client cannot starve the others.
 
+**Large results.** One batch of 4,096 short requests, whose handler answers or writes 200,000 characters, ended a default
+node in both cases. The first logged an `OutOfMemoryError`. A write cannot be refused once it is saved, so a partition
+counts what the drain's writes have already produced beyond their input, and runs no more past 4 Mi characters. Now 22 are
+saved and the rest are `overloaded`. Repeating those finished in 16 s for answers and 12 s for writes, one run each. The
+first 1,024 characters of each write are free, so ordinary traffic does not count. An answer that finds no room to wait for its
+socket becomes `unavailable`, since `overloaded` would deny the write.
+
+**Refused retries.** The proxy was one of a kind. A node checks the token, the service, the handler, the table, the limits and
+the receipts before any partition sees the key, and in a rotation or a deployment nodes differ. So a saved write's retry could
+get `stale-receipt`, and an agent would read again and write twice. Such a receipt now travels as one that has expired, and
+the partition looks for the key first, as 0.2.0's do too. That also serves MCP and `curl`. It is not enough: a node cannot route
+to a handler that it lacks, and the first attempt may still be on its way. So after a lost answer both clients report all six
+early refusals as `unavailable`, and MCP's instructions say to read before using a new key. The price is that a truly stale
+receipt, just after a failover, takes one more attempt to be told so. `revoked` stays final: a partition gives it only after
+the look-up. That was not checked for operators' orders and decisions.
+
 **Names.** A short life for the pinned address would also work, but then an outage of DNS would stop requests on
 healthy connections. The price of keying by name is that idle connections to an address that has gone dark must each
 time out, or expire after a minute.
@@ -91,7 +107,7 @@ and the older negotiation. The official TypeScript client passes in both revisio
 - 2025-03-26 demands that batches be accepted, and we refuse them. Withdrawing that version would shut out its clients.
 - `subscriptions/listen` gets 404, since the tools never change while a node runs.
 - A tool's name can reach 132 characters, where 128 are advised.
-- Handlers' answers are not counted as rows are, since a write cannot be refused once it is saved. A batch of very large
-  answers can still fill the heap, or pass a link's limit on frames. This was read, not tried.
+- The bound on large results covers clients' writes, not calls between services. Answers to single requests are not
+  counted while they wait for their sockets. Neither was tried.
 - `vertx.close()` does not wait for open requests. A node stops its replicas first, and clients retry under their keys.
 - Connections are still not limited, and a batch's body is read before its tokens are.
