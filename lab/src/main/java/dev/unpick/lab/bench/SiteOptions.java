@@ -1,7 +1,11 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.lab.load.Span;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -60,6 +64,17 @@ public final class SiteOptions {
           "Take the history from the folder of a like run that loaded it and started no node,"
               + " perhaps on an earlier release.")
   @Nullable Path loadedIn;
+
+  /**
+   * When the history ends. For one that another run loaded, this errs early, so that a revocation
+   * from the start of its night covers the night's first action.
+   */
+  public long dawnMicros() throws IOException {
+    return loadedIn == null
+        ? Span.nowMicros()
+        : Files.getLastModifiedTime(loadedIn.resolve("cluster.yaml")).to(TimeUnit.MICROSECONDS)
+            - TimeUnit.MINUTES.toMicros(1);
+  }
 
   public boolean isElsewhere() {
     return !hosts.isEmpty();
