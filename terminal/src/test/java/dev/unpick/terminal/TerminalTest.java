@@ -61,6 +61,6 @@ class TerminalTest {
             false,
             List.of());
     assertThat(RepairText.progress(repair))
-        .isEqualTo("applying: 0 of 0 actions; waits for billing/0, billing/1: no report");
+        .isEqualTo("applying; waits for billing/0, billing/1: no report");
   }
 }
