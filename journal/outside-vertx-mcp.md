@@ -59,8 +59,8 @@ get `stale-receipt`, and an agent would read again and write twice. Such a recei
 the partition looks for the key first, as 0.2.0's do too. That also serves MCP and `curl`. It is not enough: a node cannot route
 to a handler that it lacks, and the first attempt may still be on its way. So after a lost answer both clients report all six
 early refusals as `unavailable`, and MCP's instructions say to read before using a new key. The price is that a truly stale
-receipt, just after a failover, takes one more attempt to be told so. `revoked` stays final: a partition gives it only after
-the look-up. That was not checked for operators' orders and decisions.
+receipt, just after a failover, takes one more attempt to be told so. For a write `revoked` stays final, since a partition gives it only after
+the look-up. A decision reads first, so there it is in doubt too.
 
 **Names.** A short life for the pinned address would also work, but then an outage of DNS would stop requests on
 healthy connections. The price of keying by name is that idle connections to an address that has gone dark must each

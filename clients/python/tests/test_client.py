@@ -51,7 +51,8 @@ def refusing(name):
             self.send_response(400)
             self.send_header("Content-Type", "application/problem+json")
             self.end_headers()
-            problem = {"type": "urn:unpick:problem:" + name, "detail": "As told", "retryable": False}
+            retryable = name == "unavailable"
+            problem = {"type": "urn:unpick:problem:" + name, "detail": "As told", "retryable": retryable}
             self.wfile.write(json.dumps(problem).encode())
 
     return Refuses
@@ -113,6 +114,12 @@ class ClientTest(unittest.TestCase):
                 with self.assertRaises(Refused) as caught:
                     self.connect([first, other]).session().invoke("shop", "sell", {"item": "py-keys", "count": 1})
                 self.assertEqual(caught.exception.problem, problem)
+
+    def test_a_revocation_says_nothing_of_an_earlier_decision(self):
+        client = self.connect([self.proxy(refusing("unavailable")), self.proxy(refusing("revoked"))])
+        with self.assertRaises(Refused) as caught:
+            client.decide({"id": "1-1", "seen": "0"}, "keep", "a test")
+        self.assertEqual(caught.exception.problem, "unavailable")
 
     def test_a_rejection_says_why(self):
         with self.assertRaises(Refused) as caught:

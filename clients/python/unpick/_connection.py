@@ -63,7 +63,12 @@ class Connection:
                     self.close()
                     self._turn += 1
                 if not refusal.retryable or time.monotonic() + pause > give_up:
-                    inconclusive = refusal.retryable or refusal.problem in _MAY_PRECEDE_KEY
+                    inconclusive = (
+                        refusal.retryable
+                        or refusal.problem in _MAY_PRECEDE_KEY
+                        # A decision reads first, and a revoked principal may not read.
+                        or (refusal.problem == "revoked" and path == "/v1/decisions")
+                    )
                     unknown = key is not None and may_have_run and inconclusive
                     final = Refused("unavailable", refusal.detail, True) if unknown else refusal
                     final.idempotency_key = key

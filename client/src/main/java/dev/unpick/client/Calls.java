@@ -89,7 +89,8 @@ final class Calls {
   }
 
   private static RefusedException failure(Reply.Refused refusal, boolean mayHaveRun) {
-    return mayHaveRun && refusal.problem().mayPrecedeKey()
+    // Unlike a write, a decision reads first, and a revoked principal may not read.
+    return mayHaveRun && (refusal.problem().mayPrecedeKey() || refusal.problem() == Problem.REVOKED)
         ? new RefusedException(
             Problem.UNAVAILABLE,
             refusal.detail() + ". An earlier attempt may have been carried out")

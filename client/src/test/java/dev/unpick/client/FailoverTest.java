@@ -180,14 +180,25 @@ class FailoverTest {
   void anOrderIsInDoubtOnlyIfAnAttemptReachedANode(boolean reached, Problem expected) {
     first.answer = _ -> FakeNode.HANG_UP;
     second.notFound = true;
+    if (!reached) {
+      first.close();
+    }
 
-    try (var fresh = UnpickClient.connect(List.of(first.url(), second.url()), "token")) {
-      if (!reached) {
-        first.close();
-      }
+    // It learns of the first node from the second, so it has no connection there that could break.
+    try (var fresh = UnpickClient.connect(List.of(second.url()), "token")) {
       assertThatThrownBy(() -> await(fresh.operator("token").discard(1, "a test")))
           .isInstanceOfSatisfying(
               RefusedException.class, e -> assertThat(e.problem()).isEqualTo(expected));
     }
+  }
+
+  @Test
+  void aRevocationSaysNothingOfAnEarlierDecision() {
+    first.answer = _ -> FakeNode.HANG_UP;
+    second.revoked = true;
+
+    assertThatThrownBy(
+            () -> await(client.call("token", "POST", "/v1/decisions", Map.of(), Map.class)))
+        .hasMessageContaining("may have been carried out");
   }
 }

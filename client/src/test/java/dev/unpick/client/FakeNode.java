@@ -37,6 +37,9 @@ final class FakeNode implements AutoCloseable {
   /** As a proxy does that has lost its route to the node. */
   volatile boolean notFound;
 
+  /** Refuses what is posted as a whole, as for an order. */
+  volatile boolean revoked;
+
   private final HttpServer server;
 
   FakeNode() throws IOException {
@@ -66,6 +69,12 @@ final class FakeNode implements AutoCloseable {
     }
     if (notFound && exchange.getRequestMethod().equals("POST")) {
       exchange.sendResponseHeaders(404, -1);
+      return;
+    }
+    if (revoked && exchange.getRequestMethod().equals("POST")) {
+      exchange.sendResponseHeaders(403, 0);
+      send(exchange, Json.write(ProblemDetails.of(Reply.refuse(Problem.REVOKED, "As told"))));
+      exchange.close();
       return;
     }
     exchange.sendResponseHeaders(200, 0);
