@@ -3,8 +3,10 @@ package dev.unpick.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.node.replica.ReplicaStatus.State;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +18,13 @@ class StatusRoutesTest {
     return new ReplicaStatus(0, node, state, leader, 2, 9, 9, List.of("a", "b", "c"), 0, null);
   }
 
+  private static NodeSpec node(String name) {
+    return new NodeSpec(name, name, name, 7100, 7101, Path.of(name), 512);
+  }
+
   @Test
   void aFollowerThatIsCutOffIsATrouble_butNotOneThatHasYetToLearnWhoWon() {
-    var group = new GroupSpec(0, "coordinator", List.of(), true);
+    var group = new GroupSpec(0, "coordinator", List.of(node("a"), node("b"), node("c")), true);
     var reports =
         List.of(
             replica("a", State.LEADER, "a"),
