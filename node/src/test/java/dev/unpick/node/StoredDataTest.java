@@ -23,7 +23,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -39,6 +41,7 @@ class StoredDataTest {
 
   private static final long FINISHED_REPAIR = 1;
   private static final long OPEN_PLAN = 3;
+  private static final List<String> AUDIT = List.of("token by admin: A new till");
 
   @TempDir Path folder;
   private String release;
@@ -46,15 +49,30 @@ class StoredDataTest {
 
   @Test
   void theFirstReleasesDataIsReadAndRepaired() throws IOException {
-    readAndRepair("0.1.0", 1_712_764_055_733_172L, List.of());
+    readAndRepair("0.1.0", 1_712_764_055_733_172L, List.of(), List.of(), _ -> {});
   }
 
   @Test
   void theSecondReleasesDataIsReadAndRepaired() throws IOException {
-    readAndRepair("0.2.0", 1_712_774_900_000_000L, List.of("token by admin: A new till"));
+    readAndRepair("0.2.0", 1_712_774_900_000_000L, AUDIT, List.of(), _ -> {});
   }
 
-  private void readAndRepair(String name, long writtenUntil, List<String> audit)
+  @Test
+  void theThirdReleasesDataIsReadAndRepaired() throws IOException {
+    readAndRepair(
+        "0.3.0",
+        1_712_800_000_000_000L,
+        AUDIT,
+        List.of("5 done It ends", "4 done A wrong price"),
+        StoredDataTest::keepsTheRafflesNumbersAndItsDecisionToRun);
+  }
+
+  private void readAndRepair(
+      String name,
+      long writtenUntil,
+      List<String> audit,
+      List<String> laterRepairs,
+      Consumer<StoredCluster> more)
       throws IOException {
     release = name;
     written = new TimeRange(0, writtenUntil);
@@ -62,11 +80,12 @@ class StoredDataTest {
     try (var cluster = new StoredCluster(folder, false)) {
       sendsWhatWasPending(cluster);
       readsRowsAndHistory(cluster);
-      readsRepairsAndDecisions(cluster);
+      readsRepairsAndDecisions(cluster, laterRepairs);
       assertThat(cluster.operator.audit(Long.MAX_VALUE, 10).join())
           .map(entry -> entry.action() + " by " + entry.principal() + ": " + entry.reason())
           .isEqualTo(audit);
       repairsFurther(cluster);
+      more.accept(cluster);
     }
   }
 
@@ -82,15 +101,18 @@ class StoredDataTest {
     assertThat(history(inspector)).isEqualTo(expected("history"));
   }
 
-  private static void readsRepairsAndDecisions(StoredCluster cluster) {
+  private static void readsRepairsAndDecisions(StoredCluster cluster, List<String> laterRepairs) {
     Inspector inspector = cluster.client.inspect();
     cluster.awaitPlanned(OPEN_PLAN);
+    var repairs = new ArrayList<>(laterRepairs);
+    repairs.addAll(
+        List.of(
+            "3 planned A wrong price", "2 done Results of compensations", "1 done A wrong price"));
     assertThat(cluster.operator.list(Long.MAX_VALUE, 10).join())
         .map(
             repair ->
                 repair.id() + " " + repair.state() + " " + repair.orders().getFirst().reason())
-        .containsExactly(
-            "3 planned A wrong price", "2 done Results of compensations", "1 done A wrong price");
+        .isEqualTo(repairs);
     assertThat(affected(inspector, FINISHED_REPAIR))
         .containsExactlyInAnyOrder(
             "$edit tea undone",
@@ -152,6 +174,22 @@ class StoredDataTest {
     assertThat(cluster.read("sales", "orders", "o7", "number").asLong()).isEqualTo(7);
   }
 
+  /** The raffle's partition issues every second number, from 2, so 35 tickets sum to 35 * 36. */
+  private static void keepsTheRafflesNumbersAndItsDecisionToRun(StoredCluster cluster) {
+    assertThat(raffle(cluster)).containsExactly(35L, 1260L);
+
+    cluster.awaitSettled(cluster.operator.reinstate("raffle-bot", "No harm", true).join().id());
+    assertThat(raffle(cluster)).containsExactly(0L, 0L);
+
+    cluster.awaitSettled(cluster.revoke("raffle-bot", true));
+    assertThat(raffle(cluster)).containsExactly(35L, 1260L);
+  }
+
+  private static Stream<Long> raffle(StoredCluster cluster) {
+    return Stream.of("drawn", "ticketSum")
+        .map(field -> cluster.read("shop", "raffles", "may", field).asLong());
+  }
+
   private static List<Decision> decisions(Inspector inspector) {
     return Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging));
   }
@@ -185,7 +223,7 @@ class StoredDataTest {
     return "%s %s %s by %s from %s\n"
             .formatted(
                 action.id(), action.handler(), action.key(), action.principal(), record.parent())
-        + describe("first", requireNonNull(record.first()))
+        + (record.first() == null ? "" : describe("first", record.first()))
         + record.repairs().stream()
             .map(it -> describe("repair " + it.repair() + " " + it.status(), it.run()))
             .collect(joining());

@@ -1,12 +1,14 @@
 package dev.unpick.node;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.Request;
 import dev.unpick.client.Session;
 import dev.unpick.model.Json;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,6 +61,7 @@ final class StoredDataWriter {
   /** Runs in a process of its own, so that it can end in a real crash. */
   static final class Story {
     private final StoredCluster cluster;
+    private long plan;
 
     private Story(StoredCluster cluster) {
       this.cluster = cluster;
@@ -77,6 +80,7 @@ final class StoredDataWriter {
         story.stockTheShop();
         story.damageAndRepair();
         story.leaveWorkOpen();
+        story.runADeepChain();
       }
       new Story(new StoredCluster(folder, true)).workAfterTheCheckpoint();
       Runtime.getRuntime().halt(0);
@@ -125,7 +129,20 @@ final class StoredDataWriter {
       // The plan then holds a changed counter, and watches the guards on it.
       takeTea("cake-bot", 1);
       takeTea("till", 2);
-      cluster.awaitPlanned(cluster.revoke("cake-bot", false));
+      plan = cluster.revoke("cake-bot", false);
+      cluster.awaitPlanned(plan);
+    }
+
+    /** Leaves a decision to run, and serial numbers that only a replay has claimed. */
+    private void runADeepChain() {
+      insert("raffles", "may", "{\"open\": true}");
+      cluster.write(
+          "raffle-bot", Request.set("shop", "raffles", "may", fields("{\"open\": false}")));
+      cluster.write("till", Request.invoke(StoredShop.DRAW, new StoredShop.Draw("may", 35)));
+      cluster.awaitSettled(cluster.revoke("raffle-bot", true));
+      var run = DecisionOrder.ofGroup("run", "It ends", "too-deep:shop:draw");
+      cluster.awaitSettled(requireNonNull(cluster.client.inspect().decide(run).repair()));
+      cluster.awaitPlanned(plan);
     }
 
     private void workAfterTheCheckpoint() {

@@ -37,6 +37,11 @@ final class StoredShop {
   static final Field<String> LABEL = ORDERS.text("label");
   static final Field<String> NOTE = ORDERS.text("note");
 
+  static final Table RAFFLES = Table.of("shop", "raffles");
+  static final Field<Boolean> OPEN = RAFFLES.flag("open");
+  static final Field<Long> DRAWN = RAFFLES.counter("drawn");
+  static final Field<Long> TICKET_SUM = RAFFLES.counter("ticketSum");
+
   record Order(String id, String customer, String item) {}
 
   record Charge(String customer, String order, long cents) {}
@@ -44,6 +49,8 @@ final class StoredShop {
   record Take(String item, long count) {}
 
   record State(String customer) {}
+
+  record Draw(String raffle, int tickets) {}
 
   record Booking(long cents) {}
 
@@ -54,6 +61,7 @@ final class StoredShop {
   static final Endpoint<Charge> CHARGE = new Endpoint<>("shop", "charge", Charge.class, "customer");
   static final Endpoint<Take> TAKE = new Endpoint<>("shop", "take", Take.class, "item");
   static final Endpoint<State> STATE = new Endpoint<>("shop", "state", State.class, "customer");
+  static final Endpoint<Draw> DRAW = new Endpoint<>("shop", "draw", Draw.class, "raffle");
 
   /** Nothing may depend on how long ago a folder was written. */
   static final Duration CENTURY = Duration.ofDays(36_500);
@@ -68,10 +76,11 @@ final class StoredShop {
   static final List<Service> SERVICES =
       List.of(
           Service.named("shop")
-              .tables(ITEMS, ACCOUNTS, LINES)
+              .tables(ITEMS, ACCOUNTS, LINES, RAFFLES)
               .handler(Handler.of(CHARGE, 1, StoredShop::charge).internal())
               .handler(Handler.of(TAKE, 1, StoredShop::take))
               .handler(Handler.of(STATE, 1, StoredShop::state))
+              .handler(Handler.of(DRAW, 1, StoredShop::draw))
               .build(),
           Service.named("sales")
               .tables(ORDERS)
@@ -118,5 +127,15 @@ final class StoredShop {
     context
         .row(ACCOUNTS, state.customer())
         .set(STATED, lines.stream().mapToLong(line -> line.get(CENTS)).sum());
+  }
+
+  private static void draw(Context context, Draw draw) {
+    Row raffle = context.row(RAFFLES, draw.raffle());
+    if (raffle.get(OPEN)) {
+      raffle.add(DRAWN, 1).add(TICKET_SUM, context.serial("tickets", "ticket"));
+      if (draw.tickets() > 1) {
+        context.call("next", DRAW, new Draw(draw.raffle(), draw.tickets() - 1));
+      }
+    }
   }
 }
