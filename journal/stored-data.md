@@ -27,6 +27,32 @@ leader with a fast clock scheduled is late by that clock's error.
 
 **The second folder** is the same story written by 0.2.0, with an audit entry. Its expected values were printed, and equal the first's but for ids.
 
+**The third folder**, by 0.3.0, adds a chain of 35 calls that exists only in a replay, the decision to run it on, and its dated claims of serial numbers. The
+rest of its expected values equal the second's but for ids. The test undoes the chain and brings it back, and the numbers must be the same.
+
 **What the folders missed.** We made timelines' pages smaller, and judged that compatible because the encoding was unchanged. A review showed that an old,
 larger page was then split in memory and never stored, so a later leader followed it to deleted pages. It needs a list of about 2,000 items, and the folders have none.
 `TimelinesTest` now builds such a page. A change of a size limit is a change of format.
+
+## The upgrade check
+
+The folders are small, and no check ran two releases together. `lab/upgrade/run` does both.
+
+**Who judges.** The earlier release's own `lab faults` would have needed no new code, but its oracle could not read a store whose format had rightly changed, and
+0.1.0's loads no long history. So the earlier release only loads the history and runs nodes, and the later one's harness copies that folder (`--loaded-in`).
+
+**Planted changes.** Each changes a writer and its reader together, and was run against 0.2.0.
+
+| Change | Course | Result |
+|---|---|---|
+| Another hash for a row's index term | `at-once` | 1,541 wrong cells |
+| A notice's cell number with its lowest bit flipped | `rolling` | No wrong cell; 15 wrong records, found by replaying earlier repairs |
+| The same | `halfway`, first three tries | Missed |
+| The same | `halfway`, mended | 1,014 wrong cells, 2,387 unlisted effects |
+
+We first blamed the misses on which nodes led, and tried four. Then we blamed later repairs for covering the mistake, and mixed the cluster before the first repair, which it still
+does. The cause was the check's own: the harness counted the night back from its own start, some 20 s after the loader's. The bad tariff is the night's first action, so
+it was never revoked, and no look-up was repaired. The harness now takes the time from the loaded folder. The first two rows are from before that.
+
+**Found.** A node of 0.1.0 cannot read a later leader's list of open decisions, to which 0.2.0 added a member. A decision was retried for a minute and refused as
+`unavailable`. Nothing went wrong, but the operator waits meanwhile, so `halfway` from 0.1.0 makes few repairs. The changelog now says so.
