@@ -27,7 +27,7 @@ public interface Machine {
   static Machine open(
       int group, Catalog catalog, Settings settings, Store store, long term, long now) {
     return group == Catalog.COORDINATOR
-        ? new Coordinator(catalog, settings, store, term)
+        ? new Coordinator(catalog, settings, store, term, now)
         : new Partition(Parts.open(group, term, catalog, settings, store));
   }
 

@@ -52,7 +52,7 @@ public final class Coordinator implements Machine {
   private long steppedAt;
   private boolean news;
 
-  public Coordinator(Catalog catalog, Settings settings, Store store, long term) {
+  public Coordinator(Catalog catalog, Settings settings, Store store, long term, long now) {
     this.catalog = catalog;
     staging = new Staging(store, term, settings.cacheEntries());
     docket = new Docket(staging);
@@ -66,7 +66,7 @@ public final class Coordinator implements Machine {
             catalog,
             repair ->
                 courses.containsKey(repair.epoch) ? courses.get(repair.epoch).outsideCount() : 0);
-    upkeep = new Upkeep(docket, reports, settings.retention());
+    upkeep = new Upkeep(staging, docket, reports, settings.retention(), now);
     director = new Director(post, reports, term);
     schedule();
   }

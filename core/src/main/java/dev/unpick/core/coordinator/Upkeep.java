@@ -1,6 +1,7 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Report;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
 import java.time.Duration;
@@ -21,12 +22,14 @@ final class Upkeep {
   private final Docket docket;
   private final Reports reports;
   private final long retentionMicros;
+  private final Uptime uptime;
   private long lastFollowUp;
 
-  Upkeep(Docket docket, Reports reports, Duration retention) {
+  Upkeep(Staging staging, Docket docket, Reports reports, Duration retention, long now) {
     this.docket = docket;
     this.reports = reports;
     retentionMicros = retention.toNanos() / 1000;
+    uptime = new Uptime(staging, retentionMicros, now);
   }
 
   void run(long now) {
@@ -53,15 +56,17 @@ final class Upkeep {
         && reports.all(report -> report.released() == books.lastDone && report.unanswered() == 0)) {
       docket.amend().settled = books.lastDone;
     }
+    long firstClock = reports.least(Report::firstClock);
+    long due = uptime.dueBefore(now, books.horizon, firstClock);
     // The partitions' clocks have a say, so that this node's alone cannot expire everything.
     long horizon =
         Math.min(
-            Math.min(now, reports.furthestClock()) - retentionMicros,
+            Math.min(due, reports.furthestClock() - retentionMicros),
             reports.least(Report::pinClock));
     // A verdict that is still to be taken would fall below the horizon, and be dropped.
     if (books.open.isEmpty()
         && reports.all(report -> report.followUps().isEmpty())
-        && horizon > reports.least(Report::firstClock)
+        && horizon > firstClock
         && horizon - books.horizon > retentionMicros / RETENTION_STEPS) {
       docket.amend().horizon = horizon;
     }
