@@ -77,14 +77,15 @@ final class RetentionTest {
 
   @Test
   void anEarlierJumpBackDoesNotOffsetAStartFarAhead() {
-    restart(Duration.ZERO, Duration.ofDays(60));
+    cluster.coordinator().skew(Duration.ofDays(60));
+    cluster.coordinator().restart();
     run(Duration.ofDays(10));
     restart(Duration.ZERO, Duration.ZERO);
     run(Duration.ofDays(25));
     damage("yesterday");
     run(Duration.ofDays(1));
 
-    restart(Duration.ZERO, Duration.ofDays(120));
+    restart(Duration.ZERO, Duration.ofDays(60));
 
     assertThat(repairedByRevoking("yesterday")).isTrue();
   }
