@@ -27,3 +27,8 @@ clocks were set back. `--since` and `--until` then chose rightly among new write
 
 Positions stay ahead. So `activity` charted new requests at the wrong date, and new history starts to age only when real time
 reaches it. Tokens, receipts and idempotency keys still end by the clock.
+
+In a one-off change to the simulator, each run began with a spell 60 days ahead, and 499 of 500 seeds passed. In the other, a partition
+had been idle through the spell, and one that was ahead refused its fresh receipt as stale. A repair moved only the partitions
+with work to the furthest clock. It now also moves any that is over an hour behind, and the runbook ends with an empty repair.
+Doing that unasked would need a new field in the directive.

@@ -26,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** A partition's dealings with the coordinator: it obeys directives, and sends reports. */
 final class Liaison {
@@ -37,6 +38,9 @@ final class Liaison {
 
   /** Reads this far below the horizon can still be cited by actions above it. */
   private static final long GRACE_MICROS = Limits.RECEIPT_LIFETIME.plusHours(1).toNanos() / 1000;
+
+  /** Far more than the clocks of linked nodes differ, and far less than a receipt lasts. */
+  private static final long LEFT_BEHIND_MICROS = TimeUnit.HOURS.toMicros(1);
 
   private final Parts parts;
   private final Repairs repairs;
@@ -110,6 +114,7 @@ final class Liaison {
       blocked.set(new LinkedHashSet<>(Objects.requireNonNull(directive.blocked())));
     }
     repairs.follow(directive, now);
+    directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
     while (followUpsTaken.get() < directive.followUpsTaken()) {
       followUps.put(followUpsTaken.get(), null);
       followUpsTaken.set(followUpsTaken.get() + 1);
@@ -122,6 +127,13 @@ final class Liaison {
       outbox.expire(standing.horizon());
     }
     news |= !standing.equals(before);
+  }
+
+  /** Partitions that a wrong clock has left far ahead would refuse this one's receipts as stale. */
+  private void catchUp(long furthestClock, long now) {
+    if (furthestClock - Math.max(now, parts.clock().read()) > LEFT_BEHIND_MICROS) {
+      parts.clock().advance(furthestClock);
+    }
   }
 
   /** Reports if it is time. Call it last before a seal, so that the report matches the batch. */

@@ -1,0 +1,50 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The runbook's last step after a start with the clocks ahead. */
+final class ClocksSetBackTest {
+  private final Table product = Table.of("shop", "product");
+  private final Field<Long> price = product.integer("price");
+  private final Table quote = Table.of("sales", "quote");
+  private final Field<Long> total = quote.integer("total");
+  private final TestCluster unpick =
+      TestCluster.of(
+          Service.named("shop").tables(product).build(),
+          Service.named("sales").tables(quote).build());
+
+  @Test
+  void aRepairBringsAnIdlePartitionsReceiptsUpToDate() {
+    unpick.as("ann").insert(product, "tea", Map.of("price", 400));
+    restart(Duration.ofDays(60));
+    unpick.as("ann").insert(quote, "q", Map.of("total", 0));
+    restart(Duration.ZERO);
+    assertThatThrownBy(this::quoteThePrice).hasMessageContaining("A receipt lasts");
+
+    unpick.revoke("nobody");
+
+    quoteThePrice();
+    assertThat(unpick.get(total, "q")).isEqualTo(400);
+  }
+
+  private void quoteThePrice() {
+    Actor ann = unpick.as("ann");
+    ann.set(total, "q", ann.read(price, "tea"));
+  }
+
+  private void restart(Duration ahead) {
+    for (Group group : unpick.cluster().groups()) {
+      group.skew(ahead);
+      group.restart();
+    }
+    unpick.settle();
+  }
+}
