@@ -24,7 +24,12 @@ Fields are those of `lab faults`. "Oracle" is the serial replay of the stores at
 | A revoked principal is refused once the block is confirmed | repair | `writes_while_blocked`, from the traffic and from a revoked agent that tries every node |
 | A repair resumes after any crash. Wiped, old, damaged and full disks heal with no operator | runbook | `hangs`, `unexpected_exits` |
 | No receiver is told anything that was not right at the time, or is taken back to an earlier state | outside effects | `wrong_outside_effects`, and `wrong_records` from replays of [earlier repairs](#what-a-receiver-was-told-on-the-way) |
-| Decisions can replace an input, and be taken back | decisions | The operator does both; `lost_orders` and the oracle |
+| Decisions can replace an input, and be taken back | decisions | The operator does both, and changes the values of edits; `lost_orders`, `wrong_records` and the oracle |
+| Revoking a grant reaches what was done under it, and no other grant. Revoking its holder reaches it too | security | `wrong_records` holds each record's grants to its real sender; `writes_while_blocked`, `wrong_refusals` and the oracle |
+| A lost reply, a pending void or a lagging search doubles nothing | outside effects | The providers lose one reply in a hundred; `duplicate_effects`, `needless_decisions` |
+| A person's write on a wrong value is kept and listed, and a stale receipt is refused | concepts | `missing_decisions`, `wrong_statuses` (oracle). Staff cite receipts, and read again when refused |
+| Replays get the same times, ids and serial numbers, and values are kept exactly | concepts | `wrong_cells`, `wrong_records` (oracle) |
+| A plan that is discarded changes nothing | repair | The operator discards some; `changed_outside_closure` |
 | Five replicas survive the loss of two | cluster file | All of these, with `--replicas 5` |
 | A replica can be moved or replaced, and a group resized, while writes and repairs go on | runbook | All of these, under `move`, `replace` and `resize`. Every replica must name the new members |
 | A service can be added, and nodes restarted in turn | cluster file, runbook | All of these, under `add-service` and `rolling-restart` |
@@ -35,9 +40,18 @@ Fields are those of `lab faults`. "Oracle" is the serial replay of the stores at
 | Overload ends no node | runbook | `unexpected_exits`, `internal_errors` |
 | A node does not follow a jump of the clock | runbook | `wrong_refusals` and the oracle, under `clock-jump` |
 
-Not held by this check: expiry of history, delegated grants, a replacement that changes the input or is of an edit, and providers that lose
-replies (the simulator has those four); deep chains and hot rows (the benchmarks have those, with `--kill-every`); what
-`status` and `repair watch` say about a hold-up; and moves or new services on separate machines.
+This check does not hold these promises:
+
+| Promise | What does |
+|---|---|
+| Expiry of history; a replacement that changes a handler's input | The simulator |
+| Deep chains and hot rows end | The benchmarks, with `--kill-every` |
+| Nodes of two releases work together | `lab/upgrade/run` |
+| The choice `run`; `happened`, `leave` and `failed`; `save` and `delete`; a provider's `Retry-After` | Tests without real faults |
+| Roles, scopes, key rotation and limits; MCP, the Python client and the console; what `status` and `repair watch` say | Tests without real faults |
+| Backup and restore; a new jar by rolling restart; moves or new services on separate machines | No fault run |
+| A repair stops at its limit on outside effects | The operator sets limits, but no check here counts against them |
+| The README's speeds | The benchmarks, without faults |
 
 ## Choices
 
@@ -88,11 +102,16 @@ wrong. Nor does it compare times, so a correction that is sent before its repair
 | A mail is withdrawn and sent afresh, not corrected | 513 `wrong_outside_effects`, 280 `duplicate_effects` |
 | Of five replicas, three count as everyone | 729 `lost_writes`, 2 `changed_answers`, 1 `nonlinearizable_reads`, and more |
 | A move leaves the old replica in its group | 12 `hangs` |
+| A grant that is passed on forgets the grants above it | 173 `wrong_records`, 69 `writes_while_blocked` |
 
-The last four ran for less time, at 100 to 300 writes a second. An earlier plant for moves, which told no follower of the
+The four before the last ran for less time, at 100 to 300 writes a second. An earlier plant for moves, which told no follower of the
 change, gave only one stall on a starved machine, which proves nothing. A wrong revision that a later repair replaces, and a
 correction that goes back, are planted in `OracleTest` and `EffectCheckTest`. Bugs 4 and 5 show that the checks of a new
 service's block and of the logs can fail.
+
+All were run again during 0.3.0, and all were caught. The script at first reported the old disk as missed: clients had seen
+wrong reads and answers, but the stores were too broken to replay, so no counts were printed. It now reads the logbook too.
+Of the simulator's patches, three no longer applied. Once mended, all 31 were caught on `0872ca3`, within 1,604 seeds.
 
 ## Bugs in the product
 
@@ -121,7 +140,13 @@ service's block and of the logs can fail.
    moved, and took no entry for three minutes. The logs and JRaft's source point to the new leader's snapshot being older.
    `0175074` [mends that](catching-up.md#a-follower-ahead-of-its-leaders-snapshot), with a directed test. Two `tidewell` runs at 2,000 writes a second on one machine
    have that fix, and were right: the failed seed with five replicas (252 faults), and seed 274314500806212 (110). A seed does not repeat timing, so the first is no replay of
-   the failure. In it a write was refused for 90 s, and blocking once took 104 s, which we did not look into. No run in the tables below has the fix.
+   the failure. In it a write was refused for 90 s, and blocking once took 104 s: see [below](#bugs-in-the-checks).
+9. **A saved write was refused for good while a service was added.** The client did not know the new service, and sent its
+   writes to the coordinator's leader, which had restarted and passed them on. When leadership moved to a node that had not,
+   their retries got `not-found`: 107 saved writes in one run. A new handler or table had the same gap. The options were to
+   have the client doubt such a refusal, which helps no other client; to ask the peers what they know, which needs a new
+   message and fails when they are cut off; or to have the node notice that its own file or jars have changed. It now does the last,
+   and answers `unavailable`. A node whose machine has not yet been given the new file still cannot know.
 
 ## Bugs in the checks
 
@@ -131,6 +156,13 @@ service's block and of the logs can fail.
 - The operator's own small repairs starved the large ones, so runs before `7ab8642` may have had only one or two of those.
   The operator was then held back, until the coordinator learnt to give an overtaken plan its turn.
 - Replays of earlier repairs read one store from several threads, which left three runs unchecked.
+- **The blocks of 104 s were the harness's.** It loaded the history with the service that `add-service` brings later. Since
+  the fix of bug 4 a coordinator remembers every partition that it has known, so it rightly waited for one that had not been
+  started, for up to a third of the run. The same seed showed a block of 29 s that ended 8 s after the service was added. Until then no
+  repair published, which also explains a write that is refused until its 90 s run out. So in runs of 0.2.0 with that
+  fault, the early faults hit no publishing repair, and the coordinator never met a partition that it did not know.
+  Bug 9 showed in the second `tidewell` run after this was mended. The two blocks of over 30 s that were traced since each spanned a minute's outage.
+- A grant that was given 7 ms after its holder's revocation was ordered was rightly refused, and the check called that wrong.
 - A posting whose reference alone had changed was rightly reversed, and the check called that needless. The simulator found it.
 
 ## Checks of changed checks
