@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -65,18 +66,27 @@ final class Campaign {
 
   private void work(Consumer<String> progress) {
     for (long next = taken.getAndIncrement(); next < count; next = taken.getAndIncrement()) {
-      long seed = firstSeed + next;
+      play(firstSeed + next);
+      progress.accept(status());
+    }
+  }
+
+  private void play(long seed) {
+    Coverage coverage = Coverage.NONE;
+    for (Set<Feature> features : Simulation.runsOf(seed)) {
       try {
-        passed(new Simulation(seed).run());
+        coverage = coverage.plus(new Simulation(seed, features).run());
       } catch (Violation e) {
-        failed(seed, e.checker(), String.valueOf(e.getMessage()));
+        failed(seed, features, e.checker(), String.valueOf(e.getMessage()));
+        return;
       } catch (RuntimeException | AssertionError | StackOverflowError e) {
         var trace = new StringWriter();
         e.printStackTrace(new PrintWriter(trace));
-        failed(seed, e.getClass().getSimpleName(), trace.toString());
+        failed(seed, features, e.getClass().getSimpleName(), trace.toString());
+        return;
       }
-      progress.accept(status());
     }
+    passed(coverage);
   }
 
   private synchronized void passed(Coverage coverage) {
@@ -84,15 +94,15 @@ final class Campaign {
     covered = covered.plus(coverage);
   }
 
-  private synchronized void failed(long seed, String checker, String detail) {
+  private synchronized void failed(
+      long seed, Set<Feature> features, String checker, String detail) {
     finished++;
     if (++failures >= maxFailures) {
       taken.set(count);
     }
     if (failed.size() < FAILURES_KEPT) {
       String repeat = "./unpick lab simulate --seeds 1 --seed " + seed;
-      String features = "\n  features: " + Simulation.featuresOf(seed);
-      failed.put(seed, new Failure(seed, checker, detail + features, repeat));
+      failed.put(seed, new Failure(seed, checker, detail + "\n  features: " + features, repeat));
     }
   }
 

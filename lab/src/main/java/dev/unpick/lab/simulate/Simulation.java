@@ -14,6 +14,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -72,9 +73,9 @@ final class Simulation {
   private final List<Checker> checkers;
   private long handlerSteps;
 
-  Simulation(long seed) {
+  Simulation(long seed, Set<Feature> features) {
     dice = new Dice(seed, "run");
-    features = featuresOf(seed);
+    this.features = features;
     var application = new Application(new Dice(seed, "application"), features);
     cluster = MemoryCluster.start(Rollout.firstRelease(application), settings());
     weather = new Weather(new Dice(seed, "weather"), features, cluster);
@@ -110,8 +111,14 @@ final class Simulation {
     cluster.network().setTap(this::sent);
   }
 
-  static Set<Feature> featuresOf(long seed) {
-    return Feature.draw(new Dice(seed, "features"));
+  /**
+   * The features of each of a seed's runs. Old damage gets a run of its own, since deployments and
+   * a late service begin meanwhile, before any order or fault can meet them.
+   */
+  static List<Set<Feature>> runsOf(long seed) {
+    Set<Feature> drawn = Feature.draw(new Dice(seed, "features"));
+    Set<Feature> fresh = EnumSet.copyOf(drawn);
+    return fresh.remove(Feature.OLD_DAMAGE) ? List.of(fresh, drawn) : List.of(drawn);
   }
 
   private Settings settings() {

@@ -2,6 +2,8 @@ package dev.unpick.lab.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.EnumSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class SimulationTest {
@@ -19,7 +21,26 @@ final class SimulationTest {
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 1; seed <= 10; seed++) {
-      assertThat(new Simulation(seed).run()).isEqualTo(new Simulation(seed).run());
+      for (Set<Feature> features : Simulation.runsOf(seed)) {
+        assertThat(new Simulation(seed, features).run())
+            .isEqualTo(new Simulation(seed, features).run());
+      }
     }
+  }
+
+  @Test
+  void aSeedWithOldDamageAlsoRunsWithoutIt() {
+    long seed = 1;
+    while (!Simulation.runsOf(seed).getLast().contains(Feature.OLD_DAMAGE)) {
+      seed++;
+    }
+    Set<Feature> old = Simulation.runsOf(seed).getLast();
+    Set<Feature> fresh = EnumSet.copyOf(old);
+    fresh.remove(Feature.OLD_DAMAGE);
+
+    Campaign.Result result = new Campaign(seed, 1, 1).run(1, _ -> {});
+
+    assertThat(result.covered())
+        .isEqualTo(new Simulation(seed, fresh).run().plus(new Simulation(seed, old).run()));
   }
 }
