@@ -20,7 +20,7 @@ Fields are those of `lab faults`. "Oracle" is the serial replay of the stores at
 | Every affected effect is listed, and ends | promise 4 | `unlisted_effects`, `wrong_statuses`; a pending one counts in `wrong_outside_effects` |
 | A status only moves forward, and nothing leaves a listing | promise 4 | `status_regressions`, from listings polled throughout |
 | Only what cannot be replayed waits for a person; only a mail's outcome can stay unknown | decisions, outside effects | `needless_decisions`, `missing_decisions` |
-| Live writes continue, through repairs and the loss of a minority | promise 5 | `stalled_writes`, `wrong_refusals` |
+| Live writes continue, through repairs and the loss of a minority | promise 5 | `wrong_refusals`; `stalled_writes`, which is judged only on one machine, and allows 20 s |
 | A revoked principal is refused once the block is confirmed | repair | `writes_while_blocked`, from the traffic and from a revoked agent that tries every node |
 | A repair resumes after any crash. Wiped, old, damaged and full disks heal with no operator | runbook | `hangs`, `unexpected_exits` |
 | No receiver is told anything that was not right at the time, or is taken back to an earlier state | outside effects | `wrong_outside_effects`, and `wrong_records` from replays of [earlier repairs](#what-a-receiver-was-told-on-the-way) |
@@ -38,19 +38,22 @@ Fields are those of `lab faults`. "Oracle" is the serial replay of the stores at
 | Leadership returns to a group's first node | runbook | `hangs` |
 | Live writes need no coordinator, and one service's outage stalls no other | concepts | `stalled_writes` is judged for each partition, also while others are down |
 | Overload ends no node | runbook | `unexpected_exits`, `internal_errors` |
-| A node does not follow a jump of the clock | runbook | `wrong_refusals` and the oracle, under `clock-jump` |
+| A running node does not follow a jump of the clock | runbook | `wrong_refusals` and the oracle, under `clock-jump` |
 
 This check does not hold these promises:
 
 | Promise | What does |
 |---|---|
-| Expiry of history; a replacement that changes a handler's input | The simulator |
+| Expiry of history; `save` and `delete`; the choice `run`; a replacement that changes a handler's input; a provider that is busy | The simulator |
+| A revocation with an end; handlers that change version; `why` and the counts are exact; a refusal as `under-repair` has a reason | The simulator |
 | Deep chains and hot rows end | The benchmarks, with `--kill-every` |
 | Nodes of two releases work together | `lab/upgrade/run` |
-| The choice `run`; `happened`, `leave` and `failed`; `save` and `delete`; a provider's `Retry-After` | Tests without real faults |
-| Roles, scopes, key rotation and limits; MCP, the Python client and the console; what `status` and `repair watch` say | Tests without real faults |
-| Backup and restore; a new jar by rolling restart; moves or new services on separate machines | No fault run |
-| A repair stops at its limit on outside effects | The operator sets limits, but no check here counts against them |
+| A repair stops at its limit on outside effects | `OutsideLimitTest`. The operator sets limits, but nothing here or in the simulator counts against them. Before 0.3.0 no test held it |
+| Nodes whose clocks are far apart do not link, and history ages only while the cluster runs | `LinksTest` and `RetentionTest`. Here a clock jumps only under a running node |
+| `happened`, `leave` and `failed`; `seen` refuses an order; `Retry-After`; corrections are merged | Tests without real faults |
+| Roles, scopes, key rotation, limits and the audit; MCP, the Python client and the console; what `status` and `repair watch` say; the daily scrub | Tests without real faults |
+| Backup and restore | No check. It was [tried once](strangers-review.md) |
+| A new jar by rolling restart; moves or new services on separate machines | No fault run |
 | The README's speeds | The benchmarks, without faults |
 
 ## Choices
@@ -112,6 +115,8 @@ service's block and of the logs can fail.
 All were run again during 0.3.0, and all were caught. The script at first reported the old disk as missed: clients had seen
 wrong reads and answers, but the stores were too broken to replay, so no counts were printed. It now reads the logbook too.
 Of the simulator's patches, three no longer applied. Once mended, all 31 were caught on `0872ca3`, within 1,604 seeds.
+A fourth, `retry-runs-again`, stopped applying at `57ac6a3`, and the script ended there with an error. With that mended and one more
+patch, all 32 were caught: `notice-forgotten-during-check` at seed 5,863, and the others within 1,553.
 
 ## Bugs in the product
 
@@ -143,7 +148,7 @@ Of the simulator's patches, three no longer applied. Once mended, all 31 were ca
    the failure. In it a write was refused for 90 s, and blocking once took 104 s: see [below](#bugs-in-the-checks).
 9. **A saved write was refused for good while a service was added.** The client did not know the new service, and sent its
    writes to the coordinator's leader, which had restarted and passed them on. When leadership moved to a node that had not,
-   their retries got `not-found`: 107 saved writes in one run. A new handler or table had the same gap. The options were to
+   their retries got `not-found`. One run met it 11 times by `7ac4f7f`'s message, and in 107 saved writes by a later note; its logs are gone. A new handler or table had the same gap. The options were to
    have the client doubt such a refusal, which helps no other client; to ask the peers what they know, which needs a new
    message and fails when they are cut off; or to have the node notice that its own file or jars have changed. It now does the last,
    and answers `unavailable`. A node whose machine has not yet been given the new file still cannot know.
@@ -169,6 +174,17 @@ Of the simulator's patches, three no longer applied. Once mended, all 31 were ca
 
 When the simulator stopped counting look-ups as activity, a fault was planted to compare the two: an effect in doubt that
 never backs off. The old check failed 13 of 300 seeds, and the new one none. It got a check of the back-off itself.
+
+**`OLD_DAMAGE` weakened 30% of the simulator's seeds.** It is drawn last, so the other seeds were unchanged. But its quiet start has no
+orders or faults, and a late service's and a deployment's timers run from the beginning. Of the first 200 seeds with both old damage and a late service:
+
+| Planted | Caught without old damage | With it |
+|---|---|---|
+| `newcomer-serves-at-once` | 28 | 0 |
+| `newcomer-forgotten` | 10 | 0 |
+
+The planted faults did not show it, since other seeds still caught both. Starting the timers later would not do, since a late service must be
+absent from the start. So such a seed now runs twice, first as it did before and then with old damage.
 
 ## Runs since 0.1.0
 

@@ -84,8 +84,9 @@ pairs, and 17.7 to 19.6 s against 14.9 to 17.9. Its reads, puts, bytes and messa
 - A quiet partition forgot nothing at first: its clock lagged, so every notice looked recent. Repair work now advances the clock.
 - 1,500 simulator seeds passed, and that meant little. A seed lasted under a second, so hardly a notice was old enough to forget, and 3,000 seeds
   caught one of four planted faults. Now 30% of seeds begin with damage and receipts that are seconds old, and 11,000 fresh seeds passed.
-  Three of the faults are caught, at seeds 962, 1,604 and 5,863. The fourth, forgetting a notice that corrects an earlier answer, survived 20,000 seeds.
-  Only its directed test holds that rule, and it is not among the planted faults.
+  Three of the faults are caught, and are in `lab/planted-faults`: `forgotten-notice-covers-receipt` at seed 962, `recent-notice-forgotten` at 205, and
+  `notice-forgotten-during-check` at 5,863. The fourth, forgetting a notice that corrects an earlier answer, survived 20,000 seeds.
+  Only its directed test holds that rule, and it has no patch. The old damage at first [took the place of other tests](fault-checks.md#checks-of-changed-checks).
 
 ## Left
 
