@@ -20,6 +20,7 @@ public final class Catalog {
 
   private final Map<String, Deployment> byName = new LinkedHashMap<>();
   private final List<Deployment> byPartition = new ArrayList<>();
+  private long fingerprint;
 
   /** Adds a service after the others. Call it only while setting up. */
   public Catalog add(Service service, int partitions) {
@@ -31,6 +32,16 @@ public final class Catalog {
     byName.put(service.name(), deployment);
     byPartition.addAll(Collections.nCopies(partitions, deployment));
     return this;
+  }
+
+  /** Sets a number that changes whenever the services' code may have. Call it while setting up. */
+  public Catalog withFingerprint(long ofCode) {
+    fingerprint = ofCode;
+    return this;
+  }
+
+  public long fingerprint() {
+    return fingerprint;
   }
 
   public List<Deployment> services() {

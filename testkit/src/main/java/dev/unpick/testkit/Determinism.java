@@ -31,7 +31,7 @@ final class Determinism {
 
   /** The same catalog with every handler under watch. */
   Catalog watch(Catalog catalog) {
-    var watched = new Catalog();
+    var watched = new Catalog().withFingerprint(catalog.fingerprint());
     for (Deployment deployment : catalog.services()) {
       Service plain = deployment.service();
       List<Handler<?>> handlers = plain.handlers().stream().<Handler<?>>map(this::watch).toList();

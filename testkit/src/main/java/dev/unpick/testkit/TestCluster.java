@@ -117,7 +117,7 @@ public final class TestCluster {
 
   /** Restarts every partition with new versions of the same services. */
   public void deploy(Service... services) {
-    var catalog = new Catalog();
+    var catalog = new Catalog().withFingerprint(cluster.catalog().fingerprint() + 1);
     for (Service service : services) {
       int partitions =
           cluster

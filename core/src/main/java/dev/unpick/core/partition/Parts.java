@@ -5,6 +5,7 @@ import dev.unpick.core.exec.Executor;
 import dev.unpick.core.history.CounterImages;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
+import dev.unpick.core.history.LoadedCode;
 import dev.unpick.core.history.PastValues;
 import dev.unpick.core.history.Rows;
 import dev.unpick.core.history.Schema;
@@ -36,6 +37,7 @@ public record Parts(
     Serials serials,
     Listings listings,
     Executor executor,
+    LoadedCode code,
     Post post,
     Links<Delivery> calls,
     WaitingCalls waiting,
@@ -66,6 +68,7 @@ public record Parts(
         new Serials(staging, service, id, clock),
         new Listings(staging),
         new Executor(catalog, service, settings),
+        new LoadedCode(staging, clock, catalog.fingerprint()),
         post,
         new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
         new WaitingCalls(staging),

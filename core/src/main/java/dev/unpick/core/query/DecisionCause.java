@@ -11,7 +11,7 @@ public enum DecisionCause {
   FACT_CHANGED("Records something that really happened, and %s was wrong"),
   NOW_REJECTED("Succeeded, but would be rejected with the right values"),
   NOW_THROWS("Succeeded, but its handler fails with the right values"),
-  HANDLER_MISSING("Cannot be replayed: its handler's version is not loaded"),
+  HANDLER_MISSING("Cannot be replayed: its handler's version is not loaded, or was edited"),
   ROW_MISSING("Edits a row that no longer exists"),
   TOO_DEEP("Ends a chain of calls that a replay made too deep"),
   LATE("Should have gone out, but it is now late"),

@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.exec.Program;
+import dev.unpick.core.exec.Reproduction;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Limits;
@@ -157,10 +158,14 @@ final class Judge {
           Reads.NONE);
     }
     Program program = desk.parts().executor().load(action.handler(), action.version(), input);
-    if (program == null) {
+    if (program == null || wasEdited()) {
+      String state =
+          program == null
+              ? "is not loaded"
+              : "was edited: the loaded code no longer reproduces the record";
       return doubt(
           Doubt.Cause.HANDLER_MISSING,
-          "Version " + action.version() + " of " + action.handler() + " is not loaded",
+          "Version " + action.version() + " of " + action.handler() + " " + state,
           input,
           Reads.NONE);
     }
@@ -186,6 +191,11 @@ final class Judge {
     }
     return revision(
         run.placedAfter(action.run()).withReads(input, run.reads().citing(citations)), null, false);
+  }
+
+  private boolean wasEdited() {
+    return !desk.parts().code().ran(action.position())
+        && Reproduction.fails(desk.parts().executor(), stored, source);
   }
 
   /** A chain stops at the limit, and at each double of it, until somebody lets it run on. */

@@ -160,6 +160,11 @@ public final class Staging {
     return open;
   }
 
+  /** Whether two batches were proposed in the same term, and so by the same leader. */
+  public static boolean areOfOneTerm(long batch, long other) {
+    return batch >>> BATCH_BITS == other >>> BATCH_BITS;
+  }
+
   long sealedBatch() {
     return sealed;
   }

@@ -3,6 +3,8 @@ package dev.unpick.lab.bench;
 import dev.unpick.examples.tidewell.Tidewell;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.Fingerprint;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
 import dev.unpick.terminal.CommandFailure;
@@ -77,7 +79,8 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
 
   /** The catalog that the cluster file will give. */
   public Catalog catalog() {
-    var catalog = new Catalog();
+    var files = jars.stream().map(jar -> new Cluster.Jar(jar.path(), jar.settings())).toList();
+    var catalog = new Catalog().withFingerprint(Fingerprint.of(files));
     services().forEach(one -> catalog.add(one, partitions.getOrDefault(one.name(), 1)));
     return catalog;
   }

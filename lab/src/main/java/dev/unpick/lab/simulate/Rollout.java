@@ -32,7 +32,10 @@ final class Rollout {
     Runnable drop =
         () -> {
           droppingAt = timeline.now();
-          cluster.deploy(application.catalog(handler -> !application.isSuperseded(handler)));
+          cluster.deploy(
+              application
+                  .catalog(handler -> !application.isSuperseded(handler))
+                  .withFingerprint(2));
           roll(1, () -> droppedAt = timeline.now());
         };
     Runnable added =
@@ -43,7 +46,7 @@ final class Rollout {
     timeline.after(
         dice.around(withinMicros / 6),
         () -> {
-          cluster.deploy(application.catalog());
+          cluster.deploy(application.catalog(_ -> true).withFingerprint(1));
           roll(1, added);
         });
   }

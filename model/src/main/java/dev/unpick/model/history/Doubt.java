@@ -15,7 +15,7 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
     TOO_DEEP,
     /** A cell that its author read and cited has changed. */
     CITED_READ_CHANGED,
-    /** The handler version that ran it is not loaded. */
+    /** The handler version that ran it is not loaded, or no longer reproduces its record. */
     HANDLER_MISSING,
     /** It records a fact, and its input or reads have changed. */
     FACT_CHANGED,

@@ -82,7 +82,7 @@ public record Cluster(
 
   /** Numbers the partitions of the listed services, given all that the jars provide. */
   public Catalog catalog(List<Service> provided) {
-    var catalog = new Catalog();
+    var catalog = new Catalog().withFingerprint(Fingerprint.of(jars));
     for (ServiceSpec spec : services) {
       List<Service> matches =
           provided.stream().filter(service -> service.name().equals(spec.name())).toList();

@@ -1,0 +1,99 @@
+package dev.unpick.core.exec;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a handler whose logic was edited, by running it on what an action's record says it saw. */
+public final class Reproduction {
+  private Reproduction() {}
+
+  /**
+   * True only if the loaded code certainly does something else than the code that made the record.
+   *
+   * @param others for the cells that the record does not have
+   * @throws Suspended if that source did
+   */
+  public static boolean fails(Executor executor, Revised stored, Source others) {
+    Action action = stored.action();
+    Run recorded = action.handler().equals(Action.EDIT) ? null : firstWitness(stored);
+    if (recorded == null) {
+      return false;
+    }
+    Program program = executor.load(action.handler(), action.version(), recorded.input());
+    if (program == null) {
+      return false;
+    }
+    var source = new RecordedSource(recorded, others);
+    Run again;
+    try {
+      again = executor.run(action, recorded.input(), program, source);
+    } catch (RecordedSource.Unknown _) {
+      return false;
+    }
+    return switch (again.status()) {
+      case DONE -> !recorded.isDone() || !haveSameResults(recorded, again);
+      // A borrowed cell may be missing only because its row is.
+      case REJECTED -> recorded.isDone() && !source.hasBorrowed();
+      case FAILED, CANCELLED -> false;
+    };
+  }
+
+  /** The earliest run that shows what the handler does. A later one may be of the edited code. */
+  private static @Nullable Run firstWitness(Revised stored) {
+    Run first = stored.action().run();
+    if (isWitness(first)) {
+      return first;
+    }
+    // A request that stays refused is recorded with the reads of another run.
+    return stored.action().origin() instanceof Origin.Request
+        ? null
+        : stored.revisions().stream()
+            .filter(revision -> revision.doubt() == null)
+            .map(Revision::run)
+            .filter(Reproduction::isWitness)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** A failure is none: it can come from the meter, or from a service that was not loaded yet. */
+  private static boolean isWitness(Run run) {
+    return run.isDone() || run.status() == Run.Status.REJECTED;
+  }
+
+  private static boolean haveSameResults(Run one, Run other) {
+    return results(one, json -> json).equals(results(other, json -> json))
+        || results(one, Reproduction::canonical).equals(results(other, Reproduction::canonical));
+  }
+
+  private static String canonical(String json) {
+    try {
+      return Json.canonical(json);
+    } catch (IllegalArgumentException _) {
+      return json; // It is empty, or past the limits on what is read.
+    }
+  }
+
+  /** Without their order, and without what the engine adds to them. */
+  private static Set<Object> results(Run run, UnaryOperator<String> json) {
+    var results = new HashSet<Object>();
+    results.add(json.apply(run.answer()));
+    run.writes().forEach(write -> results.add(write.withBefore(Cells.EMPTY)));
+    run.calls().forEach(call -> results.add(List.of(call.identity(), json.apply(call.input()))));
+    for (Run.Effect effect : run.effects()) {
+      results.add(
+          new Run.Effect(
+              effect.name(), effect.kind(), effect.reference(), json.apply(effect.payload())));
+    }
+    return results;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.unpick.node.config;
+
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** A number that changes with the bytes or the settings of any jar, and not with its place. */
+public final class Fingerprint {
+  private Fingerprint() {}
+
+  public static long of(List<Cluster.Jar> jars) {
+    long hash = 0;
+    for (Cluster.Jar jar : jars) {
+      hash = Hashes.of(hash, Json.write(jar.settings()));
+      try (Stream<Path> paths =
+          Files.isDirectory(jar.path())
+              ? Files.walk(jar.path(), FileVisitOption.FOLLOW_LINKS)
+              : Stream.of(jar.path())) {
+        for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+          var crc = new CRC32C();
+          crc.update(Files.readAllBytes(file));
+          hash = Hashes.of(hash, crc.getValue());
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return hash;
+  }
+}

@@ -1,0 +1,237 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Mail;
+import dev.unpick.sdk.Rejection;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** A handler's logic is edited, and its version is not raised. */
+final class EditedHandlerTest {
+  record Order(String id, String product) {}
+
+  record Charge(String account, long amount) {}
+
+  private final Table product = Table.of("shop", "product");
+  private final Field<Long> price = product.integer("price");
+  private final Field<Long> deposit = product.integer("deposit");
+  private final Table order = Table.of("shop", "order");
+  private final Field<Long> total = order.integer("total");
+  private final Field<Long> owed = order.counter("owed");
+  private final Endpoint<Order> place = new Endpoint<>("shop", "place", Order.class, "id");
+  private final Endpoint<Charge> charge = new Endpoint<>("shop", "charge", Charge.class, "account");
+  private final EffectKind<Mail> mail = EffectKind.through("smtp", "mail", Mail.class);
+  private final TestCluster unpick = TestCluster.of(shop(this::plain));
+
+  private long cost(Context context, Order in) {
+    return context.lookUp(product, in.product()).get(price);
+  }
+
+  private void save(Context context, Order in, long amount) {
+    context.row(order, in.id()).insert().set(total, amount);
+  }
+
+  private void plain(Context context, Order in) {
+    save(context, in, cost(context, in));
+  }
+
+  private void withFee(Context context, Order in) {
+    save(context, in, cost(context, in) + 50);
+  }
+
+  private void charge(Context context, Charge in) {
+    Row account = context.row(order, in.account());
+    (account.exists() ? account : account.insert()).add(owed, in.amount());
+  }
+
+  private Service shop(BiConsumer<Context, Order> placing) {
+    return Service.named("shop")
+        .tables(product, order)
+        .effect(mail)
+        .handler(Handler.of(place, 1, placing))
+        .handler(Handler.of(charge, 1, this::charge))
+        .build();
+  }
+
+  private void orderAtABadPrice() {
+    unpick.as("ann").insert(product, "tea", Map.of("price", 400, "deposit", 25));
+    unpick.as("pricer").set(price, "tea", 1L);
+    unpick.as("ann").call(place, new Order("17", "tea"));
+  }
+
+  private void repairWith(BiConsumer<Context, Order> edited) {
+    orderAtABadPrice();
+    unpick.deploy(shop(edited));
+    unpick.revoke("pricer");
+  }
+
+  private void assertAsked() {
+    assertThat(unpick.get(total, "17")).isEqualTo(1);
+    assertThat(unpick.decisions())
+        .extracting(decision -> decision.doubt().cause())
+        .containsExactly(Doubt.Cause.HANDLER_MISSING);
+  }
+
+  private void assertRepairedTo(long amount) {
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.get(total, "17")).isEqualTo(amount);
+  }
+
+  @Test
+  void otherWritesAwaitADecision() {
+    repairWith(this::withFee);
+
+    assertAsked();
+    assertThat(unpick.decisions().getFirst().doubt().detail())
+        .isEqualTo(
+            "Version 1 of place was edited: the loaded code no longer reproduces the record");
+  }
+
+  @Test
+  void soDoesAnotherCall() {
+    repairWith(
+        (context, in) -> {
+          plain(context, in);
+          context.call("charge", charge, new Charge("ann", 5));
+        });
+
+    assertAsked();
+  }
+
+  @Test
+  void soDoesAnotherEffect() {
+    repairWith(
+        (context, in) -> {
+          plain(context, in);
+          context.effect("mail", mail, "ann@example.com", new Mail("Order", "Thanks"));
+        });
+
+    assertAsked();
+  }
+
+  @Test
+  void soDoesANewRejection() {
+    repairWith(
+        (context, in) -> {
+          if (cost(context, in) < 10) {
+            throw new Rejection("Too cheap");
+          }
+          plain(context, in);
+        });
+
+    assertAsked();
+  }
+
+  @Test
+  void soDoesANewReadThatCounts() {
+    repairWith(
+        (context, in) ->
+            save(
+                context,
+                in,
+                cost(context, in) + context.lookUp(product, in.product()).get(deposit)));
+
+    assertAsked();
+  }
+
+  @Test
+  void aNewReadThatChangesNothingIsNoEdit() {
+    repairWith(
+        (context, in) -> {
+          long extra = context.lookUp(product, in.product()).get(deposit);
+          save(context, in, cost(context, in) + (in.product().equals("beer") ? extra : 0));
+        });
+
+    assertRepairedTo(400);
+  }
+
+  @Test
+  void anotherOrderOfStepsIsNoEdit() {
+    unpick.deploy(
+        shop(
+            (context, in) -> {
+              plain(context, in);
+              context.row(order, in.id() + "/copy").insert();
+              context.call("ann", charge, new Charge("ann", cost(context, in)));
+              context.call("bob", charge, new Charge("bob", 5));
+            }));
+
+    repairWith(
+        (context, in) -> {
+          context.call("bob", charge, new Charge("bob", 5));
+          context.call("ann", charge, new Charge("ann", cost(context, in)));
+          context.row(order, in.id() + "/copy").insert();
+          plain(context, in);
+        });
+
+    assertRepairedTo(400);
+    assertThat(unpick.get(owed, "ann")).isEqualTo(400);
+  }
+
+  @Test
+  void actionsThatTheEditedCodeRanAreReplayedByIt() {
+    unpick.deploy(shop(this::withFee));
+
+    repairWith(this::withFee);
+
+    assertRepairedTo(450);
+  }
+
+  @Test
+  void anActionRevisedByAnEarlierRepairIsCheckedToo() {
+    orderAtABadPrice();
+    unpick.revoke("pricer");
+    unpick.deploy(shop(this::withFee));
+
+    unpick.reinstate("pricer");
+
+    assertThat(unpick.get(total, "17")).isEqualTo(400);
+    assertThat(unpick.decisions()).hasSize(1);
+  }
+
+  @Test
+  void aKeepStands() {
+    repairWith(this::withFee);
+
+    unpick.decide(unpick.decisions().getFirst().keep());
+
+    assertRepairedTo(1);
+  }
+
+  @Test
+  void withTheOldCodeBackANewPlanReExecutes() {
+    orderAtABadPrice();
+    unpick.deploy(shop(this::withFee));
+    RepairView plan = unpick.plan("pricer");
+    unpick.discard(plan);
+    unpick.deploy(shop(this::plain));
+
+    unpick.revoke("pricer");
+
+    assertRepairedTo(400);
+  }
+
+  @Test
+  void withTheOldCodeBackAnAppliedRepairCanBeRedone() {
+    repairWith(this::withFee);
+    assertAsked();
+    unpick.deploy(shop(this::plain));
+
+    unpick.reinstate("pricer");
+    unpick.revoke("pricer");
+
+    assertRepairedTo(400);
+  }
+}
