@@ -289,7 +289,7 @@ paths:
         - $ref: "#/components/parameters/status"
         - $ref: "#/components/parameters/drafts"
         - $ref: "#/components/parameters/detail"
-        - {name: wouldSucceed, in: query, description: "Only requests that stay refused, but would have succeeded", schema: {type: boolean}}
+        - $ref: "#/components/parameters/wouldSucceed"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -309,6 +309,7 @@ paths:
         - $ref: "#/components/parameters/status"
         - $ref: "#/components/parameters/drafts"
         - $ref: "#/components/parameters/detail"
+        - $ref: "#/components/parameters/wouldSucceed"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -679,6 +680,7 @@ components:
     status: {name: status, in: query, schema: {type: string}, description: "Only this status"}
     drafts: {name: drafts, in: query, schema: {type: boolean}, description: "Only drafts, or only what is published"}
     detail: {name: detail, in: query, schema: {type: boolean}, description: "With values before and after"}
+    wouldSucceed: {name: wouldSucceed, in: query, schema: {type: boolean}, description: "Of actions, only requests that stay refused but would have succeeded"}
     examples: {name: examples, in: query, schema: {type: boolean}, description: "False for counts alone"}
     plan: {name: plan, in: query, schema: {type: integer}, description: "What this unapplied plan would ask"}
     decisionGroup: {name: group, in: query, schema: {type: string}, description: "Only this group of decisions"}

@@ -173,7 +173,7 @@ class ConsoleTest {
       for (String path :
           List.of(
               "/v1/cells/history?" + tea,
-              "/v1/export/rows?" + tea,
+              "/v1/export/rows?service=shop&table=items",
               "/v1/decisions/groups?plan=1")) {
         assertThat(refusal(shop.send(clerk, "GET", path, ""))).startsWith("403");
       }

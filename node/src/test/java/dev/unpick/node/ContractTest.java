@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -104,6 +105,27 @@ class ContractTest {
   }
 
   @Test
+  void everyEndpointOfTheApiRefusesAQueryParameterThatItDoesNotHave() throws Exception {
+    for (Operation operation : OPERATIONS) {
+      String answer =
+          shop.send(operator, operation.method(), operation.url("999") + "?since=1", "").body();
+      assertThat(answer.contains("There is no query parameter \\\"since\\\""))
+          .as("%s: %s", operation.id(), answer)
+          .isEqualTo(operation.path().startsWith("/v1/"));
+    }
+  }
+
+  @Test
+  void aWriteWithItsKeyInTheQueryIsNotSaved() throws Exception {
+    String row = "{'service':'shop','table':'items','key':'misplaced'}";
+
+    JsonNode refusal = exchange(operator, "insert", "?idempotencyKey=a", row);
+
+    assertThat(refusal.path("status").asInt()).isEqualTo(400);
+    assertThat(call(operator, "get", "", row).path("fields").isNull()).isTrue();
+  }
+
+  @Test
   void rightsHoldInABatchAndForHistory() throws Exception {
     String narrow =
         shop.token(
@@ -120,9 +142,8 @@ class ContractTest {
             .isEqualTo(403);
       }
     }
-    for (String path : List.of("/v1/cells/history", "/v1/export/rows")) {
-      assertThat(
-              shop.send(narrow, "GET", path + "?service=shop&table=items&key=k", "").statusCode())
+    for (String path : List.of("/v1/cells/history?key=k&", "/v1/export/rows?")) {
+      assertThat(shop.send(narrow, "GET", path + "service=shop&table=items", "").statusCode())
           .isEqualTo(403);
     }
   }
@@ -163,9 +184,28 @@ class ContractTest {
             .asText();
     call(operator, "apply", repair, "{'reason':'r','outsideLimit':5}");
     awaitDone(repair);
-    String query = "?service=shop&table=items&key=tea&principal=admin&detail=true";
+    var values =
+        Map.of(
+            "service",
+            "shop",
+            "table",
+            "items",
+            "key",
+            "tea",
+            "principal",
+            "admin",
+            "detail",
+            "true");
     for (Operation operation : OPERATIONS) {
       if (operation.method().equals("GET")) {
+        var query = new StringJoiner("&", "?", "");
+        for (JsonNode parameter : operation.spec().path("parameters")) {
+          String name =
+              description.at(parameter.path("$ref").asText("#").substring(1)).path("name").asText();
+          if (values.containsKey(name)) {
+            query.add(name + "=" + values.get(name));
+          }
+        }
         call(
             operator,
             operation.id(),

@@ -65,7 +65,7 @@ public final class DataRoutes {
 
   void mount(Routes routes) {
     // Each line is authenticated by itself, so the route as a whole is not.
-    routes.router().post(Batches.PATH).handler(context -> routes.withBody(context, this::batch));
+    routes.unguarded(Batches.PATH, this::batch);
     for (Op op : Op.values()) {
       Permission permission = op == Op.GET ? Permission.READ : Permission.WRITE;
       routes.direct(

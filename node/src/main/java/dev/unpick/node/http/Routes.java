@@ -42,6 +42,7 @@ public final class Routes {
   private final Rates rates;
   private final InstantSource clock;
   private final Bodies bodies = new Bodies();
+  private final QueryNames queryNames = new QueryNames(OpenApi.asWritten());
   private final Semaphore running = new Semaphore(MAX_RUNNING);
   private final List<Mounted> mounted = new ArrayList<>();
 
@@ -123,19 +124,32 @@ public final class Routes {
                     credentials.authenticate(tokenOrThrow(context.request()), clock.instant());
                 identity.require(permission);
                 withBody(
-                    context, (_, body) -> handler.accept(context, new Received(identity, body)));
+                    method,
+                    path,
+                    context,
+                    (_, body) -> handler.accept(context, new Received(identity, body)));
               } catch (RefusedException e) {
                 Responses.refuse(context.response(), e.refusal());
               }
             });
   }
 
-  void withBody(RoutingContext context, BiConsumer<RoutingContext, CharBuffer> handler) {
+  /** Mounts a POST whose handler stays on the I/O thread, and does its own authentication. */
+  void unguarded(String path, BiConsumer<RoutingContext, CharBuffer> handler) {
+    router.post(path).handler(context -> withBody(HttpMethod.POST, path, context, handler));
+  }
+
+  private void withBody(
+      HttpMethod method,
+      String path,
+      RoutingContext context,
+      BiConsumer<RoutingContext, CharBuffer> handler) {
     context.response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     bodies
         .read(context)
         .map(
             body -> {
+              queryNames.check(method, path, context);
               handler.accept(context, body);
               return body;
             })
