@@ -180,6 +180,7 @@ final class Partition implements Machine, Outbox.Host {
   public Ready drain(long now) {
     readChars = 0;
     requests.drained();
+    inbox.drained();
     outbox.pump(now);
     lookups.flush(now);
     parts.calls().flush(now);

@@ -1,5 +1,6 @@
 package dev.unpick.core.link;
 
+import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
@@ -26,6 +27,7 @@ public final class Links<M> {
   private static final int WINDOW_PACKETS = 128;
   private static final long RESEND_MICROS = 150_000;
 
+  private final Staging staging;
   private final long epoch;
   private final Post post;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
@@ -48,11 +50,30 @@ public final class Links<M> {
     boolean owedAck;
     long arrived;
     final Map<Long, Frame.Packet> early = new HashMap<>();
+
+    /** For each packet of the window, a running total of the bytes that were sent up to it. */
+    final long[] totals = new long[WINDOW_PACKETS + 1];
+
+    /** A packet with a large message in it is as large, so the window is bounded in bytes too. */
+    boolean maySend() {
+      return sent < Math.min(sealed, acknowledged + window)
+          && totals[slot(sent)] - totals[slot(acknowledged)] < Growth.LIMIT;
+    }
+
+    void countSent(int bytes) {
+      totals[slot(sent + 1)] = totals[slot(sent)] + bytes;
+      sent++;
+    }
+
+    private int slot(long packet) {
+      return (int) (packet % totals.length);
+    }
   }
 
   private record Arrival(int from, Frame.Packet packet) {}
 
   public Links(Staging staging, int space, long epoch, Post post, Codec<M> codec) {
+    this.staging = staging;
     this.epoch = epoch;
     this.post = post;
     this.codec = codec;
@@ -104,6 +125,7 @@ public final class Links<M> {
   /** Hands over the oldest packet's messages, each with its sender. Returns how many. */
   public int take(ObjIntConsumer<M> receiver) {
     Arrival arrival = arrivals.remove();
+    staging.hold(arrival.packet.messages().length);
     int count = 0;
     for (var in = new Decoder(arrival.packet.messages()); in.hasMore(); count++) {
       receiver.accept(codec.reader().apply(in), arrival.from);
@@ -147,14 +169,16 @@ public final class Links<M> {
       peer.window = 1;
       peer.waitingSince = now;
     }
-    while (peer.sent < Math.min(peer.sealed, peer.acknowledged + peer.window)) {
-      byte[] messages = Objects.requireNonNull(packets.get(new PacketKey(to, ++peer.sent)));
+    while (peer.maySend()) {
+      byte[] messages = Objects.requireNonNull(packets.get(new PacketKey(to, peer.sent + 1)));
+      peer.countSent(messages.length);
       post.send(to, new Frame.Packet(epoch, peer.sent, messages));
     }
   }
 
   private void seal(int to, Peer peer) {
     if (peer.open != null) {
+      staging.hold(peer.open.size());
       packets.create(new PacketKey(to, ++peer.sealed), peer.open.toBytes());
       peer.open = null;
     }

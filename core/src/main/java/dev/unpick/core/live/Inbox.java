@@ -7,6 +7,7 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import java.util.ArrayDeque;
@@ -18,7 +19,7 @@ import java.util.Objects;
 
 /**
  * Runs arriving calls and results, in order within each lane. One that must wait holds up only its
- * lane.
+ * lane. Once they have filled a drain, the rest wait for the next.
  */
 public final class Inbox {
   /** How many calls of one lane run before the other lanes and requests get a turn. */
@@ -32,11 +33,12 @@ public final class Inbox {
   private final Map<Delivery.Lane, Worker> workers = new HashMap<>();
   private final ArrayDeque<Worker> ready = new ArrayDeque<>();
   private final List<Worker> refused = new ArrayList<>();
+  private final Growth growth = new Growth();
 
   /** A lane with waiting calls. It is ready, refused or fetching, and never two of those. */
   private final class Worker {
     final Delivery.Lane lane;
-    final Lookups.Reader reader = lookups.new Reader(now -> turn(this, now));
+    final Lookups.Reader reader = lookups.new Reader(now -> resume(this, now));
 
     /** What has been fetched is fresh for the calls up to this one, which had arrived by then. */
     long freshThrough = -1;
@@ -65,7 +67,7 @@ public final class Inbox {
     }
   }
 
-  /** Queues a result. It runs in a later slice, never inside the outbox's own work. */
+  /** Queues it for a later slice. A result never runs inside the outbox's own work. */
   public void add(Delivery delivery) {
     parts.waiting().add(delivery);
     if (!workers.containsKey(delivery.lane())) {
@@ -74,8 +76,9 @@ public final class Inbox {
   }
 
   private void arrive(Delivery delivery, long now) {
-    if (workers.containsKey(delivery.lane())) {
-      parts.waiting().add(delivery);
+    // After a full drain the lanes that it held back go first.
+    if (growth.isFull() || growth.wasFull() || workers.containsKey(delivery.lane())) {
+      add(delivery);
       return;
     }
     var worker = new Worker(delivery.lane());
@@ -86,12 +89,18 @@ public final class Inbox {
     }
   }
 
-  /** Returns whether more lanes are ready. */
+  /** Returns whether more lanes can run before the next drain. */
   public boolean work(long now) {
-    for (int turns = Math.min(ready.size(), parts.settings().sliceSteps()); turns > 0; turns--) {
+    for (int turns = Math.min(ready.size(), parts.settings().sliceSteps());
+        turns > 0 && !growth.isFull();
+        turns--) {
       turn(ready.removeFirst(), now);
     }
-    return !ready.isEmpty();
+    return !ready.isEmpty() && !growth.isFull();
+  }
+
+  public void drained() {
+    growth.drained();
   }
 
   public void tick() {
@@ -99,8 +108,16 @@ public final class Inbox {
     refused.clear();
   }
 
+  private void resume(Worker worker, long now) {
+    if (growth.isFull()) {
+      ready.addFirst(worker); // What it has fetched does not stay fresh for long.
+    } else {
+      turn(worker, now);
+    }
+  }
+
   private void turn(Worker worker, long now) {
-    for (int ran = 0; ran < TURN; ran++) {
+    for (int ran = 0; ran < TURN && !growth.isFull(); ran++) {
       WaitingCalls.Waiting first = parts.waiting().first(worker.lane);
       if (first == null) {
         workers.remove(worker.lane);
@@ -143,7 +160,9 @@ public final class Inbox {
             program,
             List.of(),
             correction != null && !corrected);
+    long held = parts.staging().heldBytes();
     Runner.Outcome outcome = runner.run(task, worker.reader, now);
+    growth.add(parts.staging().heldBytes() - held);
     if (outcome instanceof Runner.Committed(Action action)) {
       if (waited) {
         parts.waiting().removeFirst(worker.lane);

@@ -3,6 +3,7 @@ package dev.unpick.core.live;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
@@ -25,13 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Clients' writes: checks each, answers a repeated one from history, and runs the rest. */
 public final class Requests {
   private static final int MAX_WAITING = 50_000;
-
-  /** A short request can write or answer megabytes, which stay in memory until they commit. */
-  private static final long MAX_GROWTH_CHARS_PER_DRAIN = 4 << 20;
-
-  /** This much of each is not counted, since the number of requests bounds it. */
-  private static final int ORDINARY_GROWTH_CHARS = 1024;
-
   private static final long PATIENCE_MICROS = 2_000_000;
   private static final long KEY_LIFETIME_MICROS = Limits.IDEMPOTENCY_LIFETIME.toNanos() / 1000;
 
@@ -49,7 +43,7 @@ public final class Requests {
   private final Set<Pending> waiting = new LinkedHashSet<>();
 
   /** By how much what was written and answered since the last drain exceeds what was sent in. */
-  private long growthChars;
+  private final Growth growth = new Growth();
 
   private final class Pending {
     final long ticket;
@@ -85,8 +79,7 @@ public final class Requests {
       requireRoom();
     } catch (Refusal e) {
       // What was once accepted keeps its answer, even if a deployment has since changed the rules.
-      Reply first =
-          growthChars >= MAX_GROWTH_CHARS_PER_DRAIN ? NO_ROOM : firstAnswer(origin, null, now);
+      Reply first = growth.isFull() ? NO_ROOM : firstAnswer(origin, null, now);
       parts.post().respond(ticket, Objects.requireNonNullElse(first, e.refusal()));
       return;
     }
@@ -104,10 +97,7 @@ public final class Requests {
    * Everything is checked again after each wait, when a twin may have run or a revocation arrived.
    */
   private void attempt(Pending request, long now) {
-    Reply reply =
-        growthChars >= MAX_GROWTH_CHARS_PER_DRAIN
-            ? NO_ROOM
-            : firstAnswer(request.origin, request.task, now);
+    Reply reply = growth.isFull() ? NO_ROOM : firstAnswer(request.origin, request.task, now);
     if (reply == null
         && (isBlocked.test(request.origin.principal())
             || request.origin.via().stream().anyMatch(isBlocked))) {
@@ -167,8 +157,7 @@ public final class Requests {
   /** A repeated answer may have been overtaken by a repair, so its receipt is always checked. */
   private Reply answer(Action action, boolean repeated) {
     Run run = action.run();
-    long grown = repeated ? run.answer().length() : run.outputChars() - run.input().length();
-    growthChars += Math.max(0, grown - ORDINARY_GROWTH_CHARS);
+    growth.add(repeated ? run.answer().length() : run.outputChars() - run.input().length());
     var id = new ActionId(parts.id(), action.position());
     if (!run.isDone()) {
       return new Reply.Refused(
@@ -191,7 +180,7 @@ public final class Requests {
   }
 
   public void drained() {
-    growthChars = 0;
+    growth.drained();
   }
 
   /** Gives up on requests whose look-ups have had no answer. */

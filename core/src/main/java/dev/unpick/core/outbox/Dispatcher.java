@@ -1,13 +1,13 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.sdk.EffectKind;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +26,10 @@ final class Dispatcher {
   private final Operations operations;
   private final SteadyClock clock;
   private final Outbox.Host host;
+
+  /** Of the step of a pump that is under way. Each starts afresh, so none starves another. */
+  private final Growth growth = new Growth();
+
   private @Nullable EffectId heldCursor;
   private long heldPausedMicros;
   private @Nullable EffectId gatheringCursor;
@@ -45,10 +49,9 @@ final class Dispatcher {
     this.reconciler = reconciler;
     this.operations = new Operations(settings, book, reconciler, host);
     this.host = host;
-    // An earlier leader's attempts may or may not have left. Their time is up at once.
     for (int lane = 0; lane < lanes.count(); lane++) {
       for (EffectId id : book.page(Stage.IN_FLIGHT, lane, null, Integer.MAX_VALUE)) {
-        lanes.get(lane).flights.put(id, Long.MIN_VALUE);
+        lanes.get(lane).inherit(id);
       }
     }
   }
@@ -57,12 +60,16 @@ final class Dispatcher {
     if (lanes.count() == 0 && !gatheringMayEnd) {
       return;
     }
+    growth.drained();
     EffectId due;
-    for (int i = 0; i < MAX_PER_PUMP && (due = book.due(now)) != null; i++) {
-      reconciler.reconcile(book.get(due), now);
+    for (int i = 0; i < MAX_PER_PUMP && !growth.isFull() && (due = book.due(now)) != null; i++) {
+      reconciler.reconcile(take(due), now);
     }
+    growth.drained();
     releaseHeld(now);
+    growth.drained();
     releaseGathered(now);
+    growth.drained();
     for (int number = 0; number < lanes.count(); number++) {
       Lane lane = lanes.get(number);
       giveUpOnSilent(lane, now);
@@ -74,6 +81,19 @@ final class Dispatcher {
     }
   }
 
+  private Entry take(EffectId id) {
+    Entry entry = book.get(id);
+    growth.add(charsOf(entry));
+    return entry;
+  }
+
+  /** With those of the other effects that its correction covers. */
+  private long charsOf(Entry entry) {
+    return entry.operation == null || entry.operation.members.size() < 2
+        ? entry.chars()
+        : reconciler.groupOf(entry).stream().mapToLong(Entry::chars).sum();
+  }
+
   /** Goes round the held effects, since only the partition knows when an action is final. */
   private void releaseHeld(long now) {
     if (Math.abs(now - heldPausedMicros) < HELD_PAUSE_MICROS) {
@@ -83,12 +103,16 @@ final class Dispatcher {
     heldCursor = page.size() < MAX_PER_PUMP ? null : page.getLast();
     heldPausedMicros = now;
     for (EffectId id : page) {
-      Entry entry = book.get(id);
+      Entry entry = take(id);
       long holder = host.holder(entry.position(), entry.holder);
       if (holder != entry.holder) {
         entry.holder = holder;
         reconciler.reconcile(entry, now);
         heldPausedMicros = 0;
+      }
+      if (growth.isFull()) {
+        heldCursor = id;
+        return;
       }
     }
   }
@@ -103,30 +127,36 @@ final class Dispatcher {
       List<EffectId> page = book.page(Stage.GATHERING, 0, gatheringCursor, MAX_PER_PUMP);
       gatheringMayEnd = page.size() == MAX_PER_PUMP;
       for (EffectId id : page) {
-        reconciler.reconcile(book.get(id), now);
+        reconciler.reconcile(take(id), now);
         gatheringCursor = id;
+        if (growth.isFull()) {
+          gatheringMayEnd = true;
+          return;
+        }
       }
     }
   }
 
   private void giveUpOnSilent(Lane lane, long now) {
-    Map.Entry<EffectId, Long> oldest;
-    while ((oldest = lane.flights.firstEntry()) != null && oldest.getValue() < now) {
+    for (EffectId id; !growth.isFull() && (id = lane.overdue(now)) != null; ) {
       String reason = "Its sender stopped, or lost the lead, before the outcome was saved";
-      end(book.get(oldest.getKey()), Outcome.unknown(reason), now);
+      end(take(id), Outcome.unknown(reason), now);
     }
   }
 
   /** Returns whether the queue is now empty. */
   private boolean drain(Lane lane, Stage stage, long now) {
-    for (int i = 0; i < MAX_PER_PUMP; i++) {
+    for (int i = 0; i < MAX_PER_PUMP && !growth.isFull(); i++) {
       EffectId id = book.first(stage, lane.number);
       if (id == null || !lane.hasRoom(stage == Stage.READY, now)) {
         return id == null;
       }
       Entry entry = book.get(id);
-      if (prepare(entry, now)) {
-        start(entry, lane, now);
+      boolean prepared = prepare(entry, now);
+      long chars = charsOf(entry);
+      growth.add(chars);
+      if (prepared) {
+        start(entry, chars, lane, now);
       } else {
         reconciler.reconcile(entry, now);
       }
@@ -155,7 +185,7 @@ final class Dispatcher {
     return operation.cause == null;
   }
 
-  private void start(Entry entry, Lane lane, long now) {
+  private void start(Entry entry, long chars, Lane lane, long now) {
     Operation operation = Objects.requireNonNull(entry.operation);
     EffectKind<?> kind = reconciler.kindOrThrow(entry);
     long deadline = Retries.begin(kind, operation, now);
@@ -175,7 +205,7 @@ final class Dispatcher {
                 ? List.of()
                 : reconciler.groupOf(entry).stream().map(this::sendKey).toList(),
             clock.toWall(deadline)));
-    lane.started(entry.id, deadline + Attempt.MAX_DURATION_MICROS, now);
+    lane.started(entry.id, chars, deadline + Attempt.MAX_DURATION_MICROS, now);
     reconciler.launch(entry);
   }
 

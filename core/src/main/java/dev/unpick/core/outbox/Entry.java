@@ -116,6 +116,12 @@ final class Entry {
     return new EffectId(id.action(), id.name() + "#failed-" + listings.getLast().repair());
   }
 
+  /** About how much room its payloads take. */
+  long chars() {
+    long chars = wanted == null ? 0 : wanted.payload().length();
+    return chars + (held == null ? 0 : held.payload().length());
+  }
+
   boolean isRight() {
     return Objects.equals(held, wanted);
   }

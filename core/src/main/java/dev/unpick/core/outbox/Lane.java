@@ -1,9 +1,11 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way to one receiver, for one kind of effect. Lanes share nothing but their kind's pace, so a
@@ -17,16 +19,19 @@ final class Lane {
 
   final int number;
 
-  /** When to give up on each attempt in flight, oldest first. */
-  final SequencedMap<EffectId, Long> flights = new LinkedHashMap<>();
+  /** The attempts in flight, oldest first. */
+  private final SequencedMap<EffectId, Flight> flights = new LinkedHashMap<>();
 
   /** False only if both of its queues are certainly empty. */
   boolean mayHaveWork = true;
 
   private final int window;
   private final Pace pace;
+  private long excessChars;
   private int failuresInARow;
   private long lastFailureMicros;
+
+  private record Flight(long giveUpMicros, long excessChars) {}
 
   Lane(int number, int window, Pace pace) {
     this.number = number;
@@ -38,12 +43,33 @@ final class Lane {
   boolean hasRoom(boolean live, long now) {
     boolean resting =
         failuresInARow >= MAX_FAILURES_IN_A_ROW && Math.abs(now - lastFailureMicros) < REST_MICROS;
-    return flights.size() < (live ? window : window - window / 4) && !resting && pace.allows(now);
+    return flights.size() < (live ? window : window - window / 4)
+        && excessChars < (live ? Growth.LIMIT : Growth.LIMIT - Growth.LIMIT / 4)
+        && !resting
+        && pace.allows(now);
   }
 
-  void started(EffectId id, long giveUpMicros, long now) {
-    flights.put(id, giveUpMicros);
+  void started(EffectId id, long chars, long giveUpMicros, long now) {
+    var flight = new Flight(giveUpMicros, Growth.excess(chars));
+    flights.put(id, flight);
+    excessChars += flight.excessChars;
     pace.spend(now);
+  }
+
+  /** An earlier leader's attempt may or may not have left. Its time is up at once. */
+  void inherit(EffectId id) {
+    flights.put(id, new Flight(Long.MIN_VALUE, 0));
+  }
+
+  void landed(EffectId id) {
+    Flight flight = flights.remove(id);
+    excessChars -= flight == null ? 0 : flight.excessChars;
+  }
+
+  /** The oldest attempt in flight, if it is time to give up on it. */
+  @Nullable EffectId overdue(long now) {
+    var oldest = flights.firstEntry();
+    return oldest != null && oldest.getValue().giveUpMicros < now ? oldest.getKey() : null;
   }
 
   void heard(Outcome outcome, long now) {

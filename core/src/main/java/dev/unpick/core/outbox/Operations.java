@@ -2,6 +2,7 @@ package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.outbox.Operation.Step;
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.EffectId;
@@ -18,6 +19,9 @@ import java.util.function.Supplier;
 final class Operations {
   /** The most effects that one correction covers. */
   private static final int MAX_MERGED = 1000;
+
+  /** They all change in one batch. */
+  private static final long MAX_MERGED_CHARS = 4 * Growth.LIMIT;
 
   private static final int MAX_NOTE_CHARS = 300;
 
@@ -59,8 +63,13 @@ final class Operations {
   private <P extends Record> Operation merge(
       EffectKind<P> kind, Compensation.Correction<P> correction, Entry carrier, int number) {
     var group = new ArrayList<>(List.of(carrier));
+    long chars = 0;
     for (EffectId id : book.gathered(carrier.addressee(), MAX_MERGED)) {
       Entry member = book.get(id);
+      chars += member.chars();
+      if (chars > MAX_MERGED_CHARS) {
+        break;
+      }
       if (!id.equals(carrier.id)
           && !reconciler.isGathering(member)
           && host.holder(member.position(), member.holder) == 0) {

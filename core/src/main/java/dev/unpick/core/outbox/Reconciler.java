@@ -79,7 +79,7 @@ final class Reconciler {
   /** Takes an attempt out of flight. The caller then reconciles its entry. */
   void land(Entry carrier) {
     if (carrier.stage == Stage.IN_FLIGHT) {
-      lanes.get(carrier.lane).flights.remove(carrier.id);
+      lanes.get(carrier.lane).landed(carrier.id);
       book.file(carrier, Stage.SETTLED, 0, 0);
     }
   }

@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
@@ -22,6 +23,7 @@ record Desk(
     Messenger messenger,
     Tallies tallies,
     Pace pace,
+    Growth growth,
     ChainSigns signs,
     Register<Position> frontier,
     Fencing fencing) {
@@ -42,6 +44,7 @@ record Desk(
         new Messenger(parts, space, epoch),
         new Tallies(parts.staging(), space),
         new Pace(parts.settings().sliceSteps()),
+        new Growth(),
         new ChainSigns(),
         frontier,
         new Fencing(parts, space, drafts, frontier));

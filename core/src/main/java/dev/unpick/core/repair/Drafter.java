@@ -43,7 +43,7 @@ final class Drafter {
 
   /** Makes up to a number of visits. */
   void work(int visits, Position frontier, long now) {
-    for (int done = 0; done < visits; done++) {
+    for (int done = 0; done < visits && !desk.growth().isFull(); done++) {
       var next = desk.queue().first();
       if (next == null || !scouting.admits(next.getKey())) {
         break;
@@ -52,7 +52,10 @@ final class Drafter {
         throw new IllegalStateException(
             next.getKey() + " is queued below the frontier " + frontier);
       }
-      if (!visit(next.getKey(), next.getValue(), visits * WALK_STEPS_PER_VISIT, now)) {
+      long held = desk.parts().staging().heldBytes();
+      boolean visited = visit(next.getKey(), next.getValue(), visits * WALK_STEPS_PER_VISIT, now);
+      desk.growth().add(desk.parts().staging().heldBytes() - held);
+      if (!visited) {
         break;
       }
     }

@@ -36,12 +36,14 @@ final class Publisher {
 
   /** Publishes up to a number of drafts below the frontier. */
   void work(int limit, Position frontier, long now) {
-    for (int done = 0; done < limit; done++) {
+    for (int done = 0; done < limit && !desk.growth().isFull(); done++) {
       Position position = desk.drafts().firstUnpublished();
       if (!position.isBefore(frontier)) {
         return;
       }
+      long held = parts.staging().heldBytes();
       publish(position, Objects.requireNonNull(desk.drafts().get(position)), now);
+      desk.growth().add(parts.staging().heldBytes() - held);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
@@ -26,7 +27,11 @@ final class WorkQueue {
   private final History history;
   private final Shelf<Position, Visit> stored;
   private final Register<Long> size;
-  private final int headLimit;
+
+  /** The longest input that was offered since the queue was last empty, if it is not ordinary. */
+  private final Register<Long> longestOffer;
+
+  private final int ordinaryHeadLimit;
   private final TreeMap<Position, Visit> head = new TreeMap<>();
   private final Map<RowRef, Awaited> awaited = new HashMap<>();
 
@@ -42,11 +47,16 @@ final class WorkQueue {
     history = parts.history();
     stored = parts.staging().shelf(space, TAG, Keys::of, Visit.CODEC);
     size = parts.staging().register(space, 'n', Codec.NUMBER, 0L);
-    headLimit = Math.max(2, HEAD_PER_CACHE_ENTRY * (parts.settings().cacheEntries() - 1));
+    longestOffer = parts.staging().register(space, 'o', Codec.NUMBER, (long) Growth.ORDINARY);
+    ordinaryHeadLimit = HEAD_PER_CACHE_ENTRY * (parts.settings().cacheEntries() - 1);
     spilledFrom = size.get() == 0 ? Position.END : Position.START;
   }
 
   void add(Position position, Visit visit) {
+    String input = visit.offer() == null ? null : visit.offer().input();
+    if (input != null && input.length() > longestOffer.get()) {
+      longestOffer.set((long) input.length());
+    }
     boolean inHead = position.isBefore(spilledFrom);
     Visit queued = get(position);
     Visit merged = queued == null ? visit : queued.plus(visit);
@@ -58,7 +68,7 @@ final class WorkQueue {
     }
     if (inHead) {
       hold(position, merged);
-      if (head.size() > headLimit) {
+      while (head.size() > headLimit()) {
         spilledFrom = head.lastKey();
         release(head.remove(spilledFrom));
       }
@@ -95,6 +105,9 @@ final class WorkQueue {
     if (size.get() == head.size()) {
       spilledFrom = Position.END;
     }
+    if (size.get() == 0 && longestOffer.get() > Growth.ORDINARY) {
+      longestOffer.set((long) Growth.ORDINARY);
+    }
   }
 
   boolean isEmpty() {
@@ -111,10 +124,15 @@ final class WorkQueue {
     return entry == null ? 0 : entry.cells;
   }
 
+  /** Long inputs make the head shorter, so that it takes no more memory. */
+  private int headLimit() {
+    return (int) Math.max(2, (long) ordinaryHeadLimit * Growth.ORDINARY / longestOffer.get());
+  }
+
   private void refill() {
     for (var found :
         stored.scan(
-            Staging.tagged(TAG, Keys.of(spilledFrom)), new byte[] {TAG + 1}, headLimit / 2)) {
+            Staging.tagged(TAG, Keys.of(spilledFrom)), new byte[] {TAG + 1}, headLimit() / 2)) {
       hold(Keys.position(Staging.untagged(found.key())), found.value());
     }
     spilledFrom = size.get() == head.size() ? Position.END : head.lastKey().successor();

@@ -8,6 +8,7 @@ import dev.unpick.core.link.Links;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.scout.Signal;
+import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -159,18 +160,25 @@ public final class Workspace {
     desk.messenger().links().acknowledged(by, packet, now);
   }
 
-  /** One slice. Returns whether there is more to do. */
+  /** One slice. Returns whether there is more to do before the next drain. */
   boolean work(long now) {
-    if (!hasWork()) {
+    Growth growth = desk.growth();
+    if (!hasWork() || growth.isFull()) {
       return false;
     }
     int steps = parts.settings().sliceSteps();
     // A quiet partition's clock lags, and would make old notices look recent.
     parts.clock().advance(now);
+    if (growth.wasFull()) {
+      // Or large drafts would take the room of every drain.
+      publisher.work(PER_VISIT * steps, frontier.get(), now);
+    }
     // Messages go first: drafting without them would only have to be done again.
     Links<Message> links = desk.messenger().links();
-    for (int taken = 0; taken < MESSAGES_PER_SLICE && links.hasArrivals(); ) {
+    for (int taken = 0; taken < MESSAGES_PER_SLICE && links.hasArrivals() && !growth.isFull(); ) {
+      long held = parts.staging().heldBytes();
       taken += links.take(this::take);
+      growth.add(parts.staging().heldBytes() - held);
     }
     if (!links.hasArrivals()) {
       drafter.work(steps, frontier.get(), now);
@@ -178,7 +186,7 @@ public final class Workspace {
     scouting.work(steps, now);
     publisher.work(PER_VISIT * steps, frontier.get(), now);
     news = true;
-    return hasWork();
+    return hasWork() && !growth.isFull();
   }
 
   private boolean hasWork() {
@@ -219,6 +227,7 @@ public final class Workspace {
 
   /** Returns whether the coordinator should hear of this epoch soon. */
   boolean flush(long now) {
+    desk.growth().drained();
     scouting.tick(now);
     desk.messenger().links().flush(now);
     if (news) {

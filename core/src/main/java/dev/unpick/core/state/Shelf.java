@@ -102,6 +102,7 @@ public final class Shelf<K, V> {
       byte[] bytes = staging.store().get(space, slot.bytes);
       slot.stored = bytes != null;
       if (bytes != null) {
+        staging.hold(bytes.length);
         slot.value = decoder.apply(bytes);
         weigh(slot, bytes);
       }

@@ -30,6 +30,7 @@ public final class Staging {
   private List<Batch.Clear> clears = new ArrayList<>();
   private List<Batch.Append> records = new ArrayList<>();
   private final Encoder scratch = new Encoder();
+  private long heldBytes;
   private long expireBefore;
   private long sealed;
   private long open;
@@ -139,12 +140,23 @@ public final class Staging {
 
   public void append(Batch.Append record) {
     records.add(record);
+    hold(record.bytes().length);
     changed = true;
   }
 
   public void expireRecordsBefore(long clock) {
     expireBefore = clock;
     changed = true;
+  }
+
+  /** Notes bytes that were loaded or encoded, and that stay in memory until a drain at least. */
+  public void hold(int bytes) {
+    heldBytes += bytes;
+  }
+
+  /** A total that only rises. What a step adds to it is that step's size, for a {@link Growth}. */
+  public long heldBytes() {
+    return heldBytes;
   }
 
   void markChanged() {

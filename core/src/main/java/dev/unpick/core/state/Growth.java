@@ -1,0 +1,40 @@
+package dev.unpick.core.state;
+
+/**
+ * How much one kind of work has added to the next drain. A short input can cause megabytes, which
+ * stay in memory until they commit, and must fit in one log entry. Sizes are in bytes or in
+ * characters, whichever is at hand.
+ */
+public final class Growth {
+  /** The step that passes it is the last. */
+  public static final long LIMIT = 4 << 20;
+
+  /** This much of each step is not counted, since the number of steps bounds it. */
+  public static final int ORDINARY = 1024;
+
+  private long size;
+  private boolean wasFull;
+
+  /** What a step of some size counts for. */
+  public static long excess(long step) {
+    return Math.max(0, step - ORDINARY);
+  }
+
+  public void add(long step) {
+    size += excess(step);
+  }
+
+  public boolean isFull() {
+    return size >= LIMIT;
+  }
+
+  /** Whether the last drain was full, so that work may have been held back. */
+  public boolean wasFull() {
+    return wasFull;
+  }
+
+  public void drained() {
+    wasFull = isFull();
+    size = 0;
+  }
+}
