@@ -11,6 +11,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The night's speed](night-speed.md) | The baseline, where a repair's time goes, and what was done about it |
 | [Deep chains](deep-chains.md) | Hints that lost to a scout, for a chain that the first engine never finished |
 | [Look-ups](look-ups.md) | Damage that travels by reads of other partitions, and the notices that nobody needed |
+| [Edited handlers](edited-handlers.md) | Noticing that a version's logic has changed, by its behaviour and not its bytes |
+| [Expiry's pace](expiry-pace.md) | History ages by uptime, so that a wrong clock cannot destroy it |
 | [Too deep](too-deep.md) | Letting a person finish a chain that a replay had stopped |
 | [Ending under load](ending-under-load.md) | Bounded run-ahead, the siege and its clients' retries, for damage that spreads as fast as it is repaired |
 | [The outbox](outbox.md) | One reconciling function for every state of an outside effect |

@@ -13,6 +13,9 @@ that change something was read, with one question: what happens to somebody who 
 | `secrets` lies beside the cluster file | Nothing kept it out of `git add`. | A new folder ignores itself. |
 | `retentionDays` has no top | 999,999 overflowed in the coordinator. | At most 100,000. |
 | A decimal has 100 digits | An edit with `1e101` was recorded as `handler-failed`, a 500. | `too-large`, before it runs. Oversized counters already got a 4xx. |
+| If most nodes start with a clock that is ahead, history expires early | As in the first row, on any cluster that shares one machine. | History [ages by uptime](expiry-pace.md). |
+| Do not edit a version that has history | A repair charged an old order by the new logic, and asked nobody. | It [awaits a decision](edited-handlers.md). |
+| Nothing, of unknown query parameters | `since` for `sinceMicros` listed everything, and `?idempotencyKey=` protected nothing. | Refused, by the names in the OpenAPI description. |
 
 **The clock.** The coordinator takes the lesser of its own time and the furthest partition's, which is no second opinion
 when one node leads both. Limiting how fast the horizon moves would still lose some history, and would not save idempotency
@@ -31,8 +34,8 @@ widen either. By reading: TLS turns on for `listen: 0.0.0.0`, and an operator's 
 
 ## What stays
 
-- A majority with the same wrong clock, as on one machine, still expires history. A node that is shut out for its clock
+- A majority with the same wrong clock ends tokens, receipts and idempotency keys early. A node that is shut out for its clock
   still judges tokens by it, so a client that asks that node is told that its token has expired.
 - `apply` through the API sets no limit on outside effects unless it is given one. The command line and the console do.
-- Unknown query parameters are ignored, so `since` for `sinceMicros` lists everything.
-- Editing a handler version that has history, and restarting a node that was declared gone, are only warned of.
+- An edit of a handler version that shows only on the repaired values goes unnoticed.
+- Restarting a node that was declared gone is only warned of.

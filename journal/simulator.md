@@ -18,6 +18,7 @@ Seeds are those of the simulator as it then was. Adding a feature reshuffles the
 | 2569, 3958 | **A wrong cell:** a voided booking's tracking number stayed | Retention moved past a result whose follow-up verdict had not been taken yet, and the verdict was dropped | The horizon waits for follow-ups |
 | 75 of 3,000 | `why` ended in "expired" | A doubt raised again blamed a citation that an earlier repair had changed | The trigger is this repair's first difference |
 | 184, 2303, 2807 | `why` ended in "expired" | A person's verdict on an effect's result was explained as a compensation | It ends at the ruling |
+| 753390540221, on `1770185` | `stale-receipt` while no draft was final | An idle partition had asked what a cited cell should be, and took "not known yet" for "changed". Later commits reshuffled the seed into passing, which hid it | Stale only once the frontier has passed the change, and `under-repair` until then. The seed passes on that commit with the fix |
 | 9865 | **A wrong cell:** a refused request, given its own input again by a decision, did not run | The revision that only noted "would succeed" was taken for a run that still stood | A replaced input stands only on a run that succeeded |
 | 24365 | A needless decision | Replacing an input with itself dropped its citations, and that counted as a change that needed the unloaded handler | The run stands if all else that it read holds |
 | 11744, 16445 | A kept doubt was asked again | It came back after a run that read other cells, so its hash differed although the values were those shown | Earlier doubts are checked against the keep |

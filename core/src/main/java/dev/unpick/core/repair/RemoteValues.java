@@ -55,6 +55,12 @@ final class RemoteValues {
     return step.mask() == KNOWN ? step.value() : null;
   }
 
+  /** Whether what was said about a read point took effect before the frontier. */
+  boolean isFinal(int partition, Cell cell, Position point, Position frontier) {
+    var step = steps.previous(new Key(partition, cell), point.successor(), Cells.ALL);
+    return step != null && !frontier.isBefore(step.position());
+  }
+
   /** Whether anything has been said about any read point from one to another, both included. */
   boolean mentions(int partition, Cell cell, Position first, Position last) {
     var step = steps.previous(new Key(partition, cell), last.successor(), Cells.ALL);

@@ -58,7 +58,7 @@ final class Taint {
     return besieged;
   }
 
-  /** A notice has overtaken one of its receipts. */
+  /** A change that is final has overtaken one of its receipts. */
   boolean hasStaleReceipt() {
     return staleReceipt;
   }
@@ -75,7 +75,10 @@ final class Taint {
       Value seen = read.values().get(cell.number());
       if (!seen.equals(desk.remote().at(read.partition(), cell, read.point(), seen))) {
         wrong = true;
-        staleReceipt |= read.cited();
+        staleReceipt |=
+            read.cited()
+                && desk.remote()
+                    .isFinal(read.partition(), cell, read.point(), desk.frontier().get());
       }
     }
   }

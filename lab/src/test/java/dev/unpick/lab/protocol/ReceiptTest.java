@@ -2,7 +2,9 @@ package dev.unpick.lab.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Status;
@@ -56,6 +58,27 @@ final class ReceiptTest extends ThreeDepots {
     }
     news.release();
     unpick.finish(repair);
+  }
+
+  @Test
+  void aReceiptIsNotCalledStaleOnTheWordOfADraftThatMayYetChange() {
+    bot.set(north.value, "a", 9L);
+    RepairView plan = unpick.plan("bot");
+    Receipt suspect = unpick.as("reader").readRow(north.bin, "a", "value").receipt();
+    unpick.settleAfterEachWrite(false);
+    // The south asks what the value should be, and is idle while it waits for the answer.
+    group(north).holdRepair(true);
+    ann.cite(suspect).set(south.value, "a", 9L);
+    Network.Hold approval = cut(cluster.coordinator(), group(east));
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    pass(500);
+
+    assertRefused(Problem.UNDER_REPAIR, () -> ann.cite(suspect).set(south.value, "b", 9L));
+
+    approval.release();
+    group(north).holdRepair(false);
+    unpick.finish(plan);
+    assertRefused(Problem.STALE_RECEIPT, () -> ann.cite(suspect).set(south.value, "b", 9L));
   }
 
   @Test
