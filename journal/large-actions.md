@@ -1,0 +1,45 @@
+# Large actions behind calls and repairs
+
+A batch of requests was already bounded by what its handlers write. Calls, effects and repairs were bounded only by count.
+
+## What was run
+
+Three nodes with the default 512 MB heap and three services, on six cores that up to four such clusters shared. So the times
+only show that the work ends. A part is 250,000 ASCII characters, and 16 parts are nearly an action's limit.
+
+| Work | Before | After |
+|---|---|---|
+| One request makes 1,024 calls that each write 1 part | out of memory, a node down, no leader | 10 s |
+| 100 calls that each make 16 calls of a part | a node down | 63 s |
+| 100 calls that each request 16 effects of a part | a node down | 53 s |
+| Repair of 100 actions that each write 16 parts | out of memory, nothing repaired in 60 s | 14 s |
+| The same, with 16 calls each | nothing repaired in 60 s | 44 s |
+| The same, with 16 effects each, reversed and sent again | nothing repaired in 60 s | 31 s, and all 4,800 effects arrived |
+
+In `LargeBacklogTest` the largest entry was 32 to 80 MB, where the log takes 64 MiB. It is now under 16 MiB.
+
+## The choice
+
+`state.Growth` is the requests' bound of 4 MiB a drain. Calls, each epoch and the outbox now have one each, so that none can
+starve another or get a client refused. Calls and repairs count bytes that were encoded or loaded anyway, which covers
+before-images and needs no second encoding. Work past the bound stays in its stored queue.
+
+Four other things were bounded only by count, and now by size too: a link's window, a lane's attempts in flight, the head of
+a repair's queue, and the decoded drafts and revisions. One correction stops gathering at 16 million characters.
+
+`night --history 0` took 6.86 s before and 6.92 s after (medians of three; 6.84 to 8.24, and 6.81 to 7.58). Live p99 before
+the repair was 40.4 ms in both. Of 3,000 fresh seeds one failed, 753390540221, and it fails without this change too.
+
+## What pacing cannot fix
+
+One action is one entry, and it can be too large alone.
+
+- **What it replaces has no limit.** Its record keeps the old values. One call that deleted 300 rows of a part each ran
+  replicas out of memory three times in 25 s, and never committed. It needs a new limit that fails the action, in live
+  runs and replays alike.
+- **Other text takes up to three bytes a character.** The repair of 20 actions that each wrote 16 parts of Chinese did not
+  finish in 60 s, and in one run a replica stopped. With 2 GB heaps it took 25 s. With 5 parts, 60 actions took 11 s in
+  512 MB. Raising JRaft's 32 MiB of entries in memory to 80 did not help.
+
+Not tried: large look-ups, scouts over large actions, many large amendments that overtake their calls, and repeated
+repairs of one large action, whose record keeps every revision.
