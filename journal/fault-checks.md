@@ -117,6 +117,8 @@ wrong reads and answers, but the stores were too broken to replay, so no counts 
 Of the simulator's patches, three no longer applied. Once mended, all 31 were caught on `0872ca3`, within 1,604 seeds.
 A fourth, `retry-runs-again`, stopped applying at `57ac6a3`, and the script ended there with an error. With that mended and one more
 patch, all 32 were caught: `notice-forgotten-during-check` at seed 5,863, and the others within 1,553.
+Ten minutes later the same patch had stopped applying again, so CI now checks that. On `1a16aef`, 31 were caught, within 3,866 seeds.
+`fresh-notice-is-idle` was missed, and [has been removed](simulator.md#planted-faults): a fix had taken its one symptom away.
 
 ## Bugs in the product
 

@@ -155,7 +155,6 @@ repairs ended (139,699 to 74,777; the worst seed, 28,806 to 9,026).
 | `delegate-not-blocked` | 1 | `RevokedAgentsAreBlocked` |
 | `doubt-never-backs-off` | 6 | `EverythingEnds` |
 | `early-receipt-trusted` | 2 | `StateEqualsSerialReplay` |
-| `fresh-notice-is-idle` | 515 | `LiveWritesContinue` |
 | `frontier-ignores-messages` | 1 | `IllegalStateException` |
 | `gap-outlives-write` | 462 | `StateEqualsSerialReplay` |
 | `guess-holds-nothing` | 101 | `IllegalStateException` |
@@ -185,7 +184,8 @@ The first attempt missed four of these in 2,500 seeds:
 - `message-leaves-clock` gives a wrong value only if a write lands in a window of milliseconds on a slow clock. Wider
   skew did not produce it. One hot seed failed, but by chance. `CausesSortFirst` checks the rule itself, and a directed test does too.
 - `fresh-notice-is-idle` gave no wrong value in any seed, because an idle partition refuses what a notice has overtaken.
-  It refuses receipts for good over a draft that may yet be withdrawn, and that is what `LiveWritesContinue` now sees.
+  It refused receipts for good over a draft that might yet be withdrawn, which `LiveWritesContinue` saw. Since `3cace37` that refusal is
+  retryable, as promise 5 allows, and the fault survived 20,000 seeds. So its patch has left the folder. `ReceiptTest` fails without the rule.
 - `lost-guess-stands` and `guess-holds-nothing` need a hint that no amendment follows. After a crash the next leader
   comes to the same amendment, so the simulator now makes up hints.
 
