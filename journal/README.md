@@ -13,6 +13,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Look-ups](look-ups.md) | Damage that travels by reads of other partitions, and the notices that nobody needed |
 | [Edited handlers](edited-handlers.md) | Noticing that a version's logic has changed, by its behaviour and not its bytes |
 | [Expiry's pace](expiry-pace.md) | History ages by uptime, so that a wrong clock cannot destroy it |
+| [Large actions](large-actions.md) | Legal calls and repairs that filled the heap of every leader in turn |
 | [Too deep](too-deep.md) | Letting a person finish a chain that a replay had stopped |
 | [Ending under load](ending-under-load.md) | Bounded run-ahead, the siege and its clients' retries, for damage that spreads as fast as it is repaired |
 | [The outbox](outbox.md) | One reconciling function for every state of an outside effect |

@@ -59,3 +59,26 @@ construction. They also end quickly, since the window doubles each round trip, w
 
 We had guessed that the retries were most of the siege's length. They are not. Cold leaders replay about 2,500 actions a second, and no siege begins while they
 work through the old damage, since the frontier then gains on the clock. So 120,000 to 270,000 more writes have joined the closure by the end.
+
+## A partition that looks itself up
+
+Seed 874768496867, one of 40,000 fresh ones at `3cace37`, passed the simulator's limit of 400,000 handler steps. With the limit raised its repair
+ended after 43 s, and had fallen 15 s behind in spite of the siege. Four fifths of what such runs repair is calls, which a siege lets through, so we blamed those.
+
+Each figure is of 96 runs of one seed's application, with the faults and orders of seeds 1 to 96. "Not ended" is within the minute, with the limit on steps lifted.
+
+| Design | 874768496867: over the limit | Not ended | 331793286516: not ended |
+|---|---|---|---|
+| As it was | 28 | 8 | 7 |
+| The siege holds a call until the frontier reaches its parent | 32 | 28 | 3, under the limit |
+| It holds calls while the frontier is 0.3 s behind; or 1 s | | 24; 24 | 5; 8 |
+| **A partition's repair messages to itself arrive at once** | 0 | 0 | 2 |
+
+The second design ended the failing seed itself in 10 s, which was luck again. Either way of holding calls is one more condition on `isBesieged` in
+`Repairs.admit`, and neither was kept. Our guess at why they lose: a held call is never shed, so it is still there for the next repair in the queue.
+
+The trace had shown the cause all along: the only partition that held the frontier "has repair messages to take", and they were its own. Its handlers look up
+other keys of the same partition, and each notice went through the log and the network to come back. That allowed some 200 executions a second.
+Sender and receiver share one log, so the wait protected nothing. The packet is still numbered and stored as before, which keeps its order with those of an earlier leader, of any release.
+
+A chain of look-ups **between** partitions still costs a commit a hop. An application that writes one faster than that can outlast the minute, as the two runs in the last column do.

@@ -118,6 +118,24 @@ public final class Links<M> {
     }
   }
 
+  /**
+   * If nothing else has arrived, the next packet from this partition to itself does. It need not
+   * wait for a commit, because its sending cannot be lost without its taking.
+   */
+  public void loopBack(int self, long now) {
+    Peer peer = peers.get().get(self);
+    if (peer == null || hasArrivals()) {
+      return;
+    }
+    acknowledged(self, peer.received, now);
+    if (peer.received == peer.sealed) {
+      seal(self, peer);
+    }
+    if (peer.received < peer.sealed) {
+      receive(self, packet(self, peer.received + 1));
+    }
+  }
+
   public boolean hasArrivals() {
     return !arrivals.isEmpty();
   }
@@ -170,10 +188,15 @@ public final class Links<M> {
       peer.waitingSince = now;
     }
     while (peer.maySend()) {
-      byte[] messages = Objects.requireNonNull(packets.get(new PacketKey(to, peer.sent + 1)));
-      peer.countSent(messages.length);
-      post.send(to, new Frame.Packet(epoch, peer.sent, messages));
+      Frame.Packet packet = packet(to, peer.sent + 1);
+      peer.countSent(packet.messages().length);
+      post.send(to, packet);
     }
+  }
+
+  private Frame.Packet packet(int to, long number) {
+    return new Frame.Packet(
+        epoch, number, Objects.requireNonNull(packets.get(new PacketKey(to, number))));
   }
 
   private void seal(int to, Peer peer) {

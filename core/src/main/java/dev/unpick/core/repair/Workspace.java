@@ -178,6 +178,7 @@ public final class Workspace {
     for (int taken = 0; taken < MESSAGES_PER_SLICE && links.hasArrivals() && !growth.isFull(); ) {
       long held = parts.staging().heldBytes();
       taken += links.take(this::take);
+      links.loopBack(parts.id(), now);
       growth.add(parts.staging().heldBytes() - held);
     }
     if (!links.hasArrivals()) {
@@ -185,6 +186,7 @@ public final class Workspace {
     }
     scouting.work(steps, now);
     publisher.work(PER_VISIT * steps, frontier.get(), now);
+    links.loopBack(parts.id(), now);
     news = true;
     return hasWork() && !growth.isFull();
   }

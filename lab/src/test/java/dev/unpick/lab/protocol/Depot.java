@@ -39,6 +39,9 @@ final class Depot {
   /** Sets {@code copy} to another depot's {@code value}. */
   final Endpoint<Via> fetch;
 
+  /** Sets {@code value} to one more than that of the other of its own bins a and b. */
+  final Endpoint<At> leapfrog;
+
   /** Fetches only if {@code value} is positive. */
   final Endpoint<Via> fetchIfPositive;
 
@@ -76,6 +79,7 @@ final class Depot {
     bump = endpoint("bump", At.class);
     mirror = endpoint("mirror", At.class);
     fetch = endpoint("fetch", Via.class);
+    leapfrog = endpoint("leapfrog", At.class);
     fetchIfPositive = endpoint("fetchIfPositive", Via.class);
     forward = endpoint("forward", Via.class);
     forwardSlowly = endpoint("forwardSlowly", Via.class);
@@ -98,6 +102,7 @@ final class Depot {
         .handler(
             Handler.answering(mirror, 1, (c, _) -> row(c).set(copy, row(c).get(value)).get(copy)))
         .handler(Handler.of(fetch, 1, this::fetch))
+        .handler(Handler.of(leapfrog, 1, this::leapfrog))
         .handler(Handler.of(fetchIfPositive, 1, this::fetchIfPositive))
         .handler(Handler.of(forward, 1, (c, in) -> forward(c, other(in.depot).put)))
         .handler(Handler.of(forwardSlowly, 1, (c, in) -> forward(c, other(in.depot).putSlowly)))
@@ -120,6 +125,10 @@ final class Depot {
   private void fetch(Context context, Via in) {
     Depot source = other(in.depot);
     row(context).set(copy, context.lookUp(source.bin, in.key).get(source.value));
+  }
+
+  private void leapfrog(Context context, At in) {
+    row(context).set(value, context.lookUp(bin, in.key.equals("a") ? "b" : "a").get(value) + 1);
   }
 
   private void fetchIfPositive(Context context, Via in) {
