@@ -30,13 +30,38 @@ a repair's queue, and the decoded drafts and revisions. One correction stops gat
 `night --history 0` took 6.86 s before and 6.92 s after (medians of three; 6.84 to 8.24, and 6.81 to 7.58). Live p99 before
 the repair was 40.4 ms in both. Of 3,000 fresh seeds one failed, 753390540221, and it fails without this change too.
 
-## What pacing cannot fix
+## A limit on what an action replaces
+
+A record keeps the old values. One call that deleted 300 parts ran replicas out of memory three times in 25 s, and never
+committed. These are single runs on default nodes, with a higher limit or none:
+
+| One call deletes | Live | Undone | Replayed | Replayed, if it read them first |
+|---|---|---|---|---|
+| 12 MiB: 50 parts | yes | not run | yes | awaits a decision, at the meter's 128 MB |
+| 12 MiB: 16 parts of Chinese | yes | not run | not run | yes |
+| 16 MiB: 67 parts | yes | yes | yes | out of memory |
+| 16 MiB: 22 parts of Chinese | yes | yes | yes | not run |
+| 32 MiB: 134 parts, or 44 of Chinese | yes | replicas stop | not run | not run |
+
+So the limit is 12 MiB, which is also the most that one action can write. It counts UTF-8 bytes: in characters it would
+have to be a third of that for everyone. Calls that delete 300 parts, or 100 of Chinese, now fail and their lanes go on.
+
+The check runs when the handler has ended, and stops at the first row too many. A check at each write was built and dropped:
+the meter would charge a replay's searches of history to the handler, and a handler could catch the failure.
+
+The old values are not recorded as reads, which would be as large and would widen every closure. So a verdict stands until
+the action runs again for another reason, and the oracle lets it stand too. A replay sees the values drafted so far. If they
+shrink afterwards, it asks for a decision that the oracle would not. An undo checks nothing, so older and larger actions are
+undone as before. The test kit's determinism check sees only the handler, and is not affected.
+
+## What is still open
 
 One action is one entry, and it can be too large alone.
 
-- **What it replaces has no limit.** Its record keeps the old values. One call that deleted 300 rows of a part each ran
-  replicas out of memory three times in 25 s, and never committed. It needs a new limit that fails the action, in live
-  runs and replays alike.
+- **What it reads has no limit.** A call that read and then deleted 300 parts failed, and its lane went on. But its record
+  keeps what it had read by then, and undoing it stopped a replica. A scan also loads every row that it finds.
+- **A repair can enlarge what an action replaces** without running it, as when it undoes the writes that had emptied some
+  rows before a purge. A `keep` can too. Neither is checked.
 - **Other text takes up to three bytes a character.** The repair of 20 actions that each wrote 16 parts of Chinese did not
   finish in 60 s, and in one run a replica stopped. With 2 GB heaps it took 25 s. With 5 parts, 60 actions took 11 s in
   512 MB. Raising JRaft's 32 MiB of entries in memory to 80 did not help.

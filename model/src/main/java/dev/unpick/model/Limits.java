@@ -11,6 +11,12 @@ public final class Limits {
   /** Of all values, inputs and payloads that one action writes, sends and answers. */
   public static final int OUTPUT_CHARS = 4 * 1024 * 1024;
 
+  /**
+   * Of the texts and bytes that one action overwrites or deletes, which its record keeps. Whatever
+   * one action has written, in any script, another can replace.
+   */
+  public static final int REPLACED_BYTES = 3 * OUTPUT_CHARS;
+
   public static final int DECIMAL_DIGITS = 100;
 
   /** How far from zero a counter may be set, or be moved by a large add. */

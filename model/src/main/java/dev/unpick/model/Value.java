@@ -37,6 +37,21 @@ public sealed interface Value {
     return this instanceof Count count ? count.value : 0;
   }
 
+  /** The length in UTF-8 of a text, or of bytes as base64. Other values are small, and count 0. */
+  default int textBytes() {
+    if (!(this instanceof Text(String text))) {
+      return this instanceof Binary(String base64) ? base64.length() : 0;
+    }
+    int bytes = text.length();
+    for (int i = 0; i < text.length(); i++) {
+      char unit = text.charAt(i);
+      if (unit >= 0x80) {
+        bytes += unit < 0x800 || Character.isSurrogate(unit) ? 1 : 2;
+      }
+    }
+    return bytes;
+  }
+
   /** This counter after an add. */
   default Value plus(long delta) {
     return delta == 0 ? this : ofCount(count() + delta);

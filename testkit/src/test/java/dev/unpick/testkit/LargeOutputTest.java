@@ -13,6 +13,8 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,7 +23,7 @@ final class LargeOutputTest {
   private static final int REQUESTS = 30;
   private static final String LARGE = "x".repeat(250_000);
 
-  record Ask(String id) {}
+  record Ask(String id, long number) {}
 
   private final Table page = Table.of("press", "page");
   private final Field<String> text = page.text("text");
@@ -35,6 +37,11 @@ final class LargeOutputTest {
                       endpoint("write"),
                       1,
                       (context, in) -> context.row(page, in.id()).insert().set(text, LARGE)))
+              .handler(
+                  Handler.of(
+                      endpoint("delete"),
+                      1,
+                      (context, in) -> context.row(page, "a/" + in.number()).delete()))
               .build());
 
   private static Endpoint<Ask> endpoint(String name) {
@@ -61,7 +68,20 @@ final class LargeOutputTest {
         .isInstanceOf(Reply.Done.class);
   }
 
+  @Test
+  void whatABurstDeletesCountsToo() {
+    for (int index = 0; index < REQUESTS; index++) {
+      unpick.as("ann").insert(page, "a/" + index, Map.of("text", LARGE));
+    }
+    theRestOfABurstIsOverloadedAndRunsWhenRepeated("delete");
+  }
+
   private static Command request(String handler, int index) {
-    return new Command.Invoke(Caller.of("ann"), "k" + index, handler, "{\"id\":\"a\"}", List.of());
+    return new Command.Invoke(
+        Caller.of("ann"),
+        "k" + index,
+        handler,
+        "{\"id\":\"a\",\"number\":" + index + "}",
+        List.of());
   }
 }

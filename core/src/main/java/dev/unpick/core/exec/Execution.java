@@ -251,9 +251,26 @@ final class Execution implements Context {
         .number();
   }
 
+  /**
+   * Asked once the handler has ended, so that it cannot catch the answer, nor be metered for it.
+   */
+  private boolean replacesTooMuch() {
+    long bytes = 0;
+    for (OwnRow row : rows.values()) {
+      bytes += row.replacedBytes(source);
+      if (bytes > Limits.REPLACED_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   Run finish(Run.Status status, String input, String answer) {
     if (interruption != null) {
       throw interruption;
+    }
+    if (status == Run.Status.DONE && replacesTooMuch()) {
+      return finish(Run.Status.FAILED, input, Run.REPLACES_TOO_MUCH);
     }
     var local = new ArrayList<Reads.Local>();
     var remotes = new ArrayList<Reads.Remote>();

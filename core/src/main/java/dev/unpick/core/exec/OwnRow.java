@@ -144,6 +144,19 @@ final class OwnRow extends ReadRow implements Row {
     return cell;
   }
 
+  long replacedBytes(Source source) {
+    long bytes = 0;
+    long fields = setMask & Cells.below(written.length) & ~Cells.EXISTENCE;
+    for (; fields != 0; fields &= fields - 1) {
+      int cell = Cells.first(fields);
+      Field.Type type = table.fields().get(cell - 1).type();
+      if (type == Field.Type.TEXT || type == Field.Type.BYTES) {
+        bytes += source.replaced(row, cell).textBytes();
+      }
+    }
+    return bytes;
+  }
+
   void addReadsTo(List<Reads.Local> reads) {
     if (readMask != 0) {
       reads.add(new Reads.Local(row, readMask, readValues()));

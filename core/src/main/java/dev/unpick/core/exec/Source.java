@@ -9,6 +9,14 @@ import java.util.List;
 public interface Source {
   Value cell(RowRef row, int cell);
 
+  /**
+   * What a write to a cell would replace, to hold the action to its limit. This is not a read. A
+   * source whose runs are never saved need not know.
+   */
+  default Value replaced(RowRef row, int cell) {
+    return Value.Missing.ABSENT;
+  }
+
   boolean atLeast(RowRef row, int cell, long floor);
 
   /** The first keys of existing rows with {@code from <= key < to}. */

@@ -29,6 +29,11 @@ final class LiveSource implements Source {
   }
 
   @Override
+  public Value replaced(RowRef row, int cell) {
+    return cell(row, cell);
+  }
+
+  @Override
   public boolean atLeast(RowRef row, int cell, long floor) {
     return cell(row, cell).count() >= floor;
   }

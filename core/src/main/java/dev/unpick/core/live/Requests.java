@@ -42,7 +42,10 @@ public final class Requests {
   /** Those that wait for a look-up, oldest first. */
   private final Set<Pending> waiting = new LinkedHashSet<>();
 
-  /** By how much what was written and answered since the last drain exceeds what was sent in. */
+  /**
+   * By how much what was written, replaced or answered since the last drain exceeds what was sent
+   * in.
+   */
   private final Growth growth = new Growth();
 
   private final class Pending {
@@ -157,7 +160,10 @@ public final class Requests {
   /** A repeated answer may have been overtaken by a repair, so its receipt is always checked. */
   private Reply answer(Action action, boolean repeated) {
     Run run = action.run();
-    growth.add(repeated ? run.answer().length() : run.outputChars() - run.input().length());
+    growth.add(
+        repeated
+            ? run.answer().length()
+            : Math.max(run.outputChars(), run.replacedChars()) - run.input().length());
     var id = new ActionId(parts.id(), action.position());
     if (!run.isDone()) {
       return new Reply.Refused(

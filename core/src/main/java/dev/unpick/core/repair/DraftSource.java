@@ -11,7 +11,10 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Trigger;
+import dev.unpick.model.history.Write;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +26,26 @@ final class DraftSource implements Source {
   /** Past this many reads, searching them for a hint costs more than the index. */
   private static final int MAX_HINTS = 32;
 
+  /**
+   * A search that pauses starts the run again. With more replaced cells than are remembered, that
+   * would never end, so the later ones are searched in one go.
+   */
+  private static final int MAX_PAUSED_CELLS = 64;
+
   private final Desk desk;
   private final Action action;
   private final Position position;
   private final Reads published;
+  private final List<Write> publishedWrites;
+  private final Map<RowRef, Write> writesByRow = new HashMap<>();
+  private int replacedCells;
 
   DraftSource(Desk desk, Revised stored) {
     this.desk = desk;
     action = stored.action();
     position = action.position();
     published = stored.current().reads();
+    publishedWrites = stored.current().writes();
   }
 
   private boolean isUntouched(RowRef row, long cells) {
@@ -46,6 +59,23 @@ final class DraftSource implements Source {
       return seen;
     }
     return desk.values().before(row, cell, position);
+  }
+
+  @Override
+  public Value replaced(RowRef row, int cell) {
+    if (++replacedCells == MAX_PAUSED_CELLS) {
+      desk.values().liftLimit();
+    }
+    if (writesByRow.isEmpty()) {
+      publishedWrites.forEach(write -> writesByRow.put(write.row(), write));
+    }
+    Write write = writesByRow.get(row);
+    return write != null
+            && !write.dormant()
+            && write.sets(cell)
+            && isUntouched(row, Cells.bit(cell))
+        ? write.before().get(cell)
+        : cell(row, cell);
   }
 
   @Override

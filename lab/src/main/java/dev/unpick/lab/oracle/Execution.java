@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one handler or edit on the replay's world, which it leaves unchanged. */
@@ -59,7 +60,7 @@ final class Execution implements Context {
   }
 
   /** Runs the handler, or the built-in edit if there is none. */
-  Run run(@Nullable Handler<?> handler, String input) {
+  Run run(@Nullable Handler<?> handler, String input, LongPredicate tooMuchReplaced) {
     try {
       Object answer = null;
       if (handler == null) {
@@ -67,6 +68,8 @@ final class Execution implements Context {
       } else {
         answer = invoke(handler, input);
       }
+      long replaced = rows.values().stream().mapToLong(ReplayRow::replacedBytes).sum();
+      require(!tooMuchReplaced.test(replaced), Run.REPLACES_TOO_MUCH);
       return new Run(
           Run.Status.DONE,
           input,

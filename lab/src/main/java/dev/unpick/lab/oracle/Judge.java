@@ -18,6 +18,7 @@ import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
 import java.util.function.BiFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that say what becomes of one action, given the world just before it. */
@@ -59,8 +60,9 @@ final class Judge {
     boolean citationsHold = replaced || world.stillShows(first.reads().citations());
     // A refusal may have been upheld only because the input had not been replaced.
     if (citationsHold && (last.isDone() || !replaced) && stands(subject, last, input)) {
+      // What it replaces is no read, so the limit's verdict stands too, whatever is there now.
       boolean again = thorough && presence(subject) == Presence.LOADED;
-      return Judgement.of(again ? execute(subject, input) : last);
+      return Judgement.of(again ? execute(subject, input, _ -> last.replacedTooMuch()) : last);
     }
     Cause cause = causeWithoutRunning(subject, last, citationsHold, replaced);
     if (cause == null) {
@@ -210,6 +212,10 @@ final class Judge {
   }
 
   private Run execute(Subject subject, String input) {
-    return new Execution(world, subject).run(handler(subject), input);
+    return execute(subject, input, bytes -> bytes > Limits.REPLACED_BYTES);
+  }
+
+  private Run execute(Subject subject, String input, LongPredicate tooMuchReplaced) {
+    return new Execution(world, subject).run(handler(subject), input, tooMuchReplaced);
   }
 }

@@ -13,6 +13,7 @@ import dev.unpick.sdk.Table;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A row as one execution sees it: its stored cells under the handler's own writes. */
@@ -50,6 +51,11 @@ final class ReplayRow implements Row {
   /** Whether the handler has inserted or deleted it. */
   boolean isReplaced() {
     return setMask == Cells.ALL;
+  }
+
+  long replacedBytes() {
+    Cells old = stored.only(setMask);
+    return IntStream.range(0, old.width()).mapToLong(cell -> old.get(cell).textBytes()).sum();
   }
 
   Optional<Write> write() {

@@ -4,6 +4,7 @@ import static dev.unpick.model.Value.Missing.ABSENT;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
+import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import java.util.ArrayList;
@@ -27,6 +28,10 @@ public record Run(
     List<Effect> effects,
     List<Serial> serials) {
   public static final Run CANCELLED = refused(Status.CANCELLED, "", "", Reads.NONE);
+
+  /** The answer of a run that failed at {@link Limits#REPLACED_BYTES}. */
+  public static final String REPLACES_TOO_MUCH =
+      "An action may overwrite or delete at most " + Limits.REPLACED_BYTES + " bytes of values";
 
   /** How a run ended. */
   public enum Status {
@@ -53,6 +58,11 @@ public record Run(
     return status == Status.CANCELLED;
   }
 
+  /** Unlike other failures, it depends on values that are not among its reads. */
+  public boolean replacedTooMuch() {
+    return status == Status.FAILED && answer.equals(REPLACES_TOO_MUCH);
+  }
+
   /** The write that takes effect on a row, if any. */
   public @Nullable Write write(RowRef row) {
     for (Write write : writes) {
@@ -74,6 +84,15 @@ public record Run(
     }
     for (Effect effect : effects) {
       chars += effect.payload().length();
+    }
+    return chars;
+  }
+
+  /** The length of the texts and bytes that it replaced, or loaded before it failed for them. */
+  public long replacedChars() {
+    long chars = replacedTooMuch() ? Limits.REPLACED_BYTES : 0;
+    for (Write write : writes) {
+      chars += write.before().chars();
     }
     return chars;
   }

@@ -1,0 +1,249 @@
+package dev.unpick.lab.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Limits;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.testkit.Actor;
+import dev.unpick.testkit.Decision;
+import dev.unpick.testkit.RefusedException;
+import dev.unpick.testkit.TestCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The limit on what one action overwrites or deletes, as the engine and the oracle see it. */
+final class ReplacedValuesTest {
+  private static final int FIT = Limits.REPLACED_BYTES / Limits.VALUE_CHARS;
+  private static final int PAGES = FIT + 10;
+  private static final String BOOK = "book";
+
+  enum Way {
+    DELETE,
+    INSERT,
+    SET,
+    CLEAR
+  }
+
+  record Purge(String id, Way way) {}
+
+  record Fill(String id, long number, String letter) {}
+
+  private final Table page = Table.of("press", "page");
+  private final Field<String> text = page.text("text");
+  private final Field<Long> doomed = page.integer("doomed");
+  private final Field<Long> stamps = page.counter("stamps");
+  private final Endpoint<Purge> purge = new Endpoint<>("press", "purge", Purge.class, "id");
+  private final Endpoint<Purge> stamp = new Endpoint<>("press", "stamp", Purge.class, "id");
+  private final Endpoint<Purge> order = new Endpoint<>("press", "order", Purge.class, "id");
+  private final Endpoint<Fill> fill = new Endpoint<>("press", "fill", Fill.class, "id");
+  private final Catalog catalog =
+      new Catalog()
+          .add(
+              Service.named("press")
+                  .tables(page)
+                  .handler(Handler.of(fill, 1, this::fill))
+                  .handler(Handler.of(purge, 1, this::purge))
+                  .handler(Handler.of(stamp, 1, this::stamp))
+                  .handler(Handler.of(order, 1, this::order))
+                  .build(),
+              1);
+  private final TestCluster unpick = TestCluster.of(catalog, Settings.defaults("test"));
+  private final Actor ann = unpick.as("ann");
+
+  private void fill(Context context, Fill in) {
+    context
+        .row(page, in.id() + "/" + in.number())
+        .set(text, in.letter().repeat(Limits.VALUE_CHARS));
+  }
+
+  private void order(Context context, Purge in) {
+    context.call("purge", purge, in);
+    context.call("stamp", stamp, in);
+  }
+
+  private void stamp(Context context, Purge in) {
+    for (int number = 0; number < PAGES; number++) {
+      context.row(page, in.id() + "/" + number).add(stamps, 1);
+    }
+  }
+
+  private void purge(Context context, Purge in) {
+    long pages = context.row(page, in.id()).get(doomed);
+    for (int number = 0; number < pages; number++) {
+      Row row = context.row(page, in.id() + "/" + number);
+      switch (in.way()) {
+        case DELETE -> row.delete();
+        case INSERT -> row.insert();
+        case SET -> row.set(text, "once").set(text, "twice");
+        case CLEAR -> row.clear(text);
+      }
+    }
+  }
+
+  private void print(String author, String letter, int pages) {
+    ann.insert(page, BOOK, Map.of("doomed", pages));
+    for (int number = 0; number < PAGES; number++) {
+      ann.insert(page, BOOK + "/" + number, Map.of());
+      unpick.as(author).call(fill, new Fill(BOOK, number, letter));
+    }
+  }
+
+  private long fullPages() {
+    return IntStream.range(0, PAGES)
+        .mapToObj(number -> unpick.get(text, BOOK + "/" + number))
+        .filter(value -> value != null && value.length() == Limits.VALUE_CHARS)
+        .count();
+  }
+
+  @AfterEach
+  void theOracleAgrees() {
+    Report report =
+        Oracle.of(catalog, List.of(unpick.cluster().group(1).store()), unpick.repairs())
+            .thoroughly()
+            .check();
+    assertThat(report.isClean()).as("%s", report).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRequestWithOneValueTooManyFailsAndSavesNothing(Way way) {
+    print("ann", "a", FIT + 1);
+
+    assertThatThrownBy(() -> ann.call(purge, new Purge(BOOK, way)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContainingAll("overwrite or delete", Limits.REPLACED_BYTES + " bytes");
+    assertThat(fullPages()).isEqualTo(PAGES);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theLimitItselfIsAllowedAndCanBeUndone(Way way) {
+    print("ann", "a", FIT);
+
+    unpick.as("bot").call(purge, new Purge(BOOK, way));
+    assertThat(fullPages()).isEqualTo(PAGES - FIT);
+
+    unpick.revoke("bot");
+    assertThat(fullPages()).isEqualTo(PAGES);
+  }
+
+  @Test
+  void chineseCountsThreeBytesACharacter() {
+    print("ann", "汉", FIT / 3 + 1);
+
+    assertThatThrownBy(() -> ann.call(purge, new Purge(BOOK, Way.DELETE)))
+        .isInstanceOf(RefusedException.class);
+
+    ann.set(doomed, BOOK, FIT / 3L);
+    ann.call(purge, new Purge(BOOK, Way.DELETE));
+    assertThat(fullPages()).isEqualTo(PAGES - FIT / 3);
+  }
+
+  @Test
+  void aCallFailsAndItsLaneGoesOn() {
+    print("ann", "a", PAGES);
+
+    ann.call(order, new Purge(BOOK, Way.DELETE));
+
+    assertThat(fullPages()).isEqualTo(PAGES);
+    assertThat(unpick.get(stamps, BOOK + "/0")).isEqualTo(1);
+  }
+
+  @Test
+  void aFailedCallStandsWhenOnlyValuesThatItDidNotReadAreRepaired() {
+    print("bot", "a", PAGES);
+    ann.call(order, new Purge(BOOK, Way.DELETE));
+
+    unpick.revoke("bot");
+
+    assertThat(fullPages()).isZero();
+    assertThat(unpick.exists(page, BOOK + "/0")).isTrue();
+    assertThat(unpick.decisions()).isEmpty();
+  }
+
+  @Test
+  void aFailedCallThatIsReplayedFailsAgain() {
+    print("ann", "a", PAGES);
+    unpick.as("bot").set(doomed, BOOK, PAGES - 1L);
+    ann.call(order, new Purge(BOOK, Way.CLEAR));
+
+    unpick.revoke("bot");
+
+    assertThat(fullPages()).isEqualTo(PAGES);
+    assertThat(unpick.decisions()).isEmpty();
+  }
+
+  @Test
+  void aFailedCallSucceedsInAReplayThatFits() {
+    print("ann", "a", 2);
+    unpick.as("bot").set(doomed, BOOK, (long) PAGES);
+    ann.call(order, new Purge(BOOK, Way.CLEAR));
+    assertThat(fullPages()).isEqualTo(PAGES);
+
+    unpick.revoke("bot");
+
+    assertThat(fullPages()).isEqualTo(PAGES - 2);
+  }
+
+  @Test
+  void aReplayThatWouldReplaceTooMuchAwaitsADecision() {
+    print("ann", "a", PAGES);
+    unpick.as("bot").set(doomed, BOOK, 20L);
+    ann.call(purge, new Purge(BOOK, Way.DELETE));
+
+    unpick.revoke("bot");
+
+    assertThat(fullPages()).isEqualTo(PAGES - 20);
+    assertThat(unpick.decisions()).hasSize(1);
+    Decision decision = unpick.decisions().getFirst();
+    assertThat(decision.doubt().cause()).isEqualTo(Doubt.Cause.NOW_THROWS);
+    assertThat(decision.doubt().detail()).contains("overwrite or delete");
+
+    unpick.decide(decision.undo());
+    assertThat(fullPages()).isEqualTo(PAGES);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aReplayGetsThroughThousandsOfValuesThatAreSlowToFind() {
+    ann.insert(page, BOOK, Map.of("doomed", 4500));
+    Actor bot = unpick.as("bot");
+    for (int round = 0; round < 5; round++) {
+      bot.call(purge, new Purge(BOOK, Way.INSERT));
+    }
+    bot.set(doomed, BOOK, 1L);
+    ann.call(purge, new Purge(BOOK, Way.INSERT));
+
+    unpick.apply(unpick.plan("bot"));
+
+    assertThat(unpick.exists(page, BOOK + "/4499")).isTrue();
+  }
+
+  @Test
+  void aReplayCountsTheRepairedValues() {
+    print("bot", "a", PAGES);
+    unpick.as("bot").set(doomed, BOOK, (long) FIT);
+    ann.call(purge, new Purge(BOOK, Way.DELETE));
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.exists(page, BOOK + "/" + (PAGES - 1))).isFalse();
+  }
+}
