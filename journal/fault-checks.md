@@ -119,6 +119,7 @@ A fourth, `retry-runs-again`, stopped applying at `57ac6a3`, and the script ende
 patch, all 32 were caught: `notice-forgotten-during-check` at seed 5,863, and the others within 1,553.
 Ten minutes later the same patch had stopped applying again, so CI now checks that. On `1a16aef`, 31 were caught, within 3,866 seeds.
 `fresh-notice-is-idle` was missed, and [has been removed](simulator.md#planted-faults): a fix had taken its one symptom away.
+On `1a28881` all 31 were caught, within 6,115 seeds.
 
 ## Bugs in the product
 
@@ -188,7 +189,38 @@ orders or faults, and a late service's and a deployment's timers run from the be
 The planted faults did not show it, since other seeds still caught both. Starting the timers later would not do, since a late service must be
 absent from the start. So such a seed now runs twice, first as it did before and then with old damage.
 
-## Runs since 0.1.0
+## Runs for 0.3.0
+
+Every seed was fresh. The runs that found bug 9 and the checks' last two bugs were not recorded.
+
+### Before the last commit
+
+On a share of a busy 32-core machine. The rate is what was acknowledged, on average, while faults came.
+
+| Commit | Shape | Cores | Minutes | Writes/s | Seed | Faults | Result |
+|---|---|---|---|---|---|---|---|
+| `1770185` | compact | 5 | 3 | 1,077 | 78319052238629 | 49 | right |
+| `1770185` | tidewell | 5 | 3 | 1,087 | 131091171415396 | 82 | right |
+| `ece4de1` | compact, clocks and restarts | 5 | 3 | 989 | 122628310543921 | 62 | right |
+| `d167876` | compact, TLS, faults from outside | 5 | 1 | 502 | 24322164347019 | 6 | right |
+| `d167876` | compact, five replicas, TLS | 5 | 4 | 1,083 | 131202725793050 | 79 | WRONG: 1 `unexpected_exits`, see below. All other counts were zero |
+| `d167876` | tidewell, moves and kills | 5 | 4 | 1,063 | 199333873976334 | 85 | right |
+| `d167876` | tidewell, disks | 5 | 4 | 995 | 27810409447199 | 108 | right |
+| `3cace37` | compact | 5 | 4 | 1,608 | 173136892892053 | 63 | right |
+| `3cace37` | The three upgrade courses, from 0.2.0 | 5 | 6 | 971 to 995 | 169472419 | | right |
+| `4bfaa4c` | compact, five replicas, TLS | 5 | 4 | 1,055 | 177687214292982 | 66 | right |
+| `4bfaa4c` | tidewell | 10 | 4 | 2,145 | 119637440296964 | 128 | right. One block took 63 s, which was not traced |
+| `4bfaa4c` | `chain`, `--kill-every 2` | 10 | | 2,040 | 184960094790477 | | right, in 58 s |
+| `4bfaa4c` | `hot-row`, `--kill-every 1` | 10 | | 5,242 | 10747190275682 | | right, in 23 s |
+| `8d0e044` | tidewell | 10 | 4 | 2,172 | 48570030549067 | 133 | right |
+
+In the wrong run, a node made a planned stop 0.3 s after it was paused, at about the time that the shell job which had put the run in the background ended.
+A small program without Unpick showed the same: when such a job ends, a paused child gets SIGHUP and its running siblings do not. The signal
+itself was not logged. Later runs had a session of their own.
+
+On `4bfaa4c`, 20,000 fresh seeds of the simulator passed, from 279575381184.
+
+## Runs for 0.2.0
 
 Every seed was fresh, but for the repeated `hot-row`. `56a8bbb` is 0.2.0 without the fix of bug 8. Runs at up to 1,000 writes a second on the 32-core machine had what processor time others left.
 
