@@ -54,12 +54,14 @@ the action runs again for another reason, and the oracle lets it stand too. A re
 shrink afterwards, it asks for a decision that the oracle would not. An undo checks nothing, so older and larger actions are
 undone as before. The test kit's determinism check sees only the handler, and is not affected.
 
+**Reads got the same limit.** A call that read and then deleted 300 parts failed, but its record kept all that it had read, and undoing it stopped a
+replica. Reads are recorded, so this limit can be checked as they happen, and a replay always agrees. That case was tried again only in the test kit.
+
 ## What is still open
 
 One action is one entry, and it can be too large alone.
 
-- **What it reads has no limit.** A call that read and then deleted 300 parts failed, and its lane went on. But its record
-  keeps what it had read by then, and undoing it stopped a replica. A scan also loads every row that it finds.
+- **A scan loads every row that it finds**, whether or not the handler reads it. So does touching any field of a row.
 - **A repair can enlarge what an action replaces** without running it, as when it undoes the writes that had emptied some
   rows before a purge. A `keep` can too. Neither is checked.
 - **Other text takes up to three bytes a character.** The repair of 20 actions that each wrote 16 parts of Chinese did not

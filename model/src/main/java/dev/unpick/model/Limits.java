@@ -17,6 +17,9 @@ public final class Limits {
    */
   public static final int REPLACED_BYTES = 3 * OUTPUT_CHARS;
 
+  /** Of the texts and bytes that one action reads or looks up, which its record keeps too. */
+  public static final int READ_BYTES = REPLACED_BYTES;
+
   public static final int DECIMAL_DIGITS = 100;
 
   /** How far from zero a counter may be set, or be moved by a large add. */

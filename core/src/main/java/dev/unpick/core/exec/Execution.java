@@ -46,6 +46,7 @@ final class Execution implements Context {
   private final Map<List<String>, Run.Serial> serials = new LinkedHashMap<>();
   private int steps;
   private long outputChars;
+  private long readBytes;
 
   /** What the source threw. It is not the handler's to catch, nor its failure. */
   private @Nullable RuntimeException interruption;
@@ -79,6 +80,11 @@ final class Execution implements Context {
     outputChars += text.length();
     require(outputChars <= Limits.OUTPUT_CHARS, "characters of output", Limits.OUTPUT_CHARS);
     return text;
+  }
+
+  void read(int bytes) {
+    readBytes += bytes;
+    require(readBytes <= Limits.READ_BYTES, "bytes of values read", Limits.READ_BYTES);
   }
 
   private static void require(boolean within, String what, int limit) {

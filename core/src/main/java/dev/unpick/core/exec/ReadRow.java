@@ -31,9 +31,12 @@ abstract sealed class ReadRow implements RowView permits OwnRow, LookedUpRow {
 
   /** The cell as the handler sees it. */
   Value value(int cell) {
+    // A handler that has caught the limit's error loads nothing more.
+    execution.read(0);
     if (!Cells.has(readMask, cell)) {
       seen[cell] = fetch(cell);
       readMask |= Cells.bit(cell);
+      execution.read(seen[cell].textBytes());
     }
     return seen[cell];
   }

@@ -43,8 +43,8 @@ public final class Requests {
   private final Set<Pending> waiting = new LinkedHashSet<>();
 
   /**
-   * By how much what was written, replaced or answered since the last drain exceeds what was sent
-   * in.
+   * By how much what was read, written, replaced or answered since the last drain exceeds what was
+   * sent in.
    */
   private final Growth growth = new Growth();
 
@@ -163,7 +163,7 @@ public final class Requests {
     growth.add(
         repeated
             ? run.answer().length()
-            : Math.max(run.outputChars(), run.replacedChars()) - run.input().length());
+            : Math.max(run.outputChars(), run.loadedChars()) - run.input().length());
     var id = new ActionId(parts.id(), action.position());
     if (!run.isDone()) {
       return new Reply.Refused(

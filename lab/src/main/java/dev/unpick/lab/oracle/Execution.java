@@ -51,6 +51,7 @@ final class Execution implements Context {
   private final Map<String, Run.Effect> effects = new LinkedHashMap<>();
   private final Set<Run.Serial> serials = new LinkedHashSet<>();
   private int operations;
+  private long readBytes;
 
   Execution(World world, Subject subject) {
     this.world = world;
@@ -149,6 +150,11 @@ final class Execution implements Context {
     require(++operations <= Limits.CONTEXT_OPERATIONS, "too many operations");
   }
 
+  private void countRead(int bytes) {
+    readBytes += bytes;
+    require(readBytes <= Limits.READ_BYTES, "too much read");
+  }
+
   @Override
   public String key() {
     return action.key();
@@ -170,7 +176,13 @@ final class Execution implements Context {
     require(key.length() <= Limits.KEY_CHARS, "a key that is too long");
     return rows.computeIfAbsent(
         new RowRef(ownTable(table), key),
-        ref -> new ReplayRow(table, ref, world.rows(subject.partition()).get(ref), this::count));
+        ref ->
+            new ReplayRow(
+                table,
+                ref,
+                world.rows(subject.partition()).get(ref),
+                this::count,
+                this::countRead));
   }
 
   private int ownTable(Table table) {
@@ -224,7 +236,9 @@ final class Execution implements Context {
     ReplayRow found =
         lookUps.computeIfAbsent(
             new LookedUp(partition, row, point),
-            at -> new ReplayRow(table, row, world.at(partition, row, at.point), this::count));
+            at ->
+                new ReplayRow(
+                    table, row, world.at(partition, row, at.point), this::count, this::countRead));
     require(lookUps.size() <= Limits.LOOKUPS, "too many look-ups");
     return found;
   }

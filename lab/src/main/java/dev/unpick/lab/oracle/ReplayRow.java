@@ -13,6 +13,7 @@ import dev.unpick.sdk.Table;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class ReplayRow implements Row {
   private final RowRef ref;
   private final Cells stored;
   private final Runnable onOperation;
+  private final IntConsumer onBytesRead;
   private final Set<Reads.Guard> guards = new LinkedHashSet<>();
   private long readMask;
   private long setMask;
@@ -29,11 +31,12 @@ final class ReplayRow implements Row {
   /** The values of the set cells, and the deltas of the others. */
   private Cells own = Cells.EMPTY;
 
-  ReplayRow(Table table, RowRef ref, Cells stored, Runnable onOperation) {
+  ReplayRow(Table table, RowRef ref, Cells stored, Runnable onOperation, IntConsumer onBytesRead) {
     this.table = table;
     this.ref = ref;
     this.stored = stored;
     this.onOperation = onOperation;
+    this.onBytesRead = onBytesRead;
   }
 
   long readMask() {
@@ -69,7 +72,10 @@ final class ReplayRow implements Row {
     if (Cells.has(setMask, cell)) {
       return own.get(cell);
     }
+    onBytesRead.accept(0);
+    int bytes = Cells.has(readMask, cell) ? 0 : stored.get(cell).textBytes();
     readMask |= Cells.bit(cell);
+    onBytesRead.accept(bytes);
     long delta = own.get(cell).count();
     return delta == 0 ? stored.get(cell) : Value.ofCount(stored.get(cell).count() + delta);
   }

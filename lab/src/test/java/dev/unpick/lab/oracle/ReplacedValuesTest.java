@@ -27,7 +27,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The limit on what one action overwrites or deletes, as the engine and the oracle see it. */
+/**
+ * The limits on what one action reads, overwrites or deletes, as the engine and the oracle see it.
+ */
 final class ReplacedValuesTest {
   private static final int FIT = Limits.REPLACED_BYTES / Limits.VALUE_CHARS;
   private static final int PAGES = FIT + 10;
@@ -39,6 +41,14 @@ final class ReplacedValuesTest {
     SET,
     CLEAR
   }
+
+  enum Reading {
+    OWN,
+    LOOKED_UP,
+    DEAF_TO_ERRORS
+  }
+
+  record Proof(String id, Reading reading) {}
 
   record Purge(String id, Way way) {}
 
@@ -52,6 +62,7 @@ final class ReplacedValuesTest {
   private final Endpoint<Purge> stamp = new Endpoint<>("press", "stamp", Purge.class, "id");
   private final Endpoint<Purge> order = new Endpoint<>("press", "order", Purge.class, "id");
   private final Endpoint<Fill> fill = new Endpoint<>("press", "fill", Fill.class, "id");
+  private final Endpoint<Proof> proof = new Endpoint<>("press", "proof", Proof.class, "id");
   private final Catalog catalog =
       new Catalog()
           .add(
@@ -61,6 +72,7 @@ final class ReplacedValuesTest {
                   .handler(Handler.of(purge, 1, this::purge))
                   .handler(Handler.of(stamp, 1, this::stamp))
                   .handler(Handler.of(order, 1, this::order))
+                  .handler(Handler.of(proof, 1, this::proof))
                   .build(),
               1);
   private final TestCluster unpick = TestCluster.of(catalog, Settings.defaults("test"));
@@ -94,6 +106,25 @@ final class ReplacedValuesTest {
         case CLEAR -> row.clear(text);
       }
     }
+  }
+
+  /** Stamps the book once for each page that it could read. */
+  private void proof(Context context, Proof in) {
+    Row book = context.row(page, in.id());
+    long pages = book.get(doomed);
+    long read = 0;
+    for (; read < pages; read++) {
+      String key = in.id() + "/" + read;
+      try {
+        (in.reading() == Reading.LOOKED_UP ? context.lookUp(page, key) : context.row(page, key))
+            .find(text);
+      } catch (IllegalStateException e) {
+        if (in.reading() != Reading.DEAF_TO_ERRORS) {
+          throw e;
+        }
+      }
+    }
+    book.add(stamps, read);
   }
 
   private void print(String author, String letter, int pages) {
@@ -141,6 +172,32 @@ final class ReplacedValuesTest {
 
     unpick.revoke("bot");
     assertThat(fullPages()).isEqualTo(PAGES);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anActionMayReadUpToTheLimitAndNoMore(Reading reading) {
+    print("ann", "a", FIT);
+    ann.call(proof, new Proof(BOOK, reading));
+    ann.set(doomed, BOOK, (long) PAGES);
+
+    assertThatThrownBy(() -> ann.call(proof, new Proof(BOOK, reading)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining(Limits.READ_BYTES + " bytes of values read");
+    assertThat(unpick.get(stamps, BOOK)).isEqualTo(FIT);
+  }
+
+  @Test
+  void aReplayThatWouldReadTooMuchAwaitsADecision() {
+    print("ann", "a", PAGES);
+    unpick.as("bot").set(doomed, BOOK, 20L);
+    ann.call(proof, new Proof(BOOK, Reading.OWN));
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.decisions())
+        .singleElement()
+        .satisfies(it -> assertThat(it.doubt().detail()).contains("bytes of values read"));
   }
 
   @Test

@@ -88,9 +88,15 @@ public record Run(
     return chars;
   }
 
-  /** The length of the texts and bytes that it replaced, or loaded before it failed for them. */
-  public long replacedChars() {
+  /** The length of the stored texts and bytes that it read or replaced, or failed to replace. */
+  public long loadedChars() {
     long chars = replacedTooMuch() ? Limits.REPLACED_BYTES : 0;
+    for (Reads.Local read : reads.rows()) {
+      chars += read.values().chars();
+    }
+    for (Reads.Remote read : reads.remotes()) {
+      chars += read.cited() ? 0 : read.values().chars();
+    }
     for (Write write : writes) {
       chars += write.before().chars();
     }
