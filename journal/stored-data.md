@@ -28,7 +28,8 @@ leader with a fast clock scheduled is late by that clock's error.
 **The second folder** is the same story written by 0.2.0, with an audit entry. Its expected values were printed, and equal the first's but for ids.
 
 **The third folder**, by 0.3.0, adds a chain of 35 calls that exists only in a replay, the decision to run it on, and its dated claims of serial numbers. The
-rest of its expected values equal the second's but for ids. The test undoes the chain and brings it back, and the numbers must be the same.
+rest of its expected values equal the second's but for ids. The test undoes the chain and brings it back, and the numbers must be the same. It was written by `1c836e4`, so it
+also has the record of uptime and the mark of the loaded code.
 
 **What the folders missed.** We made timelines' pages smaller, and judged that compatible because the encoding was unchanged. A review showed that an old,
 larger page was then split in memory and never stored, so a later leader followed it to deleted pages. It needs a list of about 2,000 items, and the folders have none.

@@ -61,7 +61,7 @@ class StoredDataTest {
   void theThirdReleasesDataIsReadAndRepaired() throws IOException {
     readAndRepair(
         "0.3.0",
-        1_712_800_000_000_000L,
+        1_712_816_000_000_000L,
         AUDIT,
         List.of("5 done It ends", "4 done A wrong price"),
         StoredDataTest::keepsTheRafflesNumbersAndItsDecisionToRun);
