@@ -193,9 +193,40 @@ absent from the start. So such a seed now runs twice, first as it did before and
 
 Every seed was fresh. The runs that found bug 9 and the checks' last two bugs were not recorded.
 
+### On the last commit, `1c836e4`
+
+No run failed, and none was repeated. The rate is what was acknowledged, on average, while faults came.
+
+On separate machines of 8 cores, with TLS and one more machine for the clients, for four minutes each. Partitions were real. A power loss dropped
+unsynced writes, and the marks were deleted before the nodes started again.
+
+| Shape | Writes/s | Seed | Faults | Result |
+|---|---|---|---|---|
+| **fleet** on 7, the full night | 25,302 | 253223917823828 | 81: 76 kills and pauses, 2 partitions, a power loss of one machine and of all at once, a machine destroyed and replaced | right; 6,573,202 writes, 36 repairs |
+| compact on 3 | 2,946 | 110073895318763 | 28: 16 kills and pauses, 5 partitions, 7 power losses (5 of all at once, one of those in a partition) | right; 723,790 writes, 199 repairs |
+
+The fleet's p99 under faults was 17 s, and its longest repair took 89 s. Seed 68088200233858 was loaded for `compact` and given up before any
+request, since its machines could not lose power together.
+
+On one machine of 8 cores each:
+
+| Shape | Minutes | Writes/s | Seed | Faults | Result |
+|---|---|---|---|---|---|
+| tidewell | 4 | 3,153 | 96965259266926 | 136 | right. One block took 53 s, which was not traced; five of the faults took a whole group down |
+| tidewell, TLS | 4 | 2,145 | 12657713964328 | 113 | right |
+| tidewell, five replicas, TLS | 4 | 2,206 | 169794121199484 | 104 | right |
+| compact | 4 | 2,088 | 80490945256056 | 68 | right |
+| tidewell, disks, slow and full ones included | 4 | 2,000 | 131267878240771 | 89 | right |
+| tidewell, moves, new service, rolling restarts | 4 | 2,119 | 26302130819426 | 66 | right |
+| tidewell, clocks, kills and restarts | 4 | 1,950 | 10833991325673 | 185 | right |
+| The three upgrade courses, from 0.2.0 | 6 | 971 to 997 | 3132515566 | | right |
+| `chain`, `--kill-every 2` | | 2,015 | 122801812990325 | | right, in 66 s |
+| `hot-row`, `--kill-every 1` | | 4,969 | 157696976822879 | | right, in 38 s. A write was refused for 19 s |
+| `look-ups`, `--kill-every 2` | | 2,985 | 167243804161967 | 172 kills, 50 restarts of a service | right, in 343 s, while its closure grew to 737,000 actions |
+
 ### Before the last commit
 
-On a share of a busy 32-core machine. The rate is what was acknowledged, on average, while faults came.
+On a share of a busy 32-core machine.
 
 | Commit | Shape | Cores | Minutes | Writes/s | Seed | Faults | Result |
 |---|---|---|---|---|---|---|---|
