@@ -71,8 +71,25 @@ Considered with the profile in hand, and not built:
 On a quiet machine at `02eae56` and `0175074`, the default 39 processes took 5.0 and 4.6 s, with a live p99 of 87 and 65 ms. With 57 they took 3.3 and 3.1 s,
 and p99 was 200 ms. That is nearly the target, bought with live latency, and the second machine showed no gain from it. So the default stays.
 
+## The same code on different days
+
+The headline figures of 0.3.0 came out half as slow again as those of 0.2.0, and we suspected the reviews' fixes. Running 0.2.0 again showed that it was the machine.
+Each machine did nothing else.
+
+| `repair_s` | 0.2.0, when released | 0.2.0, run again | `1c836e4`, beside that |
+|---|---|---|---|
+| `night` | 5.3 | | 7.5, 7.8, 8.5 |
+| `night --history 0` | 4.6, 5.0 | 7.0 | 6.4, 6.7, 6.8 |
+| With 57 processes | 3.1, 3.3 | | 7.3 |
+| `fleet` | 5.8 | | 8.5, 10.2 |
+| `fleet --kill-every 1` | 9.4 | 28.9 | 27.5, 28.9 |
+
+`fleet` leaves no core idle, so a slower machine costs it far more than its share. PostgreSQL, run beside `live` again, held 120,000 writes a second and not
+84,000. The "three times" that we had published compared different runs, and was too kind. `live` had given 237,500 to 262,500 with 0.2.0, on another machine, and we did not repeat that
+beside the 225,000 to 262,500 of 0.3.0.
+
 ## What would come next
 
 - Fewer processes. Across machines, one process a machine repaired 2.9 times as fast as one a replica ([scaling-out.md](scaling-out.md)).
-- Notices only to partitions that have read the row, not its table. Damage that travels by look-ups sends about ten messages an action.
+- Notices only to partitions that have read the row, not its table. Damage that travels by look-ups sends about seven messages an action.
 - Drafts that sent no message could stay out of the log, since nobody else relies on them.
