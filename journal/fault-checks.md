@@ -224,6 +224,10 @@ On one machine of 8 cores each:
 | `hot-row`, `--kill-every 1` | | 4,969 | 157696976822879 | | right, in 38 s. A write was refused for 19 s |
 | `look-ups`, `--kill-every 2` | | 2,985 | 167243804161967 | 172 kills, 50 restarts of a service | right, in 343 s, while its closure grew to 737,000 actions |
 
+On one machine of 32 cores, **fleet** with the full night was right: seed 74123782530911, two minutes, 26,222 writes a second, 176 faults with a new
+service among them, 4,199,795 writes and 35 repairs. It held that rate on average only. p99 was 65 s for the requests due before the first fault and 33 s
+for those due during them, and one write gave up as `unavailable`.
+
 ### Before the last commit
 
 On a share of a busy 32-core machine.
