@@ -52,7 +52,7 @@ This check does not hold these promises:
 | Nodes whose clocks are far apart do not link, and history ages only while the cluster runs | `LinksTest` and `RetentionTest`. Here a clock jumps only under a running node |
 | `happened`, `leave` and `failed`; `seen` refuses an order; `Retry-After`; corrections are merged | Tests without real faults |
 | Roles, scopes, key rotation, limits and the audit; MCP, the Python client and the console; what `status` and `repair watch` say; the daily scrub | Tests without real faults |
-| Backup and restore | No check. It was [tried once](strangers-review.md) |
+| Backup and restore | `BackupTest`, without faults |
 | A new jar by rolling restart; moves or new services on separate machines | No fault run |
 | The README's speeds | The benchmarks, without faults |
 
