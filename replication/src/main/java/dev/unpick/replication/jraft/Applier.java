@@ -115,7 +115,6 @@ final class Applier extends StateMachineAdapter {
       if (!fetched) {
         group.checkLogFollows(reader.load().getLastIncludedIndex());
       }
-      SnapshotFiles.deleteUnlisted(reader);
       listener.loadSnapshot(Path.of(reader.getPath()), fetched);
     } catch (IOException | RuntimeException e) {
       group.fail(e);

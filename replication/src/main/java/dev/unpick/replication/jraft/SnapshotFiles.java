@@ -87,16 +87,6 @@ final class SnapshotFiles {
         || refusal.getErrorCode() == RaftError.EIO.getNumber();
   }
 
-  /** Release 0.1.0 fetched into the folder that an interrupted snapshot left, leftovers and all. */
-  static void deleteUnlisted(SnapshotReader reader) throws IOException {
-    for (Path file : children(Path.of(reader.getPath()))) {
-      String name = file.getFileName().toString();
-      if (reader.getFileMeta(name) == null && !name.equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
-        Files.delete(file);
-      }
-    }
-  }
-
   static boolean anyIn(Path snapshots) throws IOException {
     return children(snapshots).stream().anyMatch(SnapshotFiles::isSnapshot);
   }

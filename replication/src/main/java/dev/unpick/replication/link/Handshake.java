@@ -19,13 +19,17 @@ import org.jspecify.annotations.Nullable;
  * history and idempotency keys for good.
  *
  * <pre>
- * listener: version, challenge, its times (0.2.0 has none, and passes over them)
+ * listener: version, challenge, its times
  * dialer:   its name, the listener's name, lane, challenge, HMAC of all of the above
  * listener: HMAC of all of the above
  * </pre>
  */
 final class Handshake {
-  private static final String VERSION = "unpick-link-1";
+  private static final String PROTOCOL = "unpick-link-";
+  private static final String VERSION = PROTOCOL + 2;
+  private static final String OTHER_RELEASE =
+      "it runs another release of Unpick. This upgrade takes one full stop: stop every node, and"
+          + " then start them all on the new release";
   private static final String ALGORITHM = "HmacSHA256";
   private static final int MAX_CLOCK_GAP_MINUTES = 10;
 
@@ -75,7 +79,8 @@ final class Handshake {
         first -> {
           String greeting = new String(first.body(), UTF_8);
           if (!greeting.startsWith(VERSION + " ")) {
-            connection.close("it does not speak " + VERSION);
+            connection.close(
+                greeting.startsWith(PROTOCOL) ? OTHER_RELEASE : "it is not a node of Unpick");
             return;
           }
           String claim = String.join(" ", self, peer, lane.name(), challenge());
@@ -98,9 +103,6 @@ final class Handshake {
 
   private @Nullable String judgeClock(String greeting) {
     String[] words = greeting.split(" ", -1);
-    if (words.length < 4) {
-      return null;
-    }
     var theirs = new Times(Long.parseLong(words[2]), Long.parseLong(words[3]));
     Times own = times();
     boolean isAhead = theirs.isFarAheadOf(own);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.replication.FreePorts;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -101,8 +103,23 @@ class LinksTest {
       socket
           .getOutputStream()
           .write(ByteBuffer.allocate(Frame.HEADER_BYTES).putInt(1 << 20).array());
-      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("unpick-link-1");
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("unpick-link-2");
       assertThat(callers).isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeOfAnEarlierReleaseIsRefusedWithTheWayToUpgrade() throws IOException {
+    try (var earlier = new ServerSocket(address.port(), 1, InetAddress.getByName(address.host()));
+        Links client = client("secret", null)) {
+      CompletableFuture<byte[]> response = ask(client, "server", HELLO);
+      try (Socket socket = earlier.accept()) {
+        byte[] greeting = "unpick-link-1 00ff 1 1".getBytes(UTF_8);
+        socket.getOutputStream().write(new Frame(Frame.HANDSHAKE, greeting).encode().getBytes());
+
+        assertThatThrownBy(response::join).hasMessageContaining("takes one full stop");
+        assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+      }
     }
   }
 
