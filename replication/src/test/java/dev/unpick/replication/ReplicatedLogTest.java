@@ -1,5 +1,6 @@
 package dev.unpick.replication;
 
+import static dev.unpick.replication.TestNode.stagedName;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -158,10 +159,6 @@ class ReplicatedLogTest {
       assertThat(Files.isSameFile(fetched.resolve("entry-1"), resumed)).isTrue();
       assertThat(staging).isEmptyDirectory();
     }
-  }
-
-  private static String stagedName(String name, String entry) {
-    return name + "." + Integer.toHexString(Integer.toString(entry.hashCode()).hashCode());
   }
 
   @Test

@@ -64,6 +64,11 @@ final class TestNode implements LogListener, AutoCloseable {
     return outcome;
   }
 
+  /** What an entry's file is called while it is being fetched. */
+  static String stagedName(String name, String entry) {
+    return name + "." + Integer.toHexString(Integer.toString(entry.hashCode()).hashCode());
+  }
+
   LogStatus.Disk disk() {
     return log.status().disk();
   }

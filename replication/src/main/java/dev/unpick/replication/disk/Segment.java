@@ -1,6 +1,7 @@
 package dev.unpick.replication.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.unpick.replication.CorruptionException;
@@ -11,8 +12,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -46,9 +49,9 @@ final class Segment implements Closeable {
   private int count;
 
   /** Opens or creates a file, and hands over its records up to the first that is not whole. */
-  Segment(Path directory, long firstIndex, Consumer<byte[]> found) throws IOException {
-    this.path = directory.resolve("%020d%s".formatted(firstIndex, SUFFIX));
-    this.firstIndex = firstIndex;
+  Segment(Path path, Consumer<byte[]> found) throws IOException {
+    this.path = path;
+    this.firstIndex = firstIndexOf(path);
     this.writer = FileChannel.open(path, CREATE, WRITE);
     this.reader = new RandomAccessFile(path.toFile(), "r");
     this.fileBytes = writer.size();
@@ -56,6 +59,10 @@ final class Segment implements Closeable {
       add(payload.length);
       found.accept(payload);
     }
+  }
+
+  static Path pathOf(Path directory, long firstIndex) {
+    return directory.resolve(String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX));
   }
 
   static long firstIndexOf(Path file) {
@@ -120,6 +127,28 @@ final class Segment implements Closeable {
     fileBytes = bytes();
     writer.truncate(fileBytes);
     writer.force(true);
+  }
+
+  /**
+   * Closes this segment, and replaces its file with a synced copy of the whole records. Writing in
+   * place would put acknowledged records at risk. The caller syncs the directory.
+   */
+  Segment rewritten() throws IOException {
+    close();
+    Path copy = path.resolveSibling("copy.tmp");
+    try (FileChannel from = FileChannel.open(path);
+        FileChannel to = FileChannel.open(copy, CREATE, WRITE, TRUNCATE_EXISTING)) {
+      Durable.writeAgain(from, to, 0, bytes());
+      Files.move(copy, path, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(copy);
+    }
+    var fresh = new Segment(path, _ -> {});
+    if (fresh.nextIndex() != nextIndex()) {
+      fresh.close();
+      throw new IOException("Records of " + path + " vanished while it was being opened");
+    }
+    return fresh;
   }
 
   void delete() throws IOException {

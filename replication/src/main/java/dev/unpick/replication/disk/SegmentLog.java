@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -20,11 +21,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Opening keeps the last unbroken run of records. A torn end cannot be told from a damaged one,
  * so the {@link Mark} decides whether what is left is enough. Damage further back makes the log
  * start later, which is harmless if a snapshot covers the gap.
+ *
+ * <p>After a failed write it takes no more. Only the last segment can therefore hold records that
+ * no disk has, and opening writes that one again.
  */
 public final class SegmentLog implements Closeable {
   private final Path directory;
   private final long segmentBytes;
   private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private final FailStop writes = new FailStop();
   private volatile long firstIndex = 1;
   private volatile long nextIndex = 1;
 
@@ -68,6 +73,31 @@ public final class SegmentLog implements Closeable {
 
   /** Returns once the records, none of which may be empty, are on disk. */
   public void append(List<byte[]> payloads) throws IOException {
+    writes.run(() -> appendToLast(payloads));
+  }
+
+  /** Drops whole segments below an index, or everything if the log ends before it. */
+  public void dropBefore(long index) throws IOException {
+    writes.run(() -> dropSegmentsBefore(index));
+  }
+
+  public void dropAfter(long index) throws IOException {
+    writes.run(() -> cutAfter(index));
+  }
+
+  /** Drops every record. The next one appended gets the given index. */
+  public void restartAt(long index) throws IOException {
+    writes.run(() -> dropAll(index));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Segment segment : segments.values()) {
+      segment.close();
+    }
+  }
+
+  private void appendToLast(List<byte[]> payloads) throws IOException {
     if (segments.isEmpty() || segments.lastEntry().getValue().bytes() >= segmentBytes) {
       startSegment();
     }
@@ -75,10 +105,9 @@ public final class SegmentLog implements Closeable {
     nextIndex = segments.lastEntry().getValue().nextIndex();
   }
 
-  /** Drops whole segments below an index, or everything if the log ends before it. */
-  public void dropBefore(long index) throws IOException {
+  private void dropSegmentsBefore(long index) throws IOException {
     if (index > nextIndex) {
-      restartAt(index);
+      dropAll(index);
       return;
     }
     Long kept = segments.floorKey(index);
@@ -92,7 +121,7 @@ public final class SegmentLog implements Closeable {
     deleteFilesBefore(kept);
   }
 
-  public void dropAfter(long index) throws IOException {
+  private void cutAfter(long index) throws IOException {
     if (index >= lastIndex()) {
       return;
     }
@@ -105,8 +134,7 @@ public final class SegmentLog implements Closeable {
     segments.lastEntry().getValue().truncate(nextIndex);
   }
 
-  /** Drops every record. The next one appended gets the given index. */
-  public void restartAt(long index) throws IOException {
+  private void dropAll(long index) throws IOException {
     nextIndex = firstIndex;
     while (!segments.isEmpty()) {
       segments.pollLastEntry().getValue().delete();
@@ -117,20 +145,13 @@ public final class SegmentLog implements Closeable {
     startSegment();
   }
 
-  @Override
-  public void close() throws IOException {
-    for (Segment segment : segments.values()) {
-      segment.close();
-    }
-  }
-
   private boolean holds(long index) {
     return index >= firstIndex && index < nextIndex;
   }
 
   private void recover(Consumer<byte[]> found) throws IOException {
     for (Path file : files()) {
-      var segment = new Segment(directory, Segment.firstIndexOf(file), found);
+      var segment = new Segment(file, found);
       if (segment.firstIndex() != nextIndex) {
         close();
         segments.clear();
@@ -140,14 +161,13 @@ public final class SegmentLog implements Closeable {
       nextIndex = segment.nextIndex();
     }
     if (!segments.isEmpty()) {
-      // This also syncs records that a killed process wrote but never synced.
-      segments.lastEntry().getValue().truncate(nextIndex);
+      segments.put(segments.lastKey(), segments.lastEntry().getValue().rewritten());
       Durable.sync(directory);
     }
   }
 
   private void startSegment() throws IOException {
-    segments.put(nextIndex, new Segment(directory, nextIndex, _ -> {}));
+    segments.put(nextIndex, new Segment(Segment.pathOf(directory, nextIndex), _ -> {}));
     Durable.sync(directory);
   }
 
@@ -162,7 +182,7 @@ public final class SegmentLog implements Closeable {
   private List<Path> files() throws IOException {
     List<Path> files = new ArrayList<>();
     try (Stream<Path> all = Files.list(directory)) {
-      for (Path file : all.sorted().toList()) {
+      for (Path file : all.toList()) {
         String name = file.getFileName().toString();
         if (name.endsWith(Segment.SUFFIX)) {
           files.add(file);
@@ -171,6 +191,7 @@ public final class SegmentLog implements Closeable {
         }
       }
     }
+    files.sort(Comparator.comparingLong(Segment::firstIndexOf));
     return files;
   }
 }

@@ -27,6 +27,7 @@ public final class VoteFile {
   public record Vote(long term, String candidate) {}
 
   private final Path path;
+  private final FailStop writes = new FailStop();
   private volatile Vote vote = new Vote(0, "");
 
   public VoteFile(Path directory) throws IOException {
@@ -34,7 +35,7 @@ public final class VoteFile {
     if (Files.exists(path) && Files.size(path) > 0) {
       vote = decode(Files.readAllBytes(path));
     }
-    // Also for a vote that exists, since a killed process may have written it without a sync.
+    // Also for a vote that exists, since it may be only in the cache.
     save(vote);
     Durable.sync(directory);
   }
@@ -48,9 +49,12 @@ public final class VoteFile {
     ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
     sector.putInt(0).putInt(VERSION).putLong(next.term()).putInt(candidate.length).put(candidate);
     sector.putInt(0, checksum(sector.array()));
-    try (var file = new RandomAccessFile(path.toFile(), "rwd")) {
-      file.write(sector.array());
-    }
+    writes.run(
+        () -> {
+          try (var file = new RandomAccessFile(path.toFile(), "rwd")) {
+            file.write(sector.array());
+          }
+        });
     vote = next;
   }
 

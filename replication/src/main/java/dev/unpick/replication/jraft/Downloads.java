@@ -1,6 +1,7 @@
 package dev.unpick.replication.jraft;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.alipay.sofa.jraft.error.RaftError;
@@ -8,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.disk.Durable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -74,8 +76,13 @@ final class Downloads {
 
   /** Goes on from the end of what the target holds, and syncs it. */
   void complete(String name, Path target) throws IOException {
-    try (FileChannel file = FileChannel.open(target, CREATE, WRITE)) {
+    try (FileChannel file = FileChannel.open(target, CREATE, READ, WRITE)) {
       long asked = file.position(file.size()).position();
+      if (asked > 0) {
+        // The attempt that left this may have ended because its last sync failed.
+        long doubtful = Math.min(asked, SYNC_EVERY_BYTES + Tuning.CHUNK_BYTES);
+        Durable.writeAgain(file, file, asked - doubtful, asked);
+      }
       long synced = asked;
       Deque<CompletableFuture<Object>> inFlight = new ArrayDeque<>();
       // Most files fit into one chunk.

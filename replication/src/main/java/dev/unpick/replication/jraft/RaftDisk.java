@@ -49,7 +49,10 @@ final class RaftDisk implements JRaftServiceFactory, Closeable {
     this.fetcher = fetcher;
     staging = directory.resolve("fetching");
     snapshots = directory.resolve("snapshots");
+    Durable.createDirectories(directory);
     Durable.createDirectories(snapshots);
+    // The latest snapshot may have been renamed but not synced, and all before it is about to go.
+    Durable.sync(snapshots);
     SnapshotFiles.checkFormats(snapshots);
     mark = new Mark(marks, directory);
     Mark.Promises promised = mark.read();

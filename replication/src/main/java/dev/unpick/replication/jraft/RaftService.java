@@ -15,8 +15,8 @@ import dev.unpick.replication.link.Links;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,28 +40,54 @@ final class RaftService implements Links.Service {
       workers.execute(() -> answer(Wire.question(bytes), respond));
       return;
     }
-    var done = Responder.of(peer, response -> respond.accept(Wire.encode(response)));
+    Consumer<Message> send = response -> respond.accept(Wire.encode(response));
     switch (Wire.decode(bytes)) {
       case AppendEntriesRequest append ->
-          serve(append.getGroupId(), done, group -> group.append(peer, append, done));
+          serve(append.getGroupId(), peer, send, (group, done) -> group.append(peer, append, done));
       case RequestVoteRequest vote ->
-          workers.execute(() -> serve(vote.getGroupId(), done, group -> group.vote(vote)));
+          workers.execute(
+              () -> serve(vote.getGroupId(), peer, send, (group, _) -> group.vote(vote)));
       case TimeoutNowRequest stand ->
-          workers.execute(() -> serve(stand.getGroupId(), done, group -> group.stand(stand, done)));
+          workers.execute(
+              () ->
+                  serve(stand.getGroupId(), peer, send, (group, done) -> group.stand(stand, done)));
       case InstallSnapshotRequest install ->
           workers.execute(
-              () -> serve(install.getGroupId(), done, group -> group.install(install, done)));
-      case GetFileRequest read ->
-          workers.execute(
-              () -> reply(done, () -> FileService.getInstance().handleGetFile(read, done)));
-      default -> done.sendResponse(refusal(RaftError.EINVAL, "That is not a request"));
+              () ->
+                  serve(
+                      install.getGroupId(),
+                      peer,
+                      send,
+                      (group, done) -> group.install(install, done)));
+      case GetFileRequest read -> {
+        var done = Responder.of(peer, send);
+        workers.execute(
+            () -> reply(done, () -> FileService.getInstance().handleGetFile(read, done)));
+      }
+      default -> send.accept(refusal(RaftError.EINVAL, "That is not a request"));
     }
   }
 
   private void serve(
-      String name, RpcRequestClosure done, Function<RaftGroup, @Nullable Message> handler) {
+      String name,
+      String peer,
+      Consumer<Message> send,
+      BiFunction<RaftGroup, RpcRequestClosure, @Nullable Message> handler) {
     RaftGroup group = running(name);
-    reply(done, () -> group == null ? notRunning(name) : handler.apply(group));
+    if (group == null) {
+      send.accept(notRunning(name));
+      return;
+    }
+    // JRaft goes on answering in a term that it could not save.
+    var done =
+        Responder.of(
+            peer,
+            response ->
+                send.accept(
+                    group.isRunning() || response instanceof ErrorResponse
+                        ? response
+                        : notRunning(name)));
+    reply(done, () -> handler.apply(group, done));
   }
 
   /** A handler returns null if it will respond by itself. */

@@ -99,6 +99,16 @@ class SegmentLogTest {
         .hasMessageContaining("format");
   }
 
+  @Test
+  void aSegmentThatWasNamedInAnotherLocalesDigitsOpens() throws IOException {
+    write(RECORD_BYTES, "aaaa", "bbbb");
+    Files.move(Segment.pathOf(folder, 1), folder.resolve("۰".repeat(19) + "۱.log1"));
+    try (SegmentLog log = open(1000)) {
+      assertThat(log.read(1)).asString(UTF_8).isEqualTo("aaaa");
+      assertThat(log.read(2)).asString(UTF_8).isEqualTo("bbbb");
+    }
+  }
+
   private SegmentLog open(long segmentBytes) throws IOException {
     return new SegmentLog(folder, segmentBytes, _ -> {});
   }
