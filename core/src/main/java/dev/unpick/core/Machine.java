@@ -2,10 +2,14 @@ package dev.unpick.core;
 
 import dev.unpick.core.coordinator.Coordinator;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.ValueFormat;
+import dev.unpick.core.upgrade.Upgrade;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.store.Store;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * The leader's side of one group. It has no threads, sockets, files or clocks: one thread of its
@@ -26,9 +30,17 @@ public interface Machine {
    */
   static Machine open(
       int group, Catalog catalog, Settings settings, Store store, long term, long now) {
-    return group == Catalog.COORDINATOR
-        ? new Coordinator(catalog, settings, store, term, now)
-        : new Partition(Parts.open(group, term, catalog, settings, store));
+    LongFunction<Machine> openAt =
+        start ->
+            group == Catalog.COORDINATOR
+                ? new Coordinator(catalog, settings, store, term, start)
+                : new Partition(Parts.open(group, term, catalog, settings, store));
+    if (!ValueFormat.isOutdated(store)) {
+      return openAt.apply(now);
+    }
+    var conversion = new Staging(store, term, settings.cacheEntries());
+    Upgrade.stage(group, catalog, conversion);
+    return new Upgrading(conversion, openAt);
   }
 
   /** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */

@@ -13,7 +13,6 @@ import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,7 +125,7 @@ final class RetentionTest {
     damage("kept");
     damage("expired");
     cluster.coordinator().stop(0);
-    storeUptime(null);
+    eraseUptime();
 
     restart(Duration.ZERO, Duration.ofDays(60));
 
@@ -135,32 +134,16 @@ final class RetentionTest {
     assertThat(repairedByRevoking("expired")).isFalse();
   }
 
-  @Test
-  void anEarlierReleasesTermIsNoOutage() {
-    damage("first");
-    run(Duration.ofDays(20));
-    damage("old");
-    byte[] stale = cluster.coordinator().store().get(Spaces.META, uptimeKey());
-    run(Duration.ofDays(29));
-    cluster.coordinator().stop(0);
-    storeUptime(stale);
-
-    restart(Duration.ZERO, Duration.ZERO);
-    run(Duration.ofDays(2));
-
-    assertThat(repairedByRevoking("old")).isFalse();
-  }
-
   private byte[] uptimeKey() {
     return new byte[] {'U'};
   }
 
-  /** Releases up to 0.2.0 neither write this register nor bring it up to date. */
-  private void storeUptime(byte @Nullable [] value) {
+  /** Releases up to 0.2.0 do not write this register. */
+  private void eraseUptime() {
     Store store = cluster.coordinator().store();
     assertThat(store.get(Spaces.META, uptimeKey())).isNotNull();
     long last = store.lastBatch();
-    var put = new Batch.Put(Spaces.META, uptimeKey(), value);
+    var put = new Batch.Put(Spaces.META, uptimeKey(), null);
     cluster.coordinator().commit(new Batch(last + 1, last, List.of(put), List.of(), List.of(), 0));
   }
 

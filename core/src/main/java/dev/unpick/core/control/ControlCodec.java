@@ -5,8 +5,6 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The binary forms of reports and directives, which cross the cluster every few milliseconds. */
 public final class ControlCodec {
@@ -127,8 +125,6 @@ public final class ControlCodec {
     out.optional(directive.blocked(), (o, names) -> o.list(names, Encoder::text))
         .number(directive.followUpsTaken())
         .list(directive.drafts(), ControlCodec::writeDrive);
-    // Last, where release 0.1.0 does not look.
-    directive.drafts().forEach(drive -> out.flag(drive.siege()));
   }
 
   private static Directive readDirective(Decoder in) {
@@ -138,13 +134,7 @@ public final class ControlCodec {
         readStanding(in),
         in.optional(i -> i.list(Decoder::text)),
         in.number(),
-        readDrives(in));
-  }
-
-  private static List<Directive.Drive> readDrives(Decoder in) {
-    var drives = new ArrayList<>(in.list(ControlCodec::readDrive));
-    drives.replaceAll(drive -> in.hasMore() && in.flag() ? drive.withSiege() : drive);
-    return drives;
+        in.list(ControlCodec::readDrive));
   }
 
   private static void writeStanding(Encoder out, Directive.Standing standing) {
@@ -170,6 +160,7 @@ public final class ControlCodec {
         .number(drive.clock())
         .number(drive.fence())
         .number(drive.fenceMicros())
+        .flag(drive.siege())
         .map(drive.reported(), Encoder::count, Encoder::number);
   }
 
@@ -183,7 +174,7 @@ public final class ControlCodec {
         in.number(),
         in.count(),
         in.number(),
-        false,
+        in.flag(),
         in.map(Decoder::count, Decoder::number));
   }
 }

@@ -63,12 +63,7 @@ public record Directive(
       int fence,
       long fenceMicros,
       boolean siege,
-      Map<Integer, Long> reported) {
-    Drive withSiege() {
-      return new Drive(
-          epoch, brief, applying, frontier, drafted, clock, fence, fenceMicros, true, reported);
-    }
-  }
+      Map<Integer, Long> reported) {}
 
   /**
    * A repair's rulings, as far as one partition needs them.

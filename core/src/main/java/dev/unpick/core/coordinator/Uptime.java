@@ -89,8 +89,6 @@ final class Uptime {
     long latestDue = termStart - retentionMicros;
     if (log.clockMicros == 0) {
       log.clockMicros = Math.min(latestDue, Math.max(horizon, firstClock)) + retentionMicros;
-    } else if (horizon != 0) {
-      log.runTo(Math.max(log.clockMicros, Math.min(latestDue, horizon) + retentionMicros));
     }
     log.resumeAt(termStart);
   }

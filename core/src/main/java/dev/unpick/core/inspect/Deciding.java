@@ -211,15 +211,7 @@ final class Deciding {
     return switch (order.choice()) {
       case "keep" -> new Ruling.Verdict(action, Ruling.Choice.KEEP, "", open.seen());
       case "undo" -> new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0);
-      case "run" -> {
-        // A leader of 0.2.0 answers with an input, and has not checked that the call is too deep.
-        if (!open.input().isEmpty()) {
-          throw new Refusal(
-              Problem.UNAVAILABLE,
-              "A leader of an earlier release holds " + action + ". Upgrade it");
-        }
-        yield Ruling.Verdict.run(action);
-      }
+      case "run" -> Ruling.Verdict.run(action);
       default -> new Ruling.Verdict(action, Ruling.Choice.REPLACE, open.input(), 0);
     };
   }

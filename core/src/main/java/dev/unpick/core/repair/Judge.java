@@ -108,15 +108,7 @@ final class Judge {
 
   private boolean hasSameOrders(Revision revision) {
     return Objects.equals(revision.offered(), offered)
-        && Objects.equals(revision.verdict(), verdict)
-        && !overlookedRun(revision);
-  }
-
-  /** A leader of 0.2.0 records a decision to run, and still finds the call too deep. */
-  private boolean overlookedRun(Revision revision) {
-    return isLetRun()
-        && revision.doubt() != null
-        && revision.doubt().cause() == Doubt.Cause.TOO_DEEP;
+        && Objects.equals(revision.verdict(), verdict);
   }
 
   private boolean isLetRun() {

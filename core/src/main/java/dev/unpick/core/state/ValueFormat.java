@@ -2,30 +2,54 @@ package dev.unpick.core.state;
 
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 
 /**
  * One version for all the keyed values of a store: the numbers of spaces, the tags and keys in
  * them, and the encodings of values, JSON included. Raise it when any of those changes.
  */
-final class ValueFormat {
-  static final long CURRENT = 1;
+public final class ValueFormat {
+  static final long CURRENT = 2;
 
   /** The marker's own place and encoding never change, so that every release can read it. */
-  static final char TAG = 'F';
+  private static final char TAG = 'F';
 
-  private static final long UNMARKED = 0;
+  private static final long FIRST = 1;
 
   private ValueFormat() {}
 
-  /** Refuses a store of another format. A new store is marked by its first batch. */
+  /** Whether the store has to be converted before a machine can use it. */
+  public static boolean isOutdated(Store store) {
+    return of(store) < CURRENT;
+  }
+
+  /** Marks the store as current, in the batch that converts it. */
+  public static void markConverted(Staging staging) {
+    marker(staging).set(CURRENT);
+  }
+
+  /** Refuses a store of a later format. A new store is marked by its first batch. */
   static void checkOrMark(Staging staging) {
-    Register<Long> marker = staging.register(Spaces.META, TAG, Codec.NUMBER, UNMARKED);
-    if (marker.get() == UNMARKED) {
-      marker.setLazily(CURRENT);
-    } else if (marker.get() != CURRENT) {
+    long format = of(staging.store());
+    if (format > CURRENT) {
       throw new IllegalStateException(
           "This store's values have format %d, and this release reads format %d. Run the release that wrote them, or a later one"
-              .formatted(marker.get(), CURRENT));
+              .formatted(format, CURRENT));
     }
+    if (staging.store().lastBatch() == 0) {
+      marker(staging).setLazily(CURRENT);
+    }
+  }
+
+  private static long of(Store store) {
+    byte[] marker = store.get(Spaces.META, new byte[] {TAG});
+    if (marker == null) {
+      return store.lastBatch() == 0 ? CURRENT : FIRST;
+    }
+    return Codec.NUMBER.decode(marker);
+  }
+
+  private static Register<Long> marker(Staging staging) {
+    return staging.register(Spaces.META, TAG, Codec.NUMBER, FIRST);
   }
 }

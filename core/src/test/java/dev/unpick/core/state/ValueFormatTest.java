@@ -4,6 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.core.Ready;
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
@@ -25,6 +32,24 @@ class ValueFormatTest {
     store.apply(requireNonNull(staging.seal()));
 
     assertThat(store.get(Spaces.META, MARKER)).isEqualTo(Codec.NUMBER.encode(ValueFormat.CURRENT));
+  }
+
+  @Test
+  void theFirstLeaderOfFormat1CommitsTheConversionBeforeItAnswers() {
+    var first = new Batch.Put(Spaces.META, MARKER, Codec.NUMBER.encode(1L));
+    store.apply(new Batch(1, 0, List.of(first), List.of(), List.of(), 0));
+    Machine machine =
+        Machine.open(Catalog.COORDINATOR, new Catalog(), Settings.defaults("test"), store, 1, 0);
+    machine.submit(7, new Command.Vouch(Caller.of("ann")), 0);
+
+    Ready converted = machine.drain(0);
+    assertThat(converted.outputs()).isEmpty();
+    assertThat(ValueFormat.isOutdated(store)).isTrue();
+    store.apply(requireNonNull(converted.batch()));
+    machine.committed(store.lastBatch());
+
+    assertThat(ValueFormat.isOutdated(store)).isFalse();
+    assertThat(machine.drain(0).outputs()).hasAtLeastOneElementOfType(Output.Respond.class);
   }
 
   @Test

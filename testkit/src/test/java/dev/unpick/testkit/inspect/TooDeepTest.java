@@ -4,19 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.core.history.History;
-import dev.unpick.core.inspect.Inspection;
-import dev.unpick.core.inspect.Leaders;
-import dev.unpick.core.inspect.Viewer;
-import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
-import dev.unpick.model.api.Query;
-import dev.unpick.model.api.Reply;
-import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Revision;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
@@ -29,11 +18,9 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Actor;
-import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -122,61 +109,6 @@ final class TooDeepTest {
     test.reinstate("bot");
     assertThat(marks()).isEmpty();
     assertThat(test.decisions()).isEmpty();
-  }
-
-  @Test
-  void aLeaderOfAnEarlierReleaseIsGivenNoRun() {
-    stopAndRevoke(47);
-    var order =
-        DecisionOrder.of(
-            "run", "it ends", List.of(test.decisions().getFirst().action().toString()));
-    // To 0.2.0 an empty patch is one that changes nothing, whatever the decision's cause.
-    var noChange = Json.MAPPER.createObjectNode().put("last", 47);
-    Function<Leaders.Ask, Reply> answer =
-        ask ->
-            test.cluster()
-                .call(
-                    test.cluster().group(ask.group()),
-                    ask.command() instanceof Query.FindOpen find && find.patch() != null
-                        ? new Query.FindOpen(find.selection(), find.ids(), noChange)
-                        : ask.command());
-    var mixed =
-        new Inspection(
-            test.cluster().catalog(),
-            asks -> asks.stream().map(answer).toList(),
-            Viewer.operator("olga"));
-
-    assertThatThrownBy(() -> mixed.decide(order)).hasMessageContaining("earlier release");
-  }
-
-  @Test
-  void aRunThatAnEarlierReleaseRecordedWithoutRunningItCanBeGivenAgain() {
-    stopAndRevoke(47);
-    ActionId stopped = test.decisions().getFirst().action();
-    Group group = test.cluster().group(stopped.partition());
-    group.stop(0);
-    var staging = new Staging(group.store(), 2, 100);
-    var history = new History(group.number(), staging);
-    Revised stored = requireNonNull(history.get(stopped.position()));
-    Revision asked = requireNonNull(stored.latest());
-    history.revise(
-        stored.plus(
-            new Revision(
-                asked.repair(),
-                asked.offered(),
-                Ruling.Verdict.run(stopped),
-                asked.run(),
-                asked.doubt(),
-                false,
-                asked.trigger())));
-    assertThat(group.store().apply(requireNonNull(staging.seal()))).isTrue();
-    // The batch above took the second term.
-    group.start();
-    group.restart();
-
-    runOn();
-
-    assertThat(marks()).hasSize(47);
   }
 
   @Test

@@ -1,0 +1,16 @@
+package dev.unpick.core.upgrade;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+
+/** Brings one kind of keyed value from format 1 to the current one. */
+interface Conversion {
+  /**
+   * Reads the old values from {@link Staging#store}, and puts the new ones on shelves. All of a
+   * store's conversions commit in one batch, so each runs once, and none sees another's work. That
+   * batch is held in memory: a table that grows with history needs a codec that reads both forms.
+   *
+   * @param group the coordinator's number, or a partition's
+   */
+  void convert(int group, Catalog catalog, Staging staging);
+}
