@@ -154,10 +154,11 @@ function activityChart(page, activity, { zoom, jump, marked }) {
 function requestRow({ action, first }, since) {
   const pick = (event) => {
     since.pick(action.atMicros);
+    // By time, as the revocation goes: partitions run side by side, so the listing's order can differ.
     for (const row of event.target.closest("tbody").rows)
-      row.classList.toggle("revoked", row.rowIndex >= event.target.closest("tr").rowIndex);
+      row.classList.toggle("revoked", row.atMicros >= since.micros);
   };
-  return h(
+  const row = h(
     action.atMicros >= since.micros ? "tr.revoked" : "tr",
     {},
     h("td", {}, time(action.atMicros)),
@@ -170,6 +171,7 @@ function requestRow({ action, first }, since) {
     ),
     h("td", {}, session.mayOperate && h("button.pick", { onclick: pick }, "Wrong from here")),
   );
+  return Object.assign(row, { atMicros: action.atMicros });
 }
 
 export async function agentPage(page, { name: principal }) {

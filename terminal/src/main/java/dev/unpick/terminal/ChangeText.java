@@ -25,7 +25,7 @@ public final class ChangeText {
             action.handler(),
             action.key(),
             action.principal() == null ? "" : " by " + action.principal(),
-            Words.time(action.atMicros()),
+            Words.exactTime(action.atMicros()),
             action.id());
   }
 

@@ -112,9 +112,9 @@ public final class RepairText {
       case Ruling.Revoke revoke ->
           "revoke "
               + revoke.principal()
-              + (revoke.sinceMicros() > 0 ? " since " + Words.time(revoke.sinceMicros()) : "")
+              + (revoke.sinceMicros() > 0 ? " since " + Words.exactTime(revoke.sinceMicros()) : "")
               + (revoke.untilMicros() < Long.MAX_VALUE
-                  ? " until " + Words.time(revoke.untilMicros())
+                  ? " until " + Words.exactTime(revoke.untilMicros())
                   : "");
       case Ruling.Reinstate reinstate -> "reinstate " + reinstate.principal();
       case Ruling.Verdict verdict -> "decide " + verdict.action();

@@ -29,6 +29,11 @@ public final class Words {
     return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS).toString();
   }
 
+  /** To the microsecond, which tells a request from the others of its batch. */
+  public static String exactTime(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
+  }
+
   public static String seconds(long micros) {
     return String.format(Locale.ROOT, "%.2f s", micros / 1e6);
   }

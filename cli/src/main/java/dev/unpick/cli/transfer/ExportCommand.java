@@ -181,7 +181,7 @@ public final class ExportCommand {
     return Json.MAPPER
         .createObjectNode()
         .put("id", action.id().toString())
-        .put("time", Words.time(action.atMicros()))
+        .put("time", Words.exactTime(action.atMicros()))
         .put("service", action.service())
         .put("name", action.handler())
         .put("key", action.key())

@@ -7,7 +7,6 @@ import dev.unpick.core.state.Growth;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
-import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
@@ -27,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class Requests {
   private static final int MAX_WAITING = 50_000;
   private static final long PATIENCE_MICROS = 2_000_000;
-  private static final long KEY_LIFETIME_MICROS = Limits.IDEMPOTENCY_LIFETIME.toNanos() / 1000;
 
   private static final Reply NO_ROOM =
       Reply.refuse(Problem.OVERLOADED, "Too much is being written and answered here at once");
 
   private final Parts parts;
   private final Intake intake;
+  private final KeyLifetime keys;
   private final Repairs repairs;
   private final Lookups lookups;
   private final Runner runner;
@@ -67,6 +66,7 @@ public final class Requests {
       Parts parts, Repairs repairs, Lookups lookups, Runner runner, Predicate<String> isBlocked) {
     this.parts = parts;
     this.intake = new Intake(parts);
+    this.keys = new KeyLifetime(parts.staging(), parts.clock());
     this.repairs = repairs;
     this.lookups = lookups;
     this.runner = runner;
@@ -133,7 +133,7 @@ public final class Requests {
                 .history()
                 .findLive(
                     Terms.idempotency(request.principal(), key),
-                    Math.max(0, now - KEY_LIFETIME_MICROS),
+                    keys.liveAfter(now),
                     action ->
                         action.origin() instanceof Origin.Request earlier
                             && earlier.idempotencyKey().equals(key)
@@ -191,6 +191,7 @@ public final class Requests {
 
   /** Gives up on requests whose look-ups have had no answer. */
   public void tick(long now) {
+    keys.tick(now);
     for (var oldest = waiting.iterator(); oldest.hasNext(); ) {
       Pending request = oldest.next();
       if (request.deadline > now) {

@@ -29,6 +29,7 @@ public final class Runner {
   private final Repairs repairs;
   private final Outbox outbox;
   private final Citations citations;
+  private final Timestamps timestamps;
 
   /**
    * An action that is yet to run.
@@ -60,12 +61,20 @@ public final class Runner {
     this.repairs = repairs;
     this.outbox = outbox;
     citations = new Citations(parts, lookups);
+    timestamps = new Timestamps(parts.staging());
   }
 
   Outcome run(Task task, Lookups.Reader reader, long now) {
     var position = Position.live(parts.clock().tick(now), parts.id());
     var action =
-        new Action(position, now, task.origin, task.key, task.handler, task.version, Run.CANCELLED);
+        new Action(
+            position,
+            timestamps.next(now),
+            task.origin,
+            task.key,
+            task.handler,
+            task.version,
+            Run.CANCELLED);
     Run run;
     try {
       run =
