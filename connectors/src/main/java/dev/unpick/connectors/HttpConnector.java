@@ -129,7 +129,9 @@ final class HttpConnector implements Connector {
     boolean lookUp = attempt.verb() == Attempt.Verb.LOOK_UP;
     return switch (status) {
       case 202 -> Outcome.pending(wait);
-      case 402, 410, 422 -> Outcome.refused(reason);
+      case 402, 422 -> Outcome.refused(reason);
+      // A receiver that has forgotten a key may well have acted on it.
+      case 410 -> lookUp ? Outcome.notFound() : Outcome.refused(reason);
       case 404 -> lookUp ? Outcome.notFound() : Outcome.notSent(reason, wait);
       case 400, 413 -> lookUp ? Outcome.notSent(reason, wait) : Outcome.refused(reason);
       case 401, 403, 405, 408, 425, 429 -> Outcome.notSent(reason, wait);

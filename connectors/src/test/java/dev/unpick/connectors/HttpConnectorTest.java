@@ -100,6 +100,7 @@ class HttpConnectorTest {
     "SEND, 307, UNKNOWN",
     "SEND, 0, UNKNOWN",
     "LOOK_UP, 404, NOT_FOUND",
+    "LOOK_UP, 410, NOT_FOUND",
     "LOOK_UP, 400, NOT_SENT",
   })
   void eachAnswerHasOneMeaningAndNoRequestIsRepeated(Verb verb, int code, Outcome.Kind expected) {

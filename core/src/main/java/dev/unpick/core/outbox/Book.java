@@ -145,6 +145,12 @@ final class Book {
     return queues.next(Queue.of(stage, lane), null);
   }
 
+  /** The next in a queue, which starts again after its end. */
+  @Nullable EffectId after(Stage stage, int lane, @Nullable EffectId last) {
+    EffectId next = last == null ? null : queues.next(Queue.of(stage, lane), last);
+    return next == null ? first(stage, lane) : next;
+  }
+
   List<EffectId> page(Stage stage, int lane, @Nullable EffectId after, int limit) {
     return queues.page(Queue.of(stage, lane), after, limit);
   }

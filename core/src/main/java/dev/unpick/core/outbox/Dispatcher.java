@@ -75,8 +75,14 @@ final class Dispatcher {
       giveUpOnSilent(lane, now);
       if (lane.mayHaveWork) {
         lane.mayHaveWork = false;
-        boolean isEmpty = drain(lane, Stage.READY, now) && drain(lane, Stage.READY_FOR_REPAIR, now);
-        lane.mayHaveWork = lane.mayHaveWork || !isEmpty;
+        for (Stage stage : Stage.TURNS) {
+          if (!drain(lane, stage, now)) {
+            lane.mayHaveWork = true;
+            if (stage == Stage.READY) {
+              break;
+            }
+          }
+        }
       }
     }
   }
@@ -147,10 +153,12 @@ final class Dispatcher {
   /** Returns whether the queue is now empty. */
   private boolean drain(Lane lane, Stage stage, long now) {
     for (int i = 0; i < MAX_PER_PUMP && !growth.isFull(); i++) {
-      EffectId id = book.first(stage, lane.number);
-      if (id == null || !lane.hasRoom(stage == Stage.READY, now)) {
+      EffectId id =
+          book.after(stage, lane.number, stage == Stage.FAILING ? lane.lastFailing : null);
+      if (id == null || !lane.hasRoom(stage, now)) {
         return id == null;
       }
+      lane.lastFailing = stage == Stage.FAILING ? id : lane.lastFailing;
       Entry entry = book.get(id);
       boolean prepared = prepare(entry, now);
       long chars = charsOf(entry);
@@ -205,7 +213,7 @@ final class Dispatcher {
                 ? List.of()
                 : reconciler.groupOf(entry).stream().map(this::sendKey).toList(),
             clock.toWall(deadline)));
-    lane.started(entry.id, chars, deadline + Attempt.MAX_DURATION_MICROS, now);
+    lane.started(entry.id, entry.stage, chars, deadline + Attempt.MAX_DURATION_MICROS, now);
     reconciler.launch(entry);
   }
 
@@ -242,7 +250,7 @@ final class Dispatcher {
       return;
     }
     Operation operation = Objects.requireNonNull(entry.operation);
-    Retries.learn(operation, outcome, now);
+    Retries.learn(operation, outcome, lanes.isInside(entry.lane), now);
     if (reconciler.causeOf(entry) == null) {
       Retries.choose(reconciler.kindOrThrow(entry), operation, now);
     }

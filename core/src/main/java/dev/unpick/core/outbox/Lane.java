@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * receiver that hangs holds up only its own.
  */
 final class Lane {
-  /** After this many failures in a row the receiver seems down, and is tried only now and then. */
+  /** After this many failures in a row what keeps failing is tried only now and then. */
   private static final int MAX_FAILURES_IN_A_ROW = 16;
 
   private static final long REST_MICROS = 250_000;
@@ -22,16 +22,20 @@ final class Lane {
   /** The attempts in flight, oldest first. */
   private final SequencedMap<EffectId, Flight> flights = new LinkedHashMap<>();
 
-  /** False only if both of its queues are certainly empty. */
+  /** False only if all of its queues are certainly empty. */
   boolean mayHaveWork = true;
+
+  /** The failing effect that was tried last. They take turns, so the oldest starve no others. */
+  @Nullable EffectId lastFailing;
 
   private final int window;
   private final Pace pace;
   private long excessChars;
+  private int retries;
   private int failuresInARow;
   private long lastFailureMicros;
 
-  private record Flight(long giveUpMicros, long excessChars) {}
+  private record Flight(long giveUpMicros, long excessChars, boolean isRetry) {}
 
   Lane(int number, int window, Pace pace) {
     this.number = number;
@@ -39,18 +43,23 @@ final class Lane {
     this.pace = pace;
   }
 
-  /** Repairs leave a quarter of the window free, so that a live effect need not wait for them. */
-  boolean hasRoom(boolean live, long now) {
+  /** A quarter of the window is kept for live effects, and retries never take more than another. */
+  boolean hasRoom(Stage stage, long now) {
+    boolean live = stage == Stage.READY;
     boolean resting =
-        failuresInARow >= MAX_FAILURES_IN_A_ROW && Math.abs(now - lastFailureMicros) < REST_MICROS;
+        stage == Stage.FAILING
+            && failuresInARow >= MAX_FAILURES_IN_A_ROW
+            && Math.abs(now - lastFailureMicros) < REST_MICROS;
     return flights.size() < (live ? window : window - window / 4)
         && excessChars < (live ? Growth.LIMIT : Growth.LIMIT - Growth.LIMIT / 4)
+        && (!stage.isRetry() || retries < window / (stage == Stage.FAILING ? 8 : 4))
         && !resting
         && pace.allows(now);
   }
 
-  void started(EffectId id, long chars, long giveUpMicros, long now) {
-    var flight = new Flight(giveUpMicros, Growth.excess(chars));
+  void started(EffectId id, Stage stage, long chars, long giveUpMicros, long now) {
+    var flight = new Flight(giveUpMicros, Growth.excess(chars), stage.isRetry());
+    retries += flight.isRetry ? 1 : 0;
     flights.put(id, flight);
     excessChars += flight.excessChars;
     pace.spend(now);
@@ -58,12 +67,15 @@ final class Lane {
 
   /** An earlier leader's attempt may or may not have left. Its time is up at once. */
   void inherit(EffectId id) {
-    flights.put(id, new Flight(Long.MIN_VALUE, 0));
+    flights.put(id, new Flight(Long.MIN_VALUE, 0, false));
   }
 
   void landed(EffectId id) {
     Flight flight = flights.remove(id);
-    excessChars -= flight == null ? 0 : flight.excessChars;
+    if (flight != null) {
+      excessChars -= flight.excessChars;
+      retries -= flight.isRetry ? 1 : 0;
+    }
   }
 
   /** The oldest attempt in flight, if it is time to give up on it. */

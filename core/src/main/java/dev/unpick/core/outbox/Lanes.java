@@ -68,6 +68,11 @@ final class Lanes {
     return byNumber.get(number);
   }
 
+  /** Whether a lane leads to a handler. */
+  boolean isInside(int number) {
+    return names.get().get(number).partition != 0;
+  }
+
   Lane of(EffectKind<?> kind, Run.Effect effect) {
     int partition =
         target(kind, effect.payload()) instanceof Attempt.Inside inside ? inside.partition() : 0;

@@ -16,6 +16,9 @@ final class Reconciler {
   /** Corrections stop waiting for a result whose receiver has failed this often. */
   private static final int MAX_AWAITED_FAILURES = 6;
 
+  /** A lost answer and a look-up that lags are bad luck. More suggests that it will fail again. */
+  private static final int MAX_PASSING_FAILURES = 2;
+
   private final Deployment service;
   private final Book book;
   private final Listings listings;
@@ -150,6 +153,9 @@ final class Reconciler {
     }
     if (operation == null && isGathering(entry)) {
       return Stage.GATHERING;
+    }
+    if (operation != null && operation.failures > 0) {
+      return operation.failures <= MAX_PASSING_FAILURES ? Stage.RETRYING : Stage.FAILING;
     }
     return entry.listings.isEmpty() ? Stage.READY : Stage.READY_FOR_REPAIR;
   }

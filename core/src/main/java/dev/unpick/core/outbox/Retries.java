@@ -67,20 +67,33 @@ final class Retries {
     return now + START_WITHIN_MICROS;
   }
 
-  /** Takes the outcome of the latest attempt, which is anything but done. */
-  static void learn(Operation operation, Outcome outcome, long now) {
+  /**
+   * Takes the outcome of the latest attempt, which is anything but done.
+   *
+   * @param isInside the receiver is a handler, whose refusal is on record under the key
+   */
+  static void learn(Operation operation, Outcome outcome, boolean isInside, long now) {
     boolean wasLookUp = operation.lookingUp;
     operation.note = outcome.text();
     operation.lookingUp = true;
     switch (outcome.kind()) {
       case REFUSED -> {
-        operation.doubt = Operation.NO_DOUBT;
+        // A receiver may refuse a repeat for the very reason that it has carried out the first.
+        boolean isDecision = wasLookUp && operation.doubt == Operation.NO_DOUBT;
+        if (isInside || isDecision || !operation.mayHaveArrived()) {
+          operation.doubt = Operation.NO_DOUBT;
+          operation.park(Cause.REFUSED, outcome.text());
+        } else {
+          operation.doubt = Operation.MANY_DOUBTS;
+          operation.park(Cause.OUTCOME_UNKNOWN, outcome.text());
+        }
         operation.pending = false;
-        operation.park(Cause.REFUSED, outcome.text());
         return;
       }
       case PENDING -> {
-        operation.doubt = Operation.MANY_DOUBTS;
+        if (operation.doubt != Operation.NO_DOUBT) {
+          operation.doubt = Operation.MANY_DOUBTS;
+        }
         operation.pending = true;
       }
       case UNKNOWN -> {

@@ -1,5 +1,7 @@
 package dev.unpick.core.outbox;
 
+import java.util.List;
+
 /** What an effect waits for. Each one that is not settled is in exactly one queue, its stage's. */
 enum Stage {
   /** Nothing: the receiver holds what is right, or a person has left it as it is. */
@@ -19,10 +21,21 @@ enum Stage {
   /** The effect that carries the correction which they share. */
   MERGED,
   /** A person. */
-  PARKED;
+  PARKED,
+  /** Its turn, after a failure or two. */
+  RETRYING,
+  /** Its turn, after more failures than that. It comes last. */
+  FAILING;
+
+  /** The queues of a lane, in the order in which they are served. */
+  static final List<Stage> TURNS = List.of(READY, RETRYING, READY_FOR_REPAIR, FAILING);
 
   /** Whether each {@link Lane} has a queue of its own for this stage. */
   boolean isInLane() {
-    return this == READY || this == READY_FOR_REPAIR || this == IN_FLIGHT;
+    return this == READY || this == READY_FOR_REPAIR || this == IN_FLIGHT || isRetry();
+  }
+
+  boolean isRetry() {
+    return this == RETRYING || this == FAILING;
   }
 }

@@ -18,12 +18,15 @@ import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Getting one request to its receiver at most once, and knowing whether it arrived. */
 class DeliveryTest {
@@ -172,6 +175,106 @@ class DeliveryTest {
     }
 
     assertThat(verbs).containsOnly(Verb.LOOK_UP);
+  }
+
+  @Test
+  void aRefusedRepeatSaysNothingAboutTheAttemptWhoseAnswerWasLost() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "10"));
+    Attempt first = rig.next();
+    rig.answer(first, LOST);
+    rig.answer(rig.next(), Outcome.refused("HTTP 400"));
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.OUTCOME_UNKNOWN);
+
+    rig.resolve(Resolution.SEND, "", id);
+    assertThat(rig.next().key()).isEqualTo(first.key());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEffectInDoubtIsNotDroppedAsUnsentAfterARefusedLookUp(boolean wasPendingInBetween) {
+    EffectId id = rig.request(effect(LABEL, "p1", "far"));
+    Attempt booking = rig.next();
+    rig.answer(booking, LOST);
+    if (wasPendingInBetween) {
+      rig.answer(rig.next(), Outcome.pending(0));
+    }
+    rig.answer(rig.next(), Outcome.refused("HTTP 422"));
+    rig.repair(id, null);
+    rig.soon();
+    assertThat(rig.view(id).status()).isEqualTo(Status.AWAITING_DECISION);
+
+    rig.resolve(Resolution.HAPPENED, rig.view(id));
+    assertThat(rig.next().amends()).containsExactly(booking.key());
+  }
+
+  @Test
+  void aRequestThatIsPendingIsRefusedByItsLookUpButNotByARepeat() {
+    rig.request(effect(LABEL, "p1", "far"));
+    rig.request(effect(CHARGE, "ann", "10"));
+    rig.soon().forEach(attempt -> rig.answer(attempt, Outcome.pending(0)));
+    rig.soon().forEach(attempt -> rig.answer(attempt, Outcome.refused("no")));
+
+    assertThat(rig.parked())
+        .extracting(EffectView::cause)
+        .containsExactly(Cause.REFUSED, Cause.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aHandlersRecordedRefusalEndsTheDoubt() {
+    rig.request(effect(POSTING, "", "10"));
+    rig.answer(rig.next(), LOST);
+    rig.answer(rig.next(), Outcome.refused("The account is closed"));
+
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void effectsThatKeepFailingHoldUpNoOther(boolean theyHang) {
+    EffectId repaired = rig.delivered(effect(CHARGE, "good-repair", "10"));
+    IntStream.range(0, theyHang ? 3000 : 20_000)
+        .forEach(n -> rig.request(effect(CHARGE, "bad", "10")));
+    for (int tick = 0; tick < 1000; tick++) {
+      rig.after(Duration.ofMillis(20)).forEach(attempt -> rig.answer(attempt, LOST));
+    }
+    if (theyHang) {
+      rig.soon();
+    }
+    rig.request(effect(CHARGE, "good-live", "10"));
+    rig.request(effect(CHARGE, "good-at-the-second-try", "10"));
+    rig.repair(repaired, null);
+    var tried = new HashSet<String>();
+    var arrived = new HashSet<String>();
+    for (int tick = 0; tick < 50; tick++) {
+      for (Attempt attempt : rig.after(Duration.ofMillis(20))) {
+        String reference = attempt.reference();
+        boolean fails =
+            reference.equals("bad") || (reference.endsWith("try") && tried.add(reference));
+        rig.answer(attempt, fails ? LOST : DONE);
+        if (!fails) {
+          arrived.add(reference);
+        }
+      }
+    }
+
+    assertThat(arrived).containsOnly("good-live", "good-repair", "good-at-the-second-try");
+  }
+
+  @Test
+  void effectsThatKeepFailingTakeTurns() {
+    IntStream.range(0, 1000).forEach(n -> rig.request(effect(CHARGE, "n" + n, "10")));
+    var tried = new HashSet<String>();
+    for (int tick = 0; tick < 1000; tick++) {
+      if (tick == 700) {
+        tried.clear();
+      }
+      for (Attempt attempt : rig.after(Duration.ofMillis(50))) {
+        tried.add(attempt.reference());
+        rig.answer(attempt, DOWN);
+      }
+    }
+
+    assertThat(tried).hasSize(1000);
   }
 
   @Test

@@ -28,13 +28,17 @@ final class OutsideDecisions {
     }
   }
 
-  /** The carrier deduplicates and can be asked, so only a mail's outcome can stay unknown. */
+  /**
+   * The carrier deduplicates and can be asked, so its outcome stays unknown only if it refuses the
+   * repeat of a request whose answer was lost.
+   */
   private static boolean isRightful(String cause, OutsideEffect effect) {
     boolean booking = effect.kind().equals("booking");
+    boolean collected = booking && Testbed.QUIRKS.isCollected(effect.reference());
     return switch (cause) {
-      case "outcome-unknown" -> effect.kind().equals("mail");
+      case "outcome-unknown" -> effect.kind().equals("mail") || collected;
       case "late" -> booking;
-      case "refused" -> booking && Testbed.QUIRKS.isCollected(effect.reference());
+      case "refused" -> collected;
       default -> false;
     };
   }
