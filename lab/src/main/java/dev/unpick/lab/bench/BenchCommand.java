@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       VanishingChain.class,
       Half.class,
       LookUps.class,
+      AppScenario.class,
       Live.class,
       Failover.class,
       Ramp.class,

@@ -60,7 +60,7 @@ public final class Checker {
   public void check(
       Acknowledgements acknowledgements, @Nullable PlantedFault fault, Figures figures)
       throws IOException {
-    var excuses = new Excuses();
+    var excuses = new Excuses(bed.catalog());
     // Only a decision can rightly overtake a correction.
     boolean decided =
         repairs.stream()
@@ -75,7 +75,7 @@ public final class Checker {
   /** For a run with many repairs, which judges the outside effects that await a person itself. */
   public void checkAllButOutsideDecisions(Acknowledgements acknowledgements, Figures figures)
       throws IOException {
-    var _ = check(acknowledgements, null, new Excuses(), figures);
+    var _ = check(acknowledgements, null, new Excuses(bed.catalog()), figures);
   }
 
   public List<RepairView> repairs() {

@@ -1,5 +1,6 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.lab.apps.BenchApp;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
@@ -29,7 +30,7 @@ abstract class Scenario extends TerminalCommand {
     if (options.savedHistory != null && !takesSavedHistory()) {
       throw new CommandFailure("This scenario takes no --saved-history.");
     }
-    saved = options.openSavedHistory(Objects.requireNonNull(command).name());
+    saved = options.openSavedHistory(recipeName());
     terminal.say("Shape " + options.shape + ", seed " + options.seed);
     Figures figures =
         measure(terminal)
@@ -44,6 +45,11 @@ abstract class Scenario extends TerminalCommand {
     return figures;
   }
 
+  /** What a saved history must have been loaded for. */
+  String recipeName() {
+    return Objects.requireNonNull(command).name();
+  }
+
   /** False for those that do not take the usual course of {@link #repair}. */
   boolean takesSavedHistory() {
     return true;
@@ -55,6 +61,11 @@ abstract class Scenario extends TerminalCommand {
 
   /** What to do between the load and the cluster's start. */
   void afterLoading(Testbed bed) throws IOException, InterruptedException {}
+
+  final Figures repair(BenchApp app, Terminal terminal) throws IOException, InterruptedException {
+    var workload = new AppWorkload(app, options);
+    return repair(workload.layout(), workload, terminal);
+  }
 
   /** The usual course: one revocation, applied at once, under live traffic. */
   final Figures repair(Layout layout, Workload workload, Terminal terminal)

@@ -74,7 +74,10 @@ public final class Traffic implements AutoCloseable {
   LoadGenerator start(Workload workload, int rate) {
     long now = Span.nowMicros();
     Schedule schedule =
-        Schedule.all(everyday().live(rate, now), workload.onDamage(rate, now).onDamage());
+        Schedule.all(
+            everyday().live(rate, now),
+            workload.awayFromDamage(rate, now),
+            workload.onDamage(rate, now).onDamage());
     return generator().start(schedule, now, threads(rate));
   }
 

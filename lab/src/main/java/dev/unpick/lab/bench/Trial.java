@@ -77,6 +77,7 @@ public final class Trial implements AutoCloseable {
     try (var stores = new Stores(bed)) {
       long actions = stores.actionCount();
       figures.put("history_actions", actions).put("bytes_per_action", stores.bytes() / actions);
+      workload.describeLoaded(bed.catalog(), stores.all(), figures);
     }
     // The loader's heap is garbage now, and the nodes can use the memory.
     System.gc();
@@ -144,6 +145,9 @@ public final class Trial implements AutoCloseable {
     }
     traffic().close();
     new Checker(bed, terminal).check(traffic().acknowledgements(), fault, figures);
+    try (var stores = new Stores(bed)) {
+      workload.check(bed.catalog(), stores.all(), figures, terminal::warn);
+    }
     right = figures.exitCode() == 0 || fault != null;
     return figures.put("check_s", Span.since(start).seconds());
   }

@@ -127,6 +127,8 @@ public final class ClientGateway implements Gateway, AutoCloseable {
     return switch (write) {
       case Task.Invoke(Endpoint<?> endpoint, Record input) ->
           Request.invoke(endpoint.service(), endpoint.name(), Json.write(input));
+      case Task.Edit(String service, EditInput edit) when edit.kind() == EditInput.Kind.DELETE ->
+          Request.delete(service, edit.table(), edit.key());
       case Task.Edit(String service, EditInput edit) -> {
         ObjectNode fields = Objects.requireNonNull(edit.fields());
         yield edit.kind() == EditInput.Kind.INSERT

@@ -83,8 +83,12 @@ public record Task(String principal, @Nullable RowName basis, Write write, boole
     return edit(principal, EditInput.Kind.INSERT, table, key, Json.MAPPER.valueToTree(fields));
   }
 
+  public static Task delete(String principal, Table table, String key) {
+    return edit(principal, EditInput.Kind.DELETE, table, key, null);
+  }
+
   private static Task edit(
-      String principal, EditInput.Kind kind, Table table, String key, ObjectNode fields) {
+      String principal, EditInput.Kind kind, Table table, String key, @Nullable ObjectNode fields) {
     var input = new EditInput(kind, table.name(), key, fields, null);
     return new Task(principal, null, new Edit(table.service(), input), false);
   }
