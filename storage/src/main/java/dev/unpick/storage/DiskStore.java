@@ -1,5 +1,6 @@
 package dev.unpick.storage;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.error.StoreException;
@@ -208,9 +209,9 @@ public final class DiskStore implements Store, AutoCloseable {
   }
 
   @Override
-  public List<Entry> scan(int space, byte[] from, byte @Nullable [] to, int limit) {
+  public List<Entry> scan(int space, byte[] from, byte @Nullable [] to, Quota quota) {
     requireOpen();
-    return values.scan(space, from, to, limit);
+    return values.scan(space, from, to, quota);
   }
 
   @Override
@@ -220,9 +221,9 @@ public final class DiskStore implements Store, AutoCloseable {
   }
 
   @Override
-  public List<byte[]> records(long afterClock, int limit) {
+  public List<byte[]> records(long afterClock, Quota quota) {
     requireOpen();
-    return history.records(afterClock, limit);
+    return history.records(afterClock, quota);
   }
 
   @Override

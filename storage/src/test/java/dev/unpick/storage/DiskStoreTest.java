@@ -3,6 +3,7 @@ package dev.unpick.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.error.StoreException;
@@ -10,6 +11,7 @@ import dev.unpick.storage.file.Folders;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -106,6 +108,29 @@ class DiskStoreTest {
     assertThat(store.scan(1, key(0), null, 20))
         .extracting(Store.Entry::value)
         .containsExactly(key(18_000), key(19_000));
+  }
+
+  @Test
+  void pagesOfLargeValuesEndAtTheirQuotaInEveryLayerAndMissNothing() {
+    store.close();
+    store = DiskStore.open(folder, StoreOptions.DEFAULT);
+    var large = new byte[(int) Quota.PAGE_BYTES / 4];
+    for (int at = 0; at < 40; at++) {
+      int scattered = at * 7 % 40;
+      apply(
+          List.of(new Batch.Put(1, key(scattered), large)),
+          List.of(new Batch.Append(at + 1, large, new long[0])),
+          0);
+      if (at == 20) {
+        store.checkpoint(1).join();
+      }
+    }
+    assertThat(store.scan(1, key(0), null, Quota.page(1000))).hasSize(4);
+    assertThat(store.records(0, Quota.page(1000))).hasSize(4);
+    assertThat(store.records(30, Quota.page(1000))).hasSize(4);
+    var keys = new ArrayList<Integer>();
+    store.forEach(1, entry -> keys.add(ByteBuffer.wrap(entry.key()).getInt()));
+    assertThat(keys).isEqualTo(IntStream.range(0, 40).boxed().toList());
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.unpick.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Store;
@@ -92,6 +93,8 @@ final class RandomWork {
       int limit = reads.nextInt(1 << reads.nextInt(8));
       assertThat(show(actual.scan(space, key, to, limit)))
           .isEqualTo(show(expected.scan(space, key, to, limit)));
+      assertThat(show(actual.scan(space, key, to, Quota.ofBytes(16L * limit))))
+          .isEqualTo(show(expected.scan(space, key, to, Quota.ofBytes(16L * limit))));
     }
   }
 

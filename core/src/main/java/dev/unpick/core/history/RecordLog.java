@@ -66,7 +66,11 @@ final class RecordLog {
     byte[] bytes = store.record(clock);
     if (bytes != null) {
       action = HistoryCodec.ACTION.decode(bytes);
-      cache[slot] = bytes.length <= CACHED_BYTES ? action : null;
+      if (bytes.length <= CACHED_BYTES) {
+        cache[slot] = action;
+      } else {
+        staging.hold(bytes.length);
+      }
       return action;
     }
     for (Staged batch : staged) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ public final class Rows {
   }
 
   public Cells get(RowRef row) {
-    return Objects.requireNonNullElse(rows.get(row), Cells.EMPTY);
+    return Objects.requireNonNullElse(rows.read(row), Cells.EMPTY);
   }
 
   public void put(RowRef row, Cells cells) {
@@ -68,27 +69,36 @@ public final class Rows {
 
   /** The first keys of existing rows with {@code from <= key < to}. */
   public List<String> keys(int table, String from, String to, int limit) {
-    return keys(table, from, to, limit, false, row -> get(row).exists());
+    var found = new ArrayList<String>();
+    visit(table, from, to, limit, (key, _) -> found.add(key) && found.size() < limit);
+    return found;
+  }
+
+  /** Shows the existing rows of a range in order, for as long as the visitor returns true. */
+  public void visit(
+      int table, String from, String to, int expected, BiPredicate<String, Cells> visitor) {
+    rows.visit(
+        Keys.of(new RowRef(table, from)),
+        Keys.of(new RowRef(table, to)),
+        expected,
+        row -> !row.value().exists() || visitor.test(Keys.row(row.key()).key(), row.value()));
   }
 
   /** The first keys in a range that pass a test, among all that ever were or may be rows. */
   public List<String> pastKeys(
       int table, String from, String to, int limit, Predicate<RowRef> exists) {
-    return keys(table, from, to, limit, true, exists);
-  }
-
-  private List<String> keys(
-      int table, String from, String to, int limit, boolean past, Predicate<RowRef> exists) {
     var found = new ArrayList<String>();
     byte[] end = Keys.of(new RowRef(table, to));
-    int page = past ? Math.max(limit, PAGE) : limit;
-    for (String start = from; ; page = Math.max(page, PAGE)) {
+    int page = Math.max(limit, PAGE);
+    for (String start = from; ; ) {
       byte[] begin = Keys.of(new RowRef(table, start));
       var candidates = new TreeSet<String>();
-      rows.scan(begin, end, page).forEach(row -> candidates.add(Keys.row(row.key()).key()));
-      if (past) {
-        graves.scan(begin, end, page).forEach(grave -> candidates.add(Keys.row(grave.key()).key()));
-      }
+      rows.visit(
+          begin,
+          end,
+          page,
+          row -> candidates.add(Keys.row(row.key()).key()) && candidates.size() < page);
+      graves.scan(begin, end, page).forEach(grave -> candidates.add(Keys.row(grave.key()).key()));
       // Past a full page, the other list may have keys that were not fetched.
       for (int taken = 0; taken < page; taken++) {
         String key = candidates.pollFirst();

@@ -1,6 +1,9 @@
 package dev.unpick.core.query;
 
+import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,19 +19,32 @@ final class Budget {
 
   private static final int CHARS_PER_UNIT = 1024;
 
-  private int left = UNITS;
+  private final Quota quota = Quota.ofBytes((long) UNITS * CHARS_PER_UNIT);
+
+  private final Staging staging;
+  private final long heldAtStart;
+
+  Budget(Staging staging) {
+    this.staging = staging;
+    heldAtStart = staging.heldBytes();
+  }
 
   void spend(int units) {
-    left -= units;
+    quota.spend((long) units * CHARS_PER_UNIT);
   }
 
   /** Large payloads cost more to parse and to send, which also bounds the size of an answer. */
   void spendOn(String text) {
-    left -= text.length() / CHARS_PER_UNIT;
+    spendOnChars(text.length());
   }
 
+  void spendOnChars(long chars) {
+    quota.spend(chars - chars % CHARS_PER_UNIT);
+  }
+
+  /** What a query loads counts too, whether or not it shows any of it. */
   boolean isSpent() {
-    return left <= 0;
+    return quota.isSpent() || staging.heldBytes() - heldAtStart >= Growth.LIMIT;
   }
 
   /**

@@ -31,7 +31,7 @@ final class Evidence {
   final Outbox outbox;
   final long now;
   final Words words;
-  final Budget budget = new Budget();
+  final Budget budget;
   private final Repairs repairs;
 
   Evidence(Parts parts, Repairs repairs, Outbox outbox, long now) {
@@ -39,6 +39,7 @@ final class Evidence {
     this.repairs = repairs;
     this.outbox = outbox;
     this.now = now;
+    budget = new Budget(parts.staging());
     words = new Words(parts.catalog(), parts.id());
   }
 

@@ -9,6 +9,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.JsonValues;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
@@ -21,6 +22,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
@@ -53,25 +55,25 @@ final class Provenance {
     int table = parts.service().tableNumberOrThrow(query.table());
     String cursor = query.paging().cursor();
     int limit = Math.min(query.paging().limit(), ROWS_PER_QUERY);
-    List<String> keys =
-        parts
-            .rows()
-            .keys(
-                table,
-                cursor == null ? "" : cursor + "\0",
-                "\uffff".repeat(Limits.KEY_CHARS + 1),
-                limit + 1);
     var rows = new ArrayList<Query.KeyedRow>();
-    for (String key : keys) {
-      if (rows.size() == limit || evidence.budget.isSpent()) {
-        return new Query.Rows(rows, rows.getLast().key());
-      }
-      Cells cells = parts.rows().get(new RowRef(table, key));
-      ObjectNode fields = JsonValues.fields(parts.service().table(table), cells, Cells.ALL);
-      fields.forEach(value -> evidence.budget.spendOn(value.asText()));
-      rows.add(new Query.KeyedRow(key, fields));
-    }
-    return new Query.Rows(rows, null);
+    var next = new ArrayList<String>(1);
+    parts
+        .rows()
+        .visit(
+            table,
+            cursor == null ? "" : cursor + "\0",
+            "\uffff".repeat(Limits.KEY_CHARS + 1),
+            limit + 1,
+            (key, cells) -> {
+              if (rows.size() == limit || evidence.budget.isSpent()) {
+                next.add(rows.getLast().key());
+                return false;
+              }
+              ObjectNode fields = JsonValues.fields(parts.service().table(table), cells, Cells.ALL);
+              fields.forEach(value -> evidence.budget.spendOn(value.asText()));
+              return rows.add(new Query.KeyedRow(key, fields));
+            });
+    return new Query.Rows(rows, next.isEmpty() ? null : next.getFirst());
   }
 
   Query.Versions versions(Query.ListVersions query) {
@@ -101,6 +103,10 @@ final class Provenance {
 
   private Version version(Revised action, RowRef row, long mask) {
     evidence.budget.spendOn(action.current().input());
+    for (Run run : List.of(action.current(), action.action().run())) {
+      Write write = run.write(row);
+      evidence.budget.spendOnChars(write == null ? 0 : write.values().only(mask).chars());
+    }
     return new Version(
         words.label(action.action()),
         words.written(action.current().write(row), mask),
@@ -158,20 +164,24 @@ final class Provenance {
     }
     if (log.isEmpty()) {
       Store store = parts.staging().store();
+      // A page must reach past the cursor, however large the action at the cursor is.
+      boolean passed = !after.isBefore(Position.live(after.clock(), parts.id()));
+      var liveQuota = Quota.page(RECORDS_AT_ONCE);
       List<Position> live =
           new Archive(store)
-              .actions(after.clock() - 1, RECORDS_AT_ONCE).stream().map(Action::position).toList();
-      byte[] from = Keys.of(after);
+              .actions(after.clock() - (passed ? 0 : 1), liveQuota).stream()
+                  .map(Action::position)
+                  .toList();
+      var revisedQuota = Quota.page(RECORDS_AT_ONCE);
       List<Position> revised =
-          store.scan(Spaces.REVISED, from, null, RECORDS_AT_ONCE).stream()
+          store.scan(Spaces.REVISED, Keys.of(after.successor()), null, revisedQuota).stream()
               .map(entry -> Keys.position(entry.key()))
               .toList();
-      // Past the end of a full list, the other may have gaps.
+      // Past the end of a full page, the other may have gaps.
       Position end =
-          Stream.of(live, revised)
-              .filter(list -> list.size() == RECORDS_AT_ONCE)
-              .map(List::getLast)
-              .reduce(Position.END, Position::min);
+          Position.min(
+              liveQuota.isSpent() ? live.getLast() : Position.END,
+              revisedQuota.isSpent() ? revised.getLast() : Position.END);
       Stream.concat(live.stream(), revised.stream())
           .filter(at -> after.isBefore(at) && !end.isBefore(at))
           .distinct()
@@ -217,7 +227,7 @@ final class Provenance {
       reads.add(read(read.partition(), read.row(), read.mask(), read.values(), read.cited()));
     }
     evidence.budget.spend(1 + (reads.size() + run.writes().size()) / 4);
-    evidence.budget.spendOn(run.input());
+    evidence.budget.spendOnChars(run.input().length() + run.outputChars() + run.loadedChars());
     return new ActionRecord.Execution(
         Words.lower(run.status()),
         run.input().isEmpty() ? null : Words.parse(run.input()),
@@ -233,7 +243,6 @@ final class Provenance {
   }
 
   private ActionRecord.Sent sent(String name, String reference, String payload) {
-    evidence.budget.spendOn(payload);
     return new ActionRecord.Sent(name, reference, Words.parse(payload));
   }
 

@@ -2,8 +2,10 @@ package dev.unpick.core.query;
 
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -119,20 +121,27 @@ final class Senders {
   private List<Action> runs(TimeRange range, int round, long now) {
     var archive = new Archive(store);
     int most = SAMPLE_POINTS * SAMPLE_RUN;
-    List<Action> first =
-        archive.actions(range.sinceMicros() - 1, store.recordCount() <= most ? most : 1);
-    if (first.isEmpty() || store.recordCount() <= most) {
+    var quota = Quota.page(store.recordCount() <= most ? most + 1 : 1);
+    List<Action> first = archive.actions(range.sinceMicros() - 1, quota);
+    if (!quota.isSpent()) {
       return first;
     }
     var actions = new ArrayList<Action>();
     long start = first.getFirst().position().clock();
     long step = Math.max(1, (Math.min(range.untilMicros(), now) - start) / SAMPLE_POINTS);
-    for (int point = 0; point < SAMPLE_POINTS; point++) {
+    quota = Quota.ofBytes(Growth.LIMIT);
+    for (int point = 0; point < SAMPLE_POINTS && !quota.isSpent(); point++) {
       long random = Hashes.of(round, point) >>> 1;
       for (Action found : archive.actions(start + point * step + random % step, 1)) {
         long skipped = Hashes.of(random, 0) >>> (Long.SIZE - 1 - point % SKIP_BITS);
         List<Action> run = archive.actions(found.position().clock() - 1 + skipped, SAMPLE_RUN);
-        actions.addAll(run.isEmpty() ? List.of(found) : run);
+        for (Action action : run.isEmpty() ? List.of(found) : run) {
+          actions.add(action);
+          quota.spend(
+              action.run().input().length()
+                  + action.run().outputChars()
+                  + action.run().loadedChars());
+        }
       }
     }
 

@@ -1,7 +1,9 @@
 package dev.unpick.core.state;
 
+import dev.unpick.model.Quota;
+
 /**
- * How much one kind of work has added to the next drain. A short input can cause megabytes, which
+ * The {@link Quota} of one kind of work in each drain. A short input can cause megabytes, which
  * stay in memory until they commit, and must fit in one log entry. Sizes are in bytes or in
  * characters, whichever is at hand.
  */
@@ -12,7 +14,7 @@ public final class Growth {
   /** This much of each step is not counted, since the number of steps bounds it. */
   public static final int ORDINARY = 1024;
 
-  private long size;
+  private Quota quota = Quota.ofBytes(LIMIT);
   private boolean wasFull;
 
   /** What a step of some size counts for. */
@@ -21,11 +23,11 @@ public final class Growth {
   }
 
   public void add(long step) {
-    size += excess(step);
+    quota.spend(excess(step));
   }
 
   public boolean isFull() {
-    return size >= LIMIT;
+    return quota.isSpent();
   }
 
   /** Whether the last drain was full, so that work may have been held back. */
@@ -35,6 +37,6 @@ public final class Growth {
 
   public void drained() {
     wasFull = isFull();
-    size = 0;
+    quota = Quota.ofBytes(LIMIT);
   }
 }

@@ -6,12 +6,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ public final class Shelf<K, V> {
   private static final int OVERHEAD_BYTES = 64;
 
   private static final int AVERAGE_BYTES = 128;
+  private static final int MOST_PAGE = 4096;
 
   private final Staging staging;
   private final int space;
@@ -46,6 +49,9 @@ public final class Shelf<K, V> {
 
   /** The same key is often asked for several times in a row. */
   private @Nullable Slot<K, V> recent;
+
+  /** The last value that was read while the cache was full. */
+  private @Nullable Slot<K, V> passing;
 
   private List<Slot<K, V>> dirty = new ArrayList<>();
   private final ArrayDeque<Flushed<K, V>> uncommitted = new ArrayDeque<>();
@@ -93,21 +99,43 @@ public final class Shelf<K, V> {
   }
 
   public @Nullable V get(K key) {
+    return get(key, true);
+  }
+
+  /**
+   * Like {@link #get}, for immutable values. However many are read before the next drain, the cache
+   * takes only a bounded share of them.
+   */
+  public @Nullable V read(K key) {
+    return get(key, youngBytes < capacityBytes + Growth.LIMIT);
+  }
+
+  private @Nullable V get(K key, boolean keep) {
     if (everPut != null && !everPut.mayHold(key)) {
       return null;
     }
     Slot<K, V> slot = cached(key);
     if (slot == null) {
-      slot = admit(key);
-      byte[] bytes = staging.store().get(space, slot.bytes);
-      slot.stored = bytes != null;
-      if (bytes != null) {
-        staging.hold(bytes.length);
-        slot.value = decoder.apply(bytes);
-        weigh(slot, bytes);
+      slot = passing != null && passing.key.equals(key) ? passing : load(key);
+      passing = keep ? null : slot;
+      if (keep) {
+        admit(slot);
       }
     }
     return slot.value;
+  }
+
+  /** The cache learns of a slot only when it is whole, since a read may end in any error. */
+  private Slot<K, V> load(K key) {
+    var slot = new Slot<K, V>(key, keyBytes.apply(key));
+    byte[] bytes = staging.store().get(space, slot.bytes);
+    slot.stored = bytes != null;
+    if (bytes != null) {
+      staging.hold(bytes.length);
+      slot.value = decoder.apply(bytes);
+      slot.weight += bytes.length;
+    }
+    return slot;
   }
 
   /** Sets a key, or deletes it if the value is null. */
@@ -131,7 +159,8 @@ public final class Shelf<K, V> {
     boolean certainlyNew = everPut != null && everPut.add(key);
     Slot<K, V> slot = certainlyNew ? null : cached(key);
     if (slot == null) {
-      slot = admit(key);
+      passing = null;
+      slot = admit(new Slot<>(key, keyBytes.apply(key)));
       slot.stored = mayBeStored && !certainlyNew;
     }
     slot.value = value;
@@ -141,32 +170,55 @@ public final class Shelf<K, V> {
     }
   }
 
-  /**
-   * The first entries with {@code from <= key < to}, uncommitted changes included. The bounds are
-   * whole store keys, with the tag if the shelf has one. It costs a pass over those changes.
-   */
+  /** The first entries of a range, as {@link #visit} finds them. Only for small values. */
   public List<Found<V>> scan(byte[] from, byte @Nullable [] to, int limit) {
-    var merged = new TreeMap<byte[], Optional<V>>(Arrays::compareUnsigned);
+    var found = new ArrayList<Found<V>>();
+    if (limit > 0) {
+      visit(from, to, limit, entry -> found.add(entry) && found.size() < limit);
+    }
+    return found;
+  }
+
+  /**
+   * Shows the entries with {@code from <= key < to} in order, uncommitted changes included, for as
+   * long as the visitor returns true. It holds one page of the store at a time. The bounds are
+   * whole store keys, with the tag if the shelf has one. It costs a pass over those changes.
+   *
+   * @param expected about how many the visitor will want
+   */
+  public void visit(byte[] from, byte @Nullable [] to, int expected, Predicate<Found<V>> visitor) {
+    var changes = new TreeMap<byte[], Slot<K, V>>(Arrays::compareUnsigned);
     forEachUncommitted(
         slot -> {
           if (Arrays.compareUnsigned(slot.bytes, from) >= 0
               && (to == null || Arrays.compareUnsigned(slot.bytes, to) < 0)) {
-            merged.put(slot.bytes, Optional.ofNullable(slot.value));
+            changes.put(slot.bytes, slot);
           }
         });
-    int deleted = (int) merged.values().stream().filter(Optional::isEmpty).count();
-    int wanted = (int) Math.min(Integer.MAX_VALUE, (long) limit + deleted);
-    for (Store.Entry entry : staging.store().scan(space, from, to, wanted)) {
-      merged.computeIfAbsent(entry.key(), _ -> Optional.of(decoder.apply(entry.value())));
-    }
-    var found = new ArrayList<Found<V>>();
-    for (var entry : merged.entrySet()) {
-      if (found.size() == limit) {
-        break;
+    long deleted = changes.values().stream().filter(slot -> slot.value == null).count();
+    Iterator<Store.Entry> stored =
+        staging.store().entries(space, from, to, Math.clamp(expected + deleted, 1, MOST_PAGE));
+    while (stored.hasNext()) {
+      Store.Entry entry = stored.next();
+      boolean changed = changes.containsKey(entry.key());
+      if (!visitChanges(changes.headMap(entry.key(), true), visitor)
+          || !(changed || visitor.test(new Found<>(entry.key(), decoder.apply(entry.value()))))) {
+        return;
       }
-      entry.getValue().ifPresent(value -> found.add(new Found<>(entry.getKey(), value)));
     }
-    return found;
+    visitChanges(changes, visitor);
+  }
+
+  /** Removes those that it shows, and returns whether the visitor wants more. */
+  private boolean visitChanges(
+      NavigableMap<byte[], Slot<K, V>> changes, Predicate<Found<V>> visitor) {
+    while (!changes.isEmpty()) {
+      Slot<K, V> slot = changes.pollFirstEntry().getValue();
+      if (slot.value != null && !visitor.test(new Found<>(slot.bytes, slot.value))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Every entry of a tagged shelf. Only for those whose size has a bound. */
@@ -187,10 +239,9 @@ public final class Shelf<K, V> {
     return slot;
   }
 
-  private Slot<K, V> admit(K key) {
-    var slot = new Slot<K, V>(key, keyBytes.apply(key));
+  private Slot<K, V> admit(Slot<K, V> slot) {
     recent = slot;
-    young.put(key, slot);
+    young.put(slot.key, slot);
     youngBytes += slot.weight;
     return slot;
   }
@@ -232,6 +283,7 @@ public final class Shelf<K, V> {
   }
 
   void trim() {
+    passing = null;
     // The old generation stays until the store can answer for all of it.
     if (youngBytes > capacityBytes && oldBatch <= staging.committedBatch()) {
       recent = null;

@@ -2,6 +2,7 @@ package dev.unpick.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
@@ -10,8 +11,10 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -51,6 +54,29 @@ class ShelfTest {
       Optional.ofNullable(staging.seal()).ifPresent(proposed::add);
       proposed.forEach(store::apply);
     }
+  }
+
+  @Example
+  void aReadThatEndsInAnErrorLeavesNoTraceInTheCache() {
+    var store = new MemoryStore();
+    var first = new Staging(store, 1, 16);
+    first.<Long, Long>shelf(SPACE, key -> Keys.of(key.longValue()), Codec.NUMBER).put(7L, 1000L);
+    store.apply(Objects.requireNonNull(first.seal()));
+    var overflows = new AtomicBoolean(true);
+    var fragile =
+        new Codec<Long>(
+            (out, number) -> out.number(number),
+            in -> {
+              if (overflows.getAndSet(false)) {
+                throw new StackOverflowError();
+              }
+              return in.number();
+            });
+    Shelf<Long, Long> shelf =
+        new Staging(store, 2, 16).shelf(SPACE, key -> Keys.of(key.longValue()), fragile);
+
+    assertThatThrownBy(() -> shelf.get(7L)).isInstanceOf(StackOverflowError.class);
+    assertThat(shelf.get(7L)).isEqualTo(1000);
   }
 
   @Example

@@ -1,9 +1,11 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +29,15 @@ final class PatchedStore implements Store {
   }
 
   @Override
-  public List<Entry> scan(int inSpace, byte[] from, byte @Nullable [] to, int limit) {
+  public List<Entry> scan(int inSpace, byte[] from, byte @Nullable [] to, Quota quota) {
     var entries = new ArrayList<Entry>();
-    for (Entry entry : store.scan(inSpace, from, to, Math.max(limit, limit + 1))) {
+    Iterator<Entry> stored = store.entries(inSpace, from, to, quota.itemsLeft());
+    while (!quota.isSpent() && stored.hasNext()) {
+      Entry entry = stored.next();
       byte[] patched = inSpace == space && Arrays.equals(entry.key(), key) ? value : entry.value();
-      if (patched != null && entries.size() < limit) {
+      if (patched != null) {
         entries.add(new Entry(entry.key(), patched));
+        quota.spend(entries.getLast().bytes());
       }
     }
     return entries;
@@ -54,8 +59,8 @@ final class PatchedStore implements Store {
   }
 
   @Override
-  public List<byte[]> records(long afterClock, int limit) {
-    return store.records(afterClock, limit);
+  public List<byte[]> records(long afterClock, Quota quota) {
+    return store.records(afterClock, quota);
   }
 
   @Override

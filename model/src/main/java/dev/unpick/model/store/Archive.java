@@ -1,6 +1,7 @@
 package dev.unpick.model.store;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
@@ -19,9 +20,13 @@ public final class Archive {
     this.store = store;
   }
 
-  /** Live actions as first recorded, after a clock value, oldest first. */
+  /** A page of live actions as first recorded, after a clock value. Only the last is empty. */
   public List<Action> actions(long afterClock, int limit) {
-    return store.records(afterClock, limit).stream().map(HistoryCodec.ACTION::decode).toList();
+    return actions(afterClock, Quota.page(limit));
+  }
+
+  public List<Action> actions(long afterClock, Quota quota) {
+    return store.records(afterClock, quota).stream().map(HistoryCodec.ACTION::decode).toList();
   }
 
   /** Every action that a repair has touched or created, in position order. */

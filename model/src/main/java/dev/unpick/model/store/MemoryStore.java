@@ -1,5 +1,6 @@
 package dev.unpick.model.store;
 
+import dev.unpick.model.Quota;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -58,14 +59,14 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public List<Entry> scan(int space, byte[] from, byte @Nullable [] to, int limit) {
+  public List<Entry> scan(int space, byte[] from, byte @Nullable [] to, Quota quota) {
     var found = new ArrayList<Entry>();
     for (var entry : space(space).tailMap(from).entrySet()) {
-      if (found.size() == limit
-          || (to != null && Arrays.compareUnsigned(entry.getKey(), to) >= 0)) {
+      if (quota.isSpent() || (to != null && Arrays.compareUnsigned(entry.getKey(), to) >= 0)) {
         break;
       }
       found.add(new Entry(entry.getKey(), entry.getValue()));
+      quota.spend(found.getLast().bytes());
     }
     return found;
   }
@@ -76,11 +77,12 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public List<byte[]> records(long afterClock, int limit) {
+  public List<byte[]> records(long afterClock, Quota quota) {
     var found = new ArrayList<byte[]>();
     for (var rest = records.tailMap(afterClock, false).values().iterator();
-        rest.hasNext() && found.size() < limit; ) {
+        rest.hasNext() && !quota.isSpent(); ) {
       found.add(rest.next());
+      quota.spend(found.getLast().length);
     }
     return found;
   }

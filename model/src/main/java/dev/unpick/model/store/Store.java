@@ -1,6 +1,7 @@
 package dev.unpick.model.store;
 
-import java.util.Arrays;
+import dev.unpick.model.Quota;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,28 +30,42 @@ public interface Store {
   byte @Nullable [] get(int space, byte[] key);
 
   /**
-   * Entries with {@code from <= key < to}, in unsigned byte order.
+   * The first entries with {@code from <= key < to}, in unsigned byte order, until the quota is
+   * spent.
    *
    * @param to null for the end of the space
    */
-  List<Entry> scan(int space, byte[] from, byte @Nullable [] to, int limit);
+  List<Entry> scan(int space, byte[] from, byte @Nullable [] to, Quota quota);
+
+  /** Bounded only by count, so for tools and tests. A node passes a quota, or walks entries. */
+  default List<Entry> scan(int space, byte[] from, byte @Nullable [] to, int limit) {
+    return scan(space, from, to, new Quota(limit, Long.MAX_VALUE));
+  }
+
+  /**
+   * All the entries of a range, which are loaded a page at a time.
+   *
+   * @param expected about how many the caller will take
+   */
+  default Iterator<Entry> entries(int space, byte[] from, byte @Nullable [] to, int expected) {
+    return new Entries(this, space, from, to, expected);
+  }
 
   /** Visits a whole space in key order. */
   default void forEach(int space, Consumer<Entry> visitor) {
-    int pageSize = 4096;
-    List<Entry> page = scan(space, new byte[0], null, pageSize);
-    while (!page.isEmpty()) {
-      page.forEach(visitor);
-      byte[] last = page.getLast().key();
-      page = scan(space, Arrays.copyOf(last, last.length + 1), null, pageSize);
-    }
+    entries(space, new byte[0], null, 4096).forEachRemaining(visitor);
   }
 
   /** The record that was appended at this clock value, unless there is none or it has expired. */
   byte @Nullable [] record(long clock);
 
-  /** The records after this clock value, oldest first. */
-  List<byte[]> records(long afterClock, int limit);
+  /** The records after this clock value, oldest first, until the quota is spent. */
+  List<byte[]> records(long afterClock, Quota quota);
+
+  /** Bounded only by count, so for tools and tests. */
+  default List<byte[]> records(long afterClock, int limit) {
+    return records(afterClock, new Quota(limit, Long.MAX_VALUE));
+  }
 
   /** How many records were ever appended. */
   long recordCount();
@@ -65,5 +80,9 @@ public interface Store {
 
   /** A key and its value. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Entry(byte[] key, byte[] value) {}
+  record Entry(byte[] key, byte[] value) {
+    public int bytes() {
+      return key.length + value.length;
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.file.Background;
@@ -112,17 +113,17 @@ public final class History implements AutoCloseable {
         : null;
   }
 
-  public List<byte[]> records(long afterClock, int limit) {
+  public List<byte[]> records(long afterClock, Quota quota) {
     var found = new ArrayList<byte[]>();
     long after = Math.max(afterClock, expireBefore - 1);
     List<Segment> segments = archive.segments.files();
     int index = Shelf.firstReaching(segments, after);
-    for (; index < segments.size() && found.size() < limit; index++) {
-      archive.records.collect(segments.get(index), after, limit, found);
+    for (; index < segments.size() && !quota.isSpent(); index++) {
+      archive.records.collect(segments.get(index), after, quota, found);
       after = Math.max(after, segments.get(index).part.lastClock());
     }
     for (HistoryBuffer buffer : buffers) {
-      buffer.collect(after, limit, found);
+      buffer.collect(after, quota, found);
     }
     return found;
   }

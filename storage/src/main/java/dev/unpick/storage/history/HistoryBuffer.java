@@ -1,5 +1,6 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.storage.file.Encoder;
 import java.util.ArrayList;
@@ -69,10 +70,10 @@ final class HistoryBuffer {
     return index < 0 ? null : block(index).record(clock);
   }
 
-  void collect(long afterClock, int limit, List<byte[]> found) {
+  void collect(long afterClock, Quota quota, List<byte[]> found) {
     int index = Math.max(0, Clocks.floor(blockClocks, blockCount(), afterClock));
-    for (; index < blockCount() && found.size() < limit; index++) {
-      block(index).collect(afterClock, limit, found);
+    for (; index < blockCount() && !quota.isSpent(); index++) {
+      block(index).collect(afterClock, quota, found);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.model.Quota;
 import dev.unpick.storage.file.Decoder;
 import dev.unpick.storage.file.Encoder;
 import java.util.List;
@@ -41,12 +42,13 @@ record RecordBlock(long firstClock, byte[] bytes, int length) {
   }
 
   /** Adds the records after a clock value, until there are {@code limit}. */
-  void collect(long afterClock, int limit, List<byte[]> found) {
+  void collect(long afterClock, Quota quota, List<byte[]> found) {
     var in = new Decoder(bytes, 0, length);
-    for (long clock = firstClock; in.hasMore() && found.size() < limit; ) {
+    for (long clock = firstClock; in.hasMore() && !quota.isSpent(); ) {
       clock += in.number();
       if (clock > afterClock) {
         found.add(in.sized());
+        quota.spend(found.getLast().length);
       } else {
         in.skipSized();
       }

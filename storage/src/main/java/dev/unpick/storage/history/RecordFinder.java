@@ -1,5 +1,6 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.model.Quota;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +38,14 @@ final class RecordFinder {
     }
   }
 
-  void collect(Segment segment, long afterClock, int limit, List<byte[]> found) {
+  void collect(Segment segment, long afterClock, Quota quota, List<byte[]> found) {
     SegmentReader reader = open(segment);
     reader.visitBlocks(
         reader.root,
         afterClock,
         (firstClock, pointer) -> {
-          reader.block(firstClock, pointer).collect(afterClock, limit, found);
-          return found.size() < limit;
+          reader.block(firstClock, pointer).collect(afterClock, quota, found);
+          return !quota.isSpent();
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.storage.values;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.values.SpaceBuffer.Change;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One scan of a space. Each round takes a page from every layer, and is complete up to the end of
- * the shortest full page. Another round is needed only if deletions left too few entries.
+ * the shortest full page. Another round is needed only if that left the quota unspent.
  */
 final class RangeScan {
   private static final int MAX_PAGE = 1 << 20;
@@ -30,14 +31,15 @@ final class RangeScan {
     this.to = to;
   }
 
-  List<Store.Entry> run(byte[] from, int limit) {
+  List<Store.Entry> run(byte[] from, Quota quota) {
     var found = new ArrayList<Store.Entry>();
-    int pageSize = Math.min(limit, MAX_PAGE);
-    for (byte[] start = from; start != null && found.size() < limit; start = resumeAt) {
+    int pageSize = Math.min(quota.itemsLeft(), MAX_PAGE);
+    for (byte[] start = from; start != null && !quota.isSpent(); start = resumeAt) {
       readRound(start, pageSize);
       for (Change change : (resumeAt == null ? round : round.headMap(resumeAt)).values()) {
-        if (change.value() != null && found.size() < limit) {
+        if (change.value() != null && !quota.isSpent()) {
           found.add(new Store.Entry(change.key(), change.value()));
+          quota.spend(found.getLast().bytes());
         }
       }
       pageSize = Math.min(4 * pageSize, MAX_PAGE);
@@ -50,7 +52,8 @@ final class RangeScan {
     resumeAt = null;
     byte[] from = start;
     for (SpaceBuffer layer : newestFirst) {
-      take(layer.page(from, end(), pageSize), pageSize);
+      var quota = Quota.page(pageSize);
+      take(layer.page(from, end(), quota), quota);
       if (layer.clearedWhole) {
         return;
       }
@@ -58,7 +61,8 @@ final class RangeScan {
     }
     byte[] end = end();
     if (end == null || Keys.isBelow(from, end)) {
-      take(rocks.page(space, from, end, pageSize), pageSize);
+      var quota = Quota.page(pageSize);
+      take(rocks.page(space, from, end, quota), quota);
     }
   }
 
@@ -66,9 +70,9 @@ final class RangeScan {
     return resumeAt == null ? to : resumeAt;
   }
 
-  private void take(List<Change> page, int pageSize) {
+  private void take(List<Change> page, Quota quota) {
     page.forEach(change -> round.putIfAbsent(change.key(), change));
-    if (page.size() == pageSize) {
+    if (quota.isSpent()) {
       resumeAt = Keys.successor(page.getLast().key());
     }
   }

@@ -1,5 +1,6 @@
 package dev.unpick.storage.values;
 
+import dev.unpick.model.Quota;
 import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.error.DiskFullException;
 import dev.unpick.storage.error.StoreException;
@@ -67,7 +68,7 @@ final class RocksValues implements AutoCloseable {
   }
 
   /** The first entries of a range. */
-  List<Change> page(int space, byte[] from, byte @Nullable [] to, int limit) {
+  List<Change> page(int space, byte[] from, byte @Nullable [] to, Quota quota) {
     var page = new ArrayList<Change>();
     if (storedKeys.isEmpty(space)) {
       return page;
@@ -77,8 +78,10 @@ final class RocksValues implements AutoCloseable {
         RocksIterator entries = database.newIterator(range)) {
       for (entries.seek(stored(space, from)); entries.isValid(); entries.next()) {
         byte[] key = entries.key();
-        page.add(new Change(Arrays.copyOfRange(key, Integer.BYTES, key.length), entries.value()));
-        if (page.size() == limit) {
+        byte[] value = entries.value();
+        page.add(new Change(Arrays.copyOfRange(key, Integer.BYTES, key.length), value));
+        quota.spend(key.length + value.length);
+        if (quota.isSpent()) {
           break;
         }
       }

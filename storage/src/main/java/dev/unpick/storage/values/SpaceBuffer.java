@@ -1,5 +1,6 @@
 package dev.unpick.storage.values;
 
+import dev.unpick.model.Quota;
 import dev.unpick.storage.file.BytePages;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,8 +83,9 @@ final class SpaceBuffer {
   }
 
   /** The first entries of a range, deletions included. */
-  List<Change> page(byte[] from, byte @Nullable [] to, int limit) {
+  List<Change> page(byte[] from, byte @Nullable [] to, Quota quota) {
     sortSome();
+    int limit = quota.itemsLeft();
     var keys = new TreeSet<>(Keys.ORDER);
     for (byte[] key : sorted.tailSet(from, true)) {
       if (keys.size() == limit || (to != null && !Keys.isBelow(key, to))) {
@@ -104,7 +106,12 @@ final class SpaceBuffer {
       }
     }
     var page = new ArrayList<Change>(keys.size());
-    keys.forEach(key -> page.add(new Change(key, table.value(table.find(key, Keys.hash(key))))));
+    while (!keys.isEmpty() && !quota.isSpent()) {
+      byte[] key = keys.removeFirst();
+      byte[] value = table.value(table.find(key, Keys.hash(key)));
+      page.add(new Change(key, value));
+      quota.spend(key.length + (value == null ? 0 : value.length));
+    }
     return page;
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.storage.values;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.file.Background;
@@ -91,7 +92,7 @@ public final class Values implements AutoCloseable {
     return rocks.mayHold(space, hash) ? cache(space, key, hash, rocks.get(space, key)) : null;
   }
 
-  public List<Store.Entry> scan(int space, byte[] from, byte @Nullable [] to, int limit) {
+  public List<Store.Entry> scan(int space, byte[] from, byte @Nullable [] to, Quota quota) {
     var layers = new ArrayList<SpaceBuffer>();
     for (Generation generation : generations) {
       if (generation.isFlushed()) {
@@ -102,7 +103,7 @@ public final class Values implements AutoCloseable {
         layers.add(buffer);
       }
     }
-    return new RangeScan(layers, rocks, space, to).run(from, limit);
+    return new RangeScan(layers, rocks, space, to).run(from, quota);
   }
 
   /** Creates a folder of durable RocksDB files that hold exactly the present values. */
