@@ -18,8 +18,9 @@ class Saved:
 
 
 class Client:
-    """One principal's way into a cluster. Threads may share it. Set `token` to renew it.
+    """One principal's way into a cluster. Threads and forked processes may share it.
 
+    Set `token` to renew it.
     Retryable refusals and failed nodes are retried for `deadline` seconds, then raise `Refused`.
     """
 

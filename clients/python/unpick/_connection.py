@@ -1,7 +1,9 @@
 """Sends one request to whichever node answers, until it has a final answer."""
 
 import http.client
+import os
 import random
+import selectors
 import ssl
 import threading
 import time
@@ -34,9 +36,17 @@ class Refused(Exception):
         self.action = action
         self.idempotency_key: str | None = None
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Lets it travel from a worker process to its parent."""
+        return Refused, (self.problem, self.detail, self.retryable, self.action), self.__dict__
+
+
+class _NotSent(Exception):
+    """No connection to a node could be made, so it has not seen the request."""
+
 
 class Connection:
-    """Stays with one node until that one fails. Each thread has its own socket."""
+    """Stays with one node until that one fails. Each thread of each process has its own socket."""
 
     def __init__(self, urls: Sequence[str], ca_file: str | None, deadline: float):
         self._nodes = [urlsplit(url) for url in urls]
@@ -49,45 +59,53 @@ class Connection:
 
     def request(self, token: str, path: str, body: object = None, key: str | None = None) -> Any:
         """GETs, or POSTs if there is a body. A request that changes anything needs a key."""
+        token = token.strip()
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("A token is one line of ASCII")  # http.client would quote it.
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         text = None if body is None else _json.dumps(body)
         give_up = time.monotonic() + self._deadline
         pause = _FIRST_PAUSE_SECONDS
         may_have_run = False
+        distrusted = set()
         while True:
+            turn = self._turn
+            node = self._nodes[turn % len(self._nodes)]
             try:
-                return self._attempt(path, text, headers)
-            except Refused as refusal:
-                if refusal.problem == "unavailable":
-                    may_have_run |= not isinstance(refusal.__cause__, ConnectionRefusedError)
-                    self.close()
-                    self._turn += 1
-                if not refusal.retryable or time.monotonic() + pause > give_up:
-                    inconclusive = (
-                        refusal.retryable
-                        or refusal.problem in _MAY_PRECEDE_KEY
-                        # A decision reads first, and a revoked principal may not read.
-                        or (refusal.problem == "revoked" and path == "/v1/decisions")
-                    )
-                    unknown = key is not None and may_have_run and inconclusive
-                    final = Refused("unavailable", refusal.detail, True) if unknown else refusal
-                    final.idempotency_key = key
-                    raise final from None
+                return self._attempt(node, path, text, headers)
+            except _NotSent as failure:
+                refusal = Refused("unavailable", str(failure), True)
+                if isinstance(failure.__cause__, ssl.SSLCertVerificationError):
+                    distrusted.add(node)
+                    if distrusted == set(self._nodes) and not may_have_run:
+                        raise failure.__cause__ from None
+            except Refused as answer:
+                refusal = answer
+                may_have_run |= refusal.problem == "unavailable"
+            if refusal.problem == "unavailable":
+                self.close()
+                self._turn = turn + 1
+            if not refusal.retryable or time.monotonic() + pause > give_up:
+                unknown = key is not None and may_have_run and _is_inconclusive(refusal, path)
+                final = Refused("unavailable", refusal.detail, True) if unknown else refusal
+                final.idempotency_key = key
+                raise final from None
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
 
-    def _attempt(self, path: str, text: str | None, headers: dict[str, str]) -> Any:
-        node = self._nodes[self._turn % len(self._nodes)]
+    def _attempt(
+        self, node: SplitResult, path: str, text: str | None, headers: dict[str, str]
+    ) -> Any:
+        socket = self._socket(node)
         try:
-            socket = self._socket(node)
             socket.request("GET" if text is None else "POST", path, text, headers)
             response = socket.getresponse()
             payload = response.read()
-        except ssl.SSLCertVerificationError:
-            self.close()
-            raise
         except (OSError, http.client.HTTPException) as error:
             raise Refused("unavailable", f"{node.netloc} did not answer: {error}", True) from error
+        except BaseException:
+            self.close()  # Interrupted, with an answer still to come.
+            raise
         if response.status == 200:
             return _json.loads(payload)
         if response.getheader("Content-Type") != "application/problem+json":
@@ -99,14 +117,24 @@ class Connection:
         raise Refused(name, problem["detail"], problem["retryable"], problem.get("action"))
 
     def _socket(self, node: SplitResult) -> http.client.HTTPConnection:
-        if getattr(self._local, "socket", None) is None:
-            timeout = min(_ATTEMPT_SECONDS, self._deadline)
-            self._local.socket = (
-                http.client.HTTPSConnection(node.netloc, timeout=timeout, context=self._tls)
-                if node.scheme == "https"
-                else http.client.HTTPConnection(node.netloc, timeout=timeout)
-            )
-        socket: http.client.HTTPConnection = self._local.socket
+        """A connected socket. One that came through a fork is the parent's, and is only closed."""
+        owner = (os.getpid(), node)
+        socket: http.client.HTTPConnection | None = getattr(self._local, "socket", None)
+        if socket is not None and self._local.owner == owner and _is_idle(socket):
+            return socket
+        self.close()
+        timeout = min(_ATTEMPT_SECONDS, self._deadline)
+        socket = (
+            http.client.HTTPSConnection(node.netloc, timeout=timeout, context=self._tls)
+            if node.scheme == "https"
+            else http.client.HTTPConnection(node.netloc, timeout=timeout)
+        )
+        try:
+            socket.connect()
+        except OSError as error:
+            socket.close()
+            raise _NotSent(f"{node.netloc} did not answer: {error}") from error
+        self._local.socket, self._local.owner = socket, owner
         return socket
 
     def close(self) -> None:
@@ -114,3 +142,21 @@ class Connection:
         if getattr(self._local, "socket", None) is not None:
             self._local.socket.close()
             self._local.socket = None
+
+
+def _is_idle(socket: http.client.HTTPConnection) -> bool:
+    """Between requests there is nothing to read, unless the other end has hung up."""
+    if socket.sock is None:
+        return False
+    with selectors.DefaultSelector() as selector:
+        selector.register(socket.sock, selectors.EVENT_READ)
+        return not selector.select(0)
+
+
+def _is_inconclusive(refusal: Refused, path: str) -> bool:
+    return (
+        refusal.retryable
+        or refusal.problem in _MAY_PRECEDE_KEY
+        # A decision reads first, and a revoked principal may not read.
+        or (refusal.problem == "revoked" and path == "/v1/decisions")
+    )

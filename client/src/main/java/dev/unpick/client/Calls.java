@@ -6,9 +6,9 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
-import java.net.ConnectException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -57,7 +57,8 @@ final class Calls {
     List<URI> known = nodes;
     int turn = current;
     URI node = known.get(Math.floorMod(turn, known.size()));
-    exchange(node, call, deadline)
+    Future<HttpClientRequest> opened = link.open(node, call.method(), call.path(), 0);
+    exchange(node, opened, call, deadline)
         .onComplete(
             outcome -> {
               if (outcome.succeeded() && outcome.result().status() / 100 == 2) {
@@ -80,7 +81,7 @@ final class Calls {
                   mayHaveRun
                       || (call.method().equals(HttpMethod.POST)
                           && refusal.problem() == Problem.UNAVAILABLE
-                          && !(outcome.cause() instanceof ConnectException));
+                          && opened.succeeded());
               current = turn + 1;
               link.later(
                   left > 0 ? 0 : PAUSE_MILLIS,
@@ -97,13 +98,17 @@ final class Calls {
         : new RefusedException(refusal);
   }
 
-  private Future<Link.Answer> exchange(URI node, Call call, long deadline) {
+  private Future<Link.Answer> exchange(
+      URI node, Future<HttpClientRequest> opened, Call call, long deadline) {
     long now = System.nanoTime();
     long giveUp = now + Math.max(deadline - now, LEAST_WAIT.toNanos());
     Promise<Link.Answer> answer = Promise.promise();
-    link.open(node, call.method(), call.path(), 0)
+    opened
         .compose(
             request -> {
+              if (answer.future().isComplete()) {
+                return request.reset().mapEmpty();
+              }
               answer.future().onFailure(_ -> request.reset());
               request
                   .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + call.token())

@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One batch on its way. It tells its lane the outcome of each request exactly once. */
@@ -31,6 +33,7 @@ final class Flight {
     this.lane = lane;
     this.node = node;
     unanswered = requests.toArray(new Pending<?>[0]);
+    requests.forEach(pending -> pending.hasLeft = false);
     sentAt = now;
   }
 
@@ -43,6 +46,9 @@ final class Flight {
               if (over) {
                 return opened.reset().mapEmpty();
               }
+              Stream.of(unanswered)
+                  .filter(Objects::nonNull)
+                  .forEach(pending -> pending.hasLeft = true);
               return opened
                   .putHeader(HttpHeaders.CONTENT_TYPE, Batches.MEDIA_TYPE)
                   .send(body)

@@ -23,6 +23,9 @@ final class Pending<T> {
   private Reply.Refused lastRefusal = Reply.refuse(Problem.UNAVAILABLE, "No leader answered");
   private boolean mayHaveRun;
 
+  /** Whether its latest attempt got a connection. If not, no node has seen that attempt. */
+  boolean hasLeft;
+
   Pending(String token, Request request, byte[] line, Class<T> type, long deadline) {
     this.token = token;
     this.request = request;
@@ -38,7 +41,7 @@ final class Pending<T> {
   /** Notes an attempt that is to be repeated, and when. */
   void postpone(Reply.Refused refusal, long now) {
     lastRefusal = refusal;
-    mayHaveRun |= refusal.problem() == Problem.UNAVAILABLE;
+    mayHaveRun |= hasLeft && refusal.problem() == Problem.UNAVAILABLE;
     long pause = FIRST_PAUSE << Math.min(refusals++, MOST_DOUBLINGS);
     notBefore = now + ThreadLocalRandom.current().nextLong(pause / 2, pause);
   }

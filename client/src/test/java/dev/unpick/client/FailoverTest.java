@@ -4,9 +4,15 @@ import static dev.unpick.client.UnpickClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.client.wire.HttpClients;
 import dev.unpick.client.wire.Topology;
 import dev.unpick.model.api.Problem;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -200,5 +206,46 @@ class FailoverTest {
     assertThatThrownBy(
             () -> await(client.call("token", "POST", "/v1/decisions", Map.of(), Map.class)))
         .hasMessageContaining("may have been carried out");
+  }
+
+  @Test
+  void aWriteThatGotNoConnectionLeavesNoDoubt() {
+    second.answer = _ -> FakeNode.refusal(Problem.FORBIDDEN);
+    second.standing = Topology.Standing.LEADER;
+    try (UnpickClient fresh = UnpickClient.connect(List.of(second.url()), "token")) {
+      first.close();
+
+      assertThatThrownBy(() -> await(fresh.write("token", Request.delete("both", "table", "a"))))
+          .isInstanceOfSatisfying(
+              RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.FORBIDDEN));
+    }
+  }
+
+  @Test
+  void anOrderPassesOverANodeWhoseTlsFails_withNoDoubt() throws IOException {
+    second.revoked = true;
+    try (var broken = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      Thread.ofVirtual().start(() -> hangUpOnAll(broken));
+      var nodes = List.of(URI.create("https://127.0.0.1:" + broken.getLocalPort()), second.url());
+      Vertx vertx = Vertx.vertx(HttpClients.vertxOptions(1));
+      var order = new Calls.Call("token", HttpMethod.POST, "/order", "{}", "key");
+
+      assertThatThrownBy(
+              () ->
+                  await(new Calls(new Link(vertx, null), nodes).send(order, Duration.ofMinutes(1))))
+          .isInstanceOfSatisfying(
+              RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.REVOKED));
+      vertx.close().await();
+    }
+  }
+
+  private static void hangUpOnAll(ServerSocket listener) {
+    while (!listener.isClosed()) {
+      try (var socket = listener.accept()) {
+        var _ = socket.getInputStream().read();
+      } catch (IOException _) {
+        // The test has ended.
+      }
+    }
   }
 }
