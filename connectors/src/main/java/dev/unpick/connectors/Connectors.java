@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * attempt waits past its deadline.
  */
 public final class Connectors implements AutoCloseable {
-  private record Gate(Connector connector, Semaphore permits) {}
+  private record Gate(Connector connector, Secret secret, Semaphore permits) {}
 
   private final Map<String, Gate> gates = new HashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -47,29 +47,17 @@ public final class Connectors implements AutoCloseable {
     var connectors = new Connectors(clock);
     configs.forEach(
         (name, config) -> {
+          Secret secret = Secret.of(name, config, environment);
           Connector connector =
               switch (config) {
                 case ConnectorConfig.Smtp smtp ->
-                    new SmtpConnector(
-                        smtp,
-                        secret(name, smtp.passwordEnv(), environment),
-                        connectors::microsLeft);
-                case ConnectorConfig.Http http ->
-                    new HttpConnector(http, secret(name, http.tokenEnv(), environment), clock);
+                    new SmtpConnector(smtp, secret.value(), connectors::microsLeft);
+                case ConnectorConfig.Http http -> new HttpConnector(http, secret.value(), clock);
               };
           connectors.gates.put(
-              name, new Gate(connector, new Semaphore(connector.concurrency(), true)));
+              name, new Gate(connector, secret, new Semaphore(connector.concurrency(), true)));
         });
     return connectors;
-  }
-
-  private static @Nullable String secret(
-      String connector, @Nullable String variable, Map<String, String> environment) {
-    if (variable != null && !environment.containsKey(variable)) {
-      throw new IllegalArgumentException(
-          "The connector %s needs the environment variable %s".formatted(connector, variable));
-    }
-    return variable == null ? null : environment.get(variable);
   }
 
   /** Throws an {@link IllegalArgumentException} unless every kind of effect has a way out. */
@@ -124,7 +112,8 @@ public final class Connectors implements AutoCloseable {
       return;
     }
     try {
-      threads.execute(() -> report.accept(attempt.ended(carryOut(gate, attempt))));
+      threads.execute(
+          () -> report.accept(attempt.ended(gate.secret().hideIn(carryOut(gate, attempt)))));
     } catch (RejectedExecutionException _) {
       report.accept(attempt.ended(Outcome.notSent("The node was stopping", 0)));
     }

@@ -27,13 +27,11 @@ class SmtpConnector implements Connector {
   /** A firewall may forget an idle connection without a word, and trying it costs a timeout. */
   private static final long MAX_IDLE_MICROS = 30_000_000;
 
-  /** The server wants a login or TLS. That is about our settings, whatever the command. */
-  private static final int LOG_IN_FIRST = 530;
-
   /** How far a mail has come. */
   private enum Stage {
     CONNECTING,
     NAMING_SENDER,
+    NAMING_RECIPIENT,
     SENDING,
     DOT_SENT
   }
@@ -193,8 +191,12 @@ class SmtpConnector implements Connector {
             : Outcome.notSent(Connector.reason(words), 0);
       }
       String reason = Connector.reason(getLastServerResponse());
-      // A refusal of the sender would hit every mail, and ends when the settings are mended.
-      boolean isAboutThisMail = stage.compareTo(Stage.SENDING) >= 0 && code != LOG_IN_FIRST;
+      boolean isAboutThisMail =
+          switch (stage) {
+            case CONNECTING, NAMING_SENDER -> false;
+            case NAMING_RECIPIENT -> SmtpRefusals.isAboutRecipient(code, reason);
+            case SENDING, DOT_SENT -> SmtpRefusals.isAboutMessage(code, reason);
+          };
       return code / 100 == 5 && isAboutThisMail
           ? Outcome.refused(reason)
           : Outcome.notSent(reason, 0);
@@ -203,6 +205,12 @@ class SmtpConnector implements Connector {
     @Override
     protected void mailFrom() throws MessagingException {
       super.mailFrom();
+      stage = Stage.NAMING_RECIPIENT;
+    }
+
+    @Override
+    protected void rcptTo() throws MessagingException {
+      super.rcptTo();
       stage = Stage.SENDING;
     }
 

@@ -2,10 +2,12 @@ package dev.unpick.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Attempt.Verb;
 import dev.unpick.model.api.Outcome;
 import java.io.IOException;
@@ -141,5 +143,23 @@ class HttpConnectorTest {
     assertThat(sender.late().attempt(Verb.SEND, "p", PAYLOAD).kind())
         .isEqualTo(Outcome.Kind.NOT_SENT);
     assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void aTokenIsSentWithoutItsLineBreak_andIsInNoMessage() {
+    var config = new ConnectorConfig.Http(URI.create(url), "SECRET", 20);
+    status = 401;
+    body = "Who is hunter2?";
+    try (var fromAFile = new Sender(config, "hunter2\r\n")) {
+      assertThat(fromAFile.attempt(Attempt.Verb.SEND, "r", PAYLOAD))
+          .isEqualTo(Outcome.notSent("HTTP 401 Who is [secret]?", 0));
+    }
+    assertThat(requests).singleElement().asString().contains(" Bearer hunter2 k1 ");
+
+    for (String unfit : List.of("hunter2\nmore", "hunter2€", "\n")) {
+      assertThatThrownBy(() -> new Sender(config, unfit))
+          .hasMessageContaining("SECRET")
+          .hasMessageNotContaining("hunter2");
+    }
   }
 }

@@ -21,8 +21,12 @@ final class Sender implements AutoCloseable {
   private long deadlineMicros = NOW.plusSeconds(10).toEpochMilli() * 1000;
 
   Sender(ConnectorConfig config) {
+    this(config, "s3");
+  }
+
+  Sender(ConnectorConfig config, String secret) {
     connectors =
-        Connectors.open(Map.of("out", config), Map.of("SECRET", "s3"), InstantSource.fixed(NOW));
+        Connectors.open(Map.of("out", config), Map.of("SECRET", secret), InstantSource.fixed(NOW));
   }
 
   static int closedPort() throws IOException {
