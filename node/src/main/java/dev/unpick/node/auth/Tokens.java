@@ -30,8 +30,10 @@ public final class Tokens {
 
   private final String cluster;
   private final KeyRing ring;
-  private final Map<String, Identity> verified = new ConcurrentHashMap<>();
+  private final Map<String, Claims> verified = new ConcurrentHashMap<>();
   private long cachedChars;
+
+  private record Claims(Identity identity, Instant notBefore) {}
 
   public Tokens(String cluster, KeyRing ring) {
     this.cluster = cluster;
@@ -70,13 +72,17 @@ public final class Tokens {
     return text;
   }
 
-  /** Throws a {@link RefusedException} unless the token is this cluster's and still valid. */
+  /** Throws a {@link RefusedException} unless the token is this cluster's and valid now. */
   public Identity verify(String token, Instant now) {
-    Identity identity = verified.get(token);
-    if (identity == null) {
-      identity = decode(token);
-      remember(token, identity);
+    Claims claims = verified.get(token);
+    if (claims == null) {
+      claims = decode(token);
+      remember(token, claims);
     }
+    if (now.isBefore(claims.notBefore())) {
+      throw refuse("is not valid before " + claims.notBefore());
+    }
+    Identity identity = claims.identity();
     if (!now.isBefore(identity.expires())) {
       throw refuse("expired at " + identity.expires());
     }
@@ -93,16 +99,27 @@ public final class Tokens {
     }
   }
 
-  private synchronized void remember(String token, Identity identity) {
+  /** Names the cluster, key and principal that a token claims, without verifying it. */
+  public static String claimant(String token) {
+    try {
+      SignedJWT jwt = SignedJWT.parse(token);
+      JWTClaimsSet claims = jwt.getJWTClaimsSet();
+      return claims.getAudience() + " " + jwt.getHeader().getKeyID() + " " + claims.getSubject();
+    } catch (ParseException e) {
+      throw refuse("is malformed: " + e.getMessage());
+    }
+  }
+
+  private synchronized void remember(String token, Claims claims) {
     cachedChars += token.length();
     if (cachedChars > MAX_CACHED_CHARS) {
       verified.clear();
       cachedChars = token.length();
     }
-    verified.put(token, identity);
+    verified.put(token, claims);
   }
 
-  private Identity decode(String token) {
+  private Claims decode(String token) {
     if (token.length() > MAX_CHARS) {
       throw refuse("is longer than " + MAX_CHARS + " characters");
     }
@@ -116,7 +133,9 @@ public final class Tokens {
           || !jwt.verify(new MACVerifier(key))) {
         throw refuse("has a wrong signature");
       }
-      return identity(jwt.getJWTClaimsSet());
+      JWTClaimsSet claims = jwt.getJWTClaimsSet();
+      Date notBefore = claims.getNotBeforeTime();
+      return new Claims(identity(claims), notBefore == null ? Instant.MIN : notBefore.toInstant());
     } catch (RefusedException e) {
       throw e;
     } catch (ParseException | JOSEException | RuntimeException e) {

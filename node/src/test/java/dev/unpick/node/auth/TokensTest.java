@@ -173,4 +173,21 @@ class TokensTest {
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
   }
+
+  @Test
+  void aTokenIsRefusedUntilItsNotBeforeEvenWhenCached() throws Exception {
+    SignedJWT plain = SignedJWT.parse(tokens.mint(agent));
+    Instant start = Instant.ofEpochSecond(now.getEpochSecond() + 600);
+    var later =
+        new SignedJWT(
+            plain.getHeader(),
+            new JWTClaimsSet.Builder(plain.getJWTClaimsSet())
+                .claim("nbf", start.getEpochSecond())
+                .build());
+    later.sign(new MACSigner(ring.keys().getLast()));
+
+    assertRefused(later.serialize(), "not valid before " + start);
+    assertThat(tokens.verify(later.serialize(), start).principal()).isEqualTo("pricing");
+    assertRefused(later.serialize(), "not valid before " + start);
+  }
 }
