@@ -3,14 +3,7 @@ package dev.unpick.node.config;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
-import dev.unpick.model.Json;
 import dev.unpick.model.Mistakes;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,14 +27,13 @@ public final class ClusterFile {
 
   private static final int DEFAULT_REQUESTS_PER_SECOND = 100_000;
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,62}");
-  private static final ObjectMapper YAML = yaml();
 
   private ClusterFile() {}
 
   /** Throws an {@link IllegalArgumentException} that names the file and the mistake. */
   public static Cluster read(Path file) {
     try {
-      Document document = YAML.readValue(Files.readAllBytes(file), Document.class);
+      Document document = PlainYaml.read(Files.readAllBytes(file));
       check(document != null, "it is empty");
       return resolve(file.toAbsolutePath().normalize(), requireNonNull(document));
     } catch (NoSuchFileException e) {
@@ -51,18 +43,6 @@ public final class ClusterFile {
     } catch (IOException | IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
-  }
-
-  private static ObjectMapper yaml() {
-    ObjectMapper mapper =
-        new ObjectMapper(
-                YAMLFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build())
-            .setAnnotationIntrospector(
-                Json.MAPPER.getDeserializationConfig().getAnnotationIntrospector())
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
-    mapper.setDefaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL));
-    return mapper;
   }
 
   private static Cluster resolve(Path file, Document document) {

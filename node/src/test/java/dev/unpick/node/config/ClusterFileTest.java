@@ -170,4 +170,34 @@ class ClusterFileTest {
                 LayoutRecord.verify(read(pinned + "coordinator: {placement: [n4, n5, n6]}"), node))
         .withMessageContaining("coordinator must keep at least one");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          partitions: 2 | partitions: 010 | line 3: YAML reads 010 as octal
+          port: 7100 | port: 07100 | line 4: YAML reads 07100 as octal
+          port: 7100 | port: 7100, data: ~/x | line 4: no shell expands ~/x
+          port: 7100 | port: 7100, data: ~ | line 4: no shell expands ~
+          port: 7100 | port: 7100, data: $HOME/x | line 4: no shell expands $HOME/x
+          lib/shop.jar | "lib/shop-${VERSION}.jar" | line 2: no shell expands lib/shop-${VERSION}
+          port: 7100 | port: 7100, memory: &d 2g, data: *d | line 4: *d is an alias
+          rate: 1.10 | rate: !env RATE | line 2: the tag !env
+          """)
+  void refusesWhatItWouldMisread(String old, String edited, String expected) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(USUAL.replace(old, edited)))
+        .withMessageContaining(expected);
+  }
+
+  @Test
+  void takesASettingAndAnOddFolderAsWritten() throws IOException {
+    Cluster cluster = read(USUAL.replace("rate: 1.10", "code: 010, path: ~/x") + "secrets: ./~/x");
+
+    assertThat(cluster.jars().getFirst().settings())
+        .containsEntry("code", "010")
+        .containsEntry("path", "~/x");
+    assertThat(cluster.secrets()).isEqualTo(folder.resolve("~/x"));
+  }
 }

@@ -1,0 +1,81 @@
+package dev.unpick.node.config;
+
+import static dev.unpick.node.config.ClusterFile.check;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import dev.unpick.model.Json;
+import java.io.IOException;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the cluster file's YAML, and refuses values that would not mean what their writer meant.
+ */
+final class PlainYaml {
+  private static final Pattern OCTAL = Pattern.compile("[-+]?0[0-9_]+");
+  private static final Pattern FOR_A_SHELL =
+      Pattern.compile("^~|(^|/)\\$[A-Za-z_]|\\$[{(]|^%\\w+%");
+  private static final Set<String> PATHS = Set.of("data", "secrets", "path");
+
+  /** A provider's settings are handed over as the text that was written. */
+  private static final Pattern SETTINGS = Pattern.compile("/jars/\\d+/settings/.*");
+
+  private static final YAMLFactory FACTORY =
+      YAMLFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper(FACTORY)
+          .setAnnotationIntrospector(
+              Json.MAPPER.getDeserializationConfig().getAnnotationIntrospector())
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .setDefaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL));
+
+  private PlainYaml() {}
+
+  /** Null if the file is empty. */
+  static @Nullable Document read(byte[] bytes) throws IOException {
+    try (YAMLParser values = FACTORY.createParser(bytes)) {
+      for (JsonToken token = values.nextToken(); token != null; token = values.nextToken()) {
+        if (token.isScalarValue()) {
+          checkValue(values);
+        }
+      }
+    }
+    return MAPPER.readValue(bytes, Document.class);
+  }
+
+  private static void checkValue(YAMLParser value) throws IOException {
+    String text = value.getText();
+    String line = "line " + value.currentTokenLocation().getLineNr();
+    // The library would take an alias's name for its value, and pass over a tag such as !env.
+    check(!value.isCurrentAlias(), "%s: *%s is an alias. Write the value out", line, text);
+    String tag = value.getTypeId();
+    check(
+        tag == null || tag.startsWith("tag:yaml.org,"),
+        "%s: the tag !%s has no meaning here. Write the value out",
+        line,
+        String.valueOf(tag));
+    if (SETTINGS.matcher(value.getParsingContext().pathAsPointer().toString()).matches()) {
+      return;
+    }
+    check(
+        !value.hasToken(JsonToken.VALUE_NUMBER_INT) || !OCTAL.matcher(text).matches(),
+        "%s: YAML reads %s as octal. Write it without the leading zero",
+        line,
+        text);
+    String name = value.currentName();
+    check(
+        name == null || !PATHS.contains(name) || !FOR_A_SHELL.matcher(text).find(),
+        "%s: no shell expands %s here. Write the full path, or one from this file's folder",
+        line,
+        text);
+  }
+}
