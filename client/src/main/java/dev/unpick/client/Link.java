@@ -1,6 +1,7 @@
 package dev.unpick.client;
 
 import dev.unpick.client.wire.HttpClients;
+import dev.unpick.model.Json;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -72,7 +73,7 @@ final class Link {
   }
 
   static Future<Answer> exchange(HttpClientRequest request, @Nullable String body) {
-    return (body == null ? request.send() : request.send(body))
+    return (body == null ? request.send() : request.send(Json.escapeSurrogates(body)))
         .compose(
             response -> response.body().map(bytes -> new Answer(response.statusCode(), bytes)));
   }

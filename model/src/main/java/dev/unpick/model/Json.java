@@ -57,6 +57,28 @@ public final class Json {
     }
   }
 
+  /** JSON with the same meaning that survives UTF-8, which has no form for half of a pair. */
+  public static String escapeSurrogates(String json) {
+    if (json.codePoints().noneMatch(Json::isSurrogate)) {
+      return json;
+    }
+    var escaped = new StringBuilder();
+    json.codePoints()
+        .forEach(
+            point -> {
+              if (isSurrogate(point)) {
+                escaped.append("\\u").append(Integer.toHexString(point));
+              } else {
+                escaped.appendCodePoint(point);
+              }
+            });
+    return escaped.toString();
+  }
+
+  private static boolean isSurrogate(int point) {
+    return point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE;
+  }
+
   /** The same text for all that differ only in spacing, escapes and the order of members. */
   public static String canonical(String json) {
     return write(read(json, Object.class));

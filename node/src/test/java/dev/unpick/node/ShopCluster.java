@@ -9,6 +9,7 @@ import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.sdk.Service;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -61,8 +62,13 @@ final class ShopCluster implements AutoCloseable {
 
   /** Returns once every group has a leader and every replica is healthy. */
   ShopCluster start() throws IOException {
+    return start(Shop.SERVICES);
+  }
+
+  /** With other services under the same names. */
+  ShopCluster start(List<Service> services) throws IOException {
     for (var node : cluster.nodes()) {
-      running.put(node.name(), Node.start(cluster, node.name(), Shop.SERVICES, () -> {}));
+      running.put(node.name(), Node.start(cluster, node.name(), services, () -> {}));
     }
     try (UnpickClient client = client()) {
       Operator operator = client.operator(token("admin", Role.OPERATOR));

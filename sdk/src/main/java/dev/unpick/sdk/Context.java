@@ -24,13 +24,20 @@ public interface Context {
 
   /**
    * The first rows with {@code from <= key < to}, in key order. Both bounds start with {@code key()
-   * + "/"}, and the table is {@link Table#scannable scannable}.
+   * + "/"}, except that {@code to} may be {@code key() + "0"}, which follows all such keys. The
+   * table is {@link Table#scannable scannable}.
    */
   List<Row> scan(Table table, String from, String to, int limit);
 
   /** The first rows whose keys start with a prefix, which starts with {@code key() + "/"}. */
   default List<Row> scan(Table table, String prefix, int limit) {
-    return scan(table, prefix, prefix + Character.MAX_VALUE, limit);
+    int end = prefix.length();
+    while (end > 0 && prefix.charAt(end - 1) == Character.MAX_VALUE) {
+      end--;
+    }
+    String next =
+        end == 0 ? "" : prefix.substring(0, end - 1) + (char) (prefix.charAt(end - 1) + 1);
+    return scan(table, prefix, next, limit);
   }
 
   /** Any row of any service, as it was committed just before this action. Costs a round trip. */

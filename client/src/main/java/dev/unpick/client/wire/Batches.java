@@ -83,20 +83,9 @@ public final class Batches {
 
   /**
    * Valid JSON with the same meaning, fit to stand inside a line of UTF-8. It has line breaks only
-   * between tokens, and surrogates, which UTF-8 cannot carry singly, only inside strings.
+   * between tokens.
    */
   public static String embeddable(String json) {
-    StringBuilder changed = null;
-    for (int i = 0; i < json.length(); i++) {
-      char unit = json.charAt(i);
-      boolean breaksLine = unit == '\n' || unit == '\r';
-      if (breaksLine || Character.isSurrogate(unit)) {
-        changed = changed != null ? changed : new StringBuilder().append(json, 0, i);
-        changed.append(breaksLine ? " " : "\\u" + Integer.toHexString(unit));
-      } else if (changed != null) {
-        changed.append(unit);
-      }
-    }
-    return changed == null ? json : changed.toString();
+    return Json.escapeSurrogates(json.replace('\n', ' ').replace('\r', ' '));
   }
 }

@@ -144,7 +144,9 @@ final class Execution implements Context {
     step();
     int number = ownTable(table);
     requireUnderOwnKey(from);
-    requireUnderOwnKey(to);
+    if (!to.equals(action.key() + "0")) {
+      requireUnderOwnKey(to);
+    }
     if (!table.isScannable() || limit < 1 || limit > Limits.SCAN_ROWS) {
       throw new IllegalArgumentException(
           "A scan needs a scannable table and a limit from 1 to " + Limits.SCAN_ROWS);

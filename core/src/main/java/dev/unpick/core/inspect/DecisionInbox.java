@@ -96,7 +96,8 @@ final class DecisionInbox {
 
   private List<Decision> withAnswers(Query.Selection selection, Query.Decisions shown) {
     var finder = new AnswerFinder(partitions, selection.plan(), shown.items());
-    return shown.items().stream().map(finder::fill).toList();
+    var redaction = new Redaction(partitions.catalog, viewer.readable());
+    return shown.items().stream().map(finder::fill).map(redaction::apply).toList();
   }
 
   /** The partitions that can hold a group's members, or anything that the viewer may see. */

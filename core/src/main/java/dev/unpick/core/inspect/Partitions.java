@@ -3,6 +3,7 @@ package dev.unpick.core.inspect;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -150,12 +151,13 @@ final class Partitions {
       }
       int partition = Integer.parseInt(parts[0]);
       index = (int) partitions.stream().filter(each -> each < partition).count();
-      cursor = parts[1].isEmpty() || !partitions.contains(partition) ? null : parts[1];
+      cursor = parts[1].isEmpty() || !partitions.contains(partition) ? null : fromUrlSafe(parts[1]);
     }
     var items = new ArrayList<T>();
     for (int queries = 0; index < partitions.size(); queries++) {
       if (items.size() >= paging.limit() || queries == QUERIES_PER_PAGE) {
-        return new Page<>(items, partitions.get(index) + "~" + (cursor == null ? "" : cursor));
+        return new Page<>(
+            items, partitions.get(index) + "~" + (cursor == null ? "" : toUrlSafe(cursor)));
       }
       Listing<T> part =
           listing.apply(partitions.get(index), new Paging(cursor, paging.limit() - items.size()));
@@ -164,6 +166,16 @@ final class Partitions {
       index += cursor == null ? 1 : 0;
     }
     return new Page<>(items, null);
+  }
+
+  /** A cursor may hold a key, and a URL cannot carry half of a surrogate pair. */
+  private static String toUrlSafe(String cursor) {
+    String quoted = Json.escapeSurrogates(Json.write(cursor));
+    return quoted.substring(1, quoted.length() - 1);
+  }
+
+  private static String fromUrlSafe(String cursor) {
+    return Json.read('"' + cursor + '"', String.class);
   }
 
   /** A listing that the node has put together itself. */

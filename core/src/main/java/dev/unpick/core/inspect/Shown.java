@@ -60,7 +60,7 @@ record Shown(Map<Integer, Share> shares) {
     var text = new StringJoiner("_");
     shares.forEach(
         (partition, share) ->
-            text.add("%d.%x.%x".formatted(partition, share.lastClock, share.fingerprint)));
+            text.add("%s.%x.%x".formatted(partition, share.lastClock, share.fingerprint)));
     return text.toString();
   }
 }

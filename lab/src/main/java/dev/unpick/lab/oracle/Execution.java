@@ -194,7 +194,8 @@ final class Execution implements Context {
   public List<Row> scan(Table table, String from, String to, int limit) {
     count();
     require(table.isScannable(), "a scan of a table that is not scannable");
-    require(from.startsWith(key() + "/") && to.startsWith(key() + "/"), "a scan outside the key");
+    boolean endsInside = to.startsWith(key() + "/") || to.equals(key() + "0");
+    require(from.startsWith(key() + "/") && endsInside, "a scan outside the key");
     require(limit >= 1 && limit <= Limits.SCAN_ROWS, "a scan's limit out of range");
     int number = ownTable(table);
     if (from.compareTo(to) >= 0) {

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Op;
+import dev.unpick.core.inspect.Redaction;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
@@ -54,6 +56,13 @@ final class Admission {
       case DELETE -> edit(identity, service, request, EditInput.Kind.DELETE);
       case SAVE -> edit(identity, service, request, EditInput.Kind.SAVE);
     };
+  }
+
+  /** What the sender of a request may be told of its outcome. */
+  Reply disclose(Identity sender, Reply reply) {
+    return reply instanceof Reply.Refused refusal && refusal.action() != null
+        ? new Redaction(catalog, sender.scope()::reads).apply(refusal)
+        : reply;
   }
 
   private Routed invoke(Identity identity, Deployment service, Envelope request)

@@ -41,11 +41,19 @@ public final class DataRoutes {
   private record Line(int from, int to) {}
 
   /** A batch's commands for one group, and where each stood in the batch. */
-  private record Share(List<Command> commands, List<Integer> indexes, BatchResponse results)
-      implements ReplySink {
+  private final class Share implements ReplySink {
+    private final List<Command> commands = new ArrayList<>();
+    private final List<Integer> indexes = new ArrayList<>();
+    private final List<Identity> senders = new ArrayList<>();
+    private final BatchResponse results;
+
+    Share(BatchResponse results) {
+      this.results = results;
+    }
+
     @Override
     public void accept(int index, Reply reply) {
-      results.accept(indexes.get(index), reply);
+      results.accept(indexes.get(index), admission.disclose(senders.get(index), reply));
     }
 
     @Override
@@ -82,7 +90,7 @@ public final class DataRoutes {
     Admission.Routed routed = admit(identity, op, CharBuffer.wrap(request.toCharArray()), null);
     Reply reply = groups.execute(routed.group(), List.of(routed.command())).join().getFirst();
     metrics.answered(reply, System.nanoTime() - start);
-    if (reply instanceof Reply.Refused refusal) {
+    if (admission.disclose(identity, reply) instanceof Reply.Refused refusal) {
       throw new RefusedException(refusal);
     }
     return json(reply);
@@ -107,7 +115,8 @@ public final class DataRoutes {
                 home.runOnContext(
                     _ -> {
                       metrics.answered(reply, System.nanoTime() - start);
-                      if (reply instanceof Reply.Refused refusal) {
+                      if (admission.disclose(received.identity(), reply)
+                          instanceof Reply.Refused refusal) {
                         Responses.refuse(response, refusal);
                       } else {
                         Responses.json(response, 200, json(reply));
@@ -176,12 +185,12 @@ public final class DataRoutes {
               Problem.UNAUTHENTICATED,
               "Send a token, in the line or as Authorization: Bearer TOKEN");
         }
-        Admission.Routed routed = admission.admit(credentials.authenticate(token, now), request);
-        Share share =
-            shares.computeIfAbsent(
-                routed.group(), _ -> new Share(new ArrayList<>(), new ArrayList<>(), results));
-        share.commands().add(routed.command());
-        share.indexes().add(index);
+        Identity sender = credentials.authenticate(token, now);
+        Admission.Routed routed = admission.admit(sender, request);
+        Share share = shares.computeIfAbsent(routed.group(), _ -> new Share(results));
+        share.commands.add(routed.command());
+        share.indexes.add(index);
+        share.senders.add(sender);
       } catch (IOException | RuntimeException e) {
         results.accept(index, Responses.explain(e));
       }
@@ -189,7 +198,7 @@ public final class DataRoutes {
     shares.forEach(
         (group, share) -> {
           noteForwarding(group, response);
-          var _ = groups.execute(group, share.commands(), share).thenRun(results::flush);
+          var _ = groups.execute(group, share.commands, share).thenRun(results::flush);
         });
     results.flush();
   }

@@ -26,7 +26,10 @@ public final class Responses {
   private Responses() {}
 
   public static void json(HttpServerResponse response, int status, String body) {
-    response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, JSON).end(body);
+    response
+        .setStatusCode(status)
+        .putHeader(HttpHeaders.CONTENT_TYPE, JSON)
+        .end(Json.escapeSurrogates(body));
   }
 
   static void refuse(HttpServerResponse response, Reply.Refused refusal) {
@@ -44,7 +47,7 @@ public final class Responses {
     response
         .setStatusCode(refusal.problem().httpStatus())
         .putHeader(HttpHeaders.CONTENT_TYPE, ProblemDetails.MEDIA_TYPE)
-        .end(Json.write(ProblemDetails.of(refusal)));
+        .end(Json.escapeSurrogates(Json.write(ProblemDetails.of(refusal))));
   }
 
   /** What a client is told of a failure. A fault of the node's own is logged and not described. */

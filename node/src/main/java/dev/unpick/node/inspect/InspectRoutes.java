@@ -53,7 +53,10 @@ public final class InspectRoutes {
           return answers.stream().map(CompletableFuture::join).toList();
         },
         new Viewer(
-            identity.caller(), !seesAll, service -> seesAll || identity.may(DECIDE_OWN, service)));
+            identity.caller(),
+            !seesAll,
+            service -> seesAll || identity.may(DECIDE_OWN, service),
+            identity.scope()::reads));
   }
 
   private void mountRepairs() {
