@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CommandsTest {
   @TempDir static Path folder;
   private static Path clusterFile;
+  private static String home;
 
   record Ran(int exitCode, String out, String err) {
     JsonNode json() {
@@ -38,6 +39,7 @@ class CommandsTest {
 
   @BeforeAll
   static void up() throws IOException, URISyntaxException {
+    home = System.setProperty("user.home", folder.toString());
     Path classes = Path.of(Cafe.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     var file =
         new StringBuilder(
@@ -65,6 +67,7 @@ class CommandsTest {
       assertThat(ok("down", "--json").json().get("stopped")).hasSize(4);
       assertThat(run("status").err()).contains("No node answers");
     } finally {
+      System.setProperty("user.home", home);
       LocalCluster.of(clusterFile).kill();
     }
   }
@@ -75,7 +78,7 @@ class CommandsTest {
     ok("edit", "cafe.menu", "tea", "price=9000", "--as=bot");
     ok("call", "cafe.order", "{\"customer\":\"a\",\"item\":\"tea\"}", "--as=till");
     String receipt =
-        ok("get", "cafe.tab", "a", "owed", "--as=waiter", "--json").json().get("receipt").asText();
+        ok("get", "cafe.tab", "a", "owed", "--as=cook", "--json").json().get("receipt").asText();
     ok("edit", "cafe.tab", "a", "note=big spender", "--cite=" + receipt, "--as=waiter");
 
     Ran planned = ok("revoke", "bot", "--reason=Wrong prices", "--json");
@@ -119,6 +122,26 @@ class CommandsTest {
 
     ok("reinstate", "bot", "--reason=It was right", "--apply");
     assertThat(ok("get", "cafe.tab", "a").out()).contains("owed: 9000");
+  }
+
+  @Test
+  void aWriteCitesWhatItsUserHasRead() {
+    ok("edit", "cafe.menu", "bun", "price=100", "--insert", "--as=baker");
+    ok("edit", "cafe.menu", "bun", "price=70", "--as=cutter");
+    ok("get", "cafe.menu", "bun", "--as=ann");
+    ok("get", "cafe.menu", "bun", "--as=bob");
+    ok("edit", "cafe.tab", "ann", "note=owed 30 more", "--insert", "--as=ann");
+    ok("edit", "cafe.tab", "cyd", "note=read nothing", "--insert", "--as=cyd");
+
+    ok("revoke", "cutter", "--reason=Test", "--apply");
+
+    assertThat(ok("decision", "list", "--principal=ann").out()).contains("cited-read-changed");
+    assertThat(ok("decision", "list", "--principal=cyd", "--json").json().get("groups")).isEmpty();
+    String[] fix = {"edit", "cafe.menu", "bun", "price=130", "--as=bob"};
+    assertThat(run(fix).err()).contains("stale-receipt", "Nothing was saved");
+    assertThat(ok("get", "cafe.menu", "bun", "price", "--as=bob").out()).contains("price: 100");
+    ok(fix);
+    ok("edit", "cafe.tab", "ann", "note=other work", "--as=ann", "--forget-reads");
   }
 
   @Test

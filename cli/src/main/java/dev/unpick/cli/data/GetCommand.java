@@ -2,7 +2,6 @@ package dev.unpick.cli.data;
 
 import static dev.unpick.client.UnpickClient.await;
 
-import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.client.Found;
@@ -16,11 +15,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** {@code unpick get}. */
-@Command(
-    name = "get",
-    description = "Read a row. With --json, also get the receipt that a write can cite.")
+@Command(name = "get", description = "Read a row. Your later writes cite the read.")
 @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
-public final class GetCommand extends ConnectedCommand {
+public final class GetCommand extends SessionCommand {
   @Parameters(index = "0", paramLabel = "SERVICE.TABLE", description = "The table.")
   private QualifiedName table;
 
@@ -31,14 +28,10 @@ public final class GetCommand extends ConnectedCommand {
   private List<String> fields = new ArrayList<>();
 
   @Override
-  protected Found run(Terminal terminal, Connection connection) {
-    Found found =
-        await(
-            connection
-                .client()
-                .get(
-                    connection.token(),
-                    new Request.Get(table.service(), table.name(), key, fields)));
+  Found run(Terminal terminal, Connection connection, ReadLog reads) {
+    var request = new Request.Get(table.service(), table.name(), key, fields);
+    Found found = await(connection.client().get(connection.token(), request));
+    remember(terminal, reads, request, found.receipt());
     if (found.fields() == null) {
       terminal.say(table + " has no row " + key);
     } else {

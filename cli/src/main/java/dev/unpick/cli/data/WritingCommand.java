@@ -3,28 +3,30 @@ package dev.unpick.cli.data;
 import static dev.unpick.client.UnpickClient.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.Request;
 import dev.unpick.client.Saved;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Limits;
 import dev.unpick.model.api.Problem;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A command that makes one action. */
-abstract class WritingCommand extends ConnectedCommand {
+abstract class WritingCommand extends SessionCommand {
   @Option(
       names = "--cite",
       paramLabel = "RECEIPT",
-      description = "A read that this write is based on. May be repeated.")
+      description = "A read made elsewhere that this write is based on. May be repeated.")
   private List<String> receipts = new ArrayList<>();
 
   @Option(
@@ -38,8 +40,12 @@ abstract class WritingCommand extends ConnectedCommand {
   abstract Request.Write request(Connection connection) throws IOException;
 
   @Override
-  protected final Written run(Terminal terminal, Connection connection) throws IOException {
-    Saved saved = send(connection, request(connection).keyed(idempotencyKey).citing(receipts));
+  final Written run(Terminal terminal, Connection connection, ReadLog reads) throws IOException {
+    Request.Write request = request(connection).keyed(idempotencyKey);
+    Saved saved = send(connection, request.citing(cited(terminal, reads)), reads);
+    if (saved.receipt() != null) {
+      remember(terminal, reads, saved.action().toString(), saved.receipt());
+    }
     terminal.say("Saved as action " + saved.action());
     if (saved.answer().isEmpty()) {
       return new Written(saved.action(), null, saved.receipt());
@@ -48,10 +54,28 @@ abstract class WritingCommand extends ConnectedCommand {
     return new Written(saved.action(), saved.answer(JsonNode.class), saved.receipt());
   }
 
-  private Saved send(Connection connection, Request.Write request) {
+  private List<String> cited(Terminal terminal, ReadLog reads) throws IOException {
+    ReadLog.Recalled recalled = reads.recall(Limits.RECEIPTS - receipts.size());
+    if (recalled.leftOut() > 0) {
+      terminal.warn(
+          "A request has room for your latest reads only, so this leaves out %s. Begin unrelated work with --forget-reads."
+              .formatted(Words.count(recalled.leftOut(), "older one")));
+    }
+    return Stream.concat(recalled.receipts().stream(), receipts.stream()).distinct().toList();
+  }
+
+  private Saved send(Connection connection, Request.Write request, ReadLog reads)
+      throws IOException {
     try {
       return await(connection.client().write(connection.token(), request));
     } catch (RefusedException refused) {
+      if (refused.problem() == Problem.STALE_RECEIPT && !receipts.containsAll(request.receipts())) {
+        reads.forget();
+        throw new CommandFailure(
+            "%s (stale-receipt)\nNothing was saved, and your earlier reads are forgotten. Get again what this write is based on, and reconsider it."
+                .formatted(refused.getMessage()),
+            refused);
+      }
       if (refused.problem() != Problem.UNAVAILABLE) {
         throw refused;
       }

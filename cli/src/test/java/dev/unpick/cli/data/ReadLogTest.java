@@ -1,0 +1,59 @@
+package dev.unpick.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.auth.Tokens;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReadLogTest {
+  @TempDir Path folder;
+  @TempDir Path secrets;
+
+  private ReadLog log(String keys, String principal) {
+    var tokens = new Tokens("shop", KeyRing.createIfMissing(secrets.resolve(keys)));
+    return new ReadLog(
+        folder, tokens.mint(Identity.of(principal, Role.STAFF, Duration.ofHours(1))));
+  }
+
+  private void passHours(int hours) {
+    for (File file : folder.toFile().listFiles()) {
+      assertThat(file.setLastModified(file.lastModified() - Duration.ofHours(hours).toMillis()))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void aPrincipalHasItsLatestReadOfEachSource_inOneCluster() throws IOException {
+    log("one", "ann").remember("tea", "first");
+    log("one", "ann").remember("tea", "second");
+
+    assertThat(log("one", "ann").recall(9).receipts()).containsExactly("second");
+    assertThat(log("one", "bob").recall(9).receipts()).isEmpty();
+    assertThat(log("made again", "ann").recall(9).receipts()).isEmpty();
+    assertThat(Files.getPosixFilePermissions(folder.toFile().listFiles()[0].toPath()))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void whatHasExpiredOrDoesNotFitIsDropped() throws IOException {
+    ReadLog log = log("one", "ann");
+    for (String read : List.of("expired", "oldest", "older", "x".repeat(5 << 20), "latest")) {
+      passHours(6);
+      log.remember(read.hashCode(), read);
+    }
+
+    assertThat(log.recall(2)).isEqualTo(new ReadLog.Recalled(List.of("older", "latest"), 2));
+    assertThat(folder.toFile().list()).hasSize(2);
+  }
+}
