@@ -11,6 +11,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.terminal.Words;
 import java.math.BigDecimal;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,8 +20,8 @@ import java.util.Set;
 
 /** Turns what people type into values of a table's fields, or says why it cannot. */
 public final class FieldTypes {
-  private static final Set<String> YES = Set.of("true", "yes", "y", "1");
-  private static final Set<String> NO = Set.of("false", "no", "n", "0");
+  private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1");
+  private static final Set<String> NO = Set.of("false", "f", "no", "n", "0");
 
   private final Schema.Table table;
   private final Map<String, Field.Type> types = new LinkedHashMap<>();
@@ -113,9 +114,15 @@ public final class FieldTypes {
 
   private static JsonNode bytes(String field, String text) {
     try {
-      return TextNode.valueOf(Base64.getEncoder().encodeToString(Base64.getDecoder().decode(text)));
+      // PostgreSQL's form. Base64 has no backslash.
+      byte[] bytes =
+          text.startsWith("\\x")
+              ? HexFormat.of().parseHex(text, 2, text.length())
+              : Base64.getDecoder().decode(text);
+      return TextNode.valueOf(Base64.getEncoder().encodeToString(bytes));
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(mismatch(field, text, "Base64"), e);
+      throw new IllegalArgumentException(
+          mismatch(field, text, "Base64, or \\x and hexadecimal"), e);
     }
   }
 

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** What each column of a file is for. Names match whatever their case, spaces, _ and -. */
 final class Columns {
   private static final Pattern FILLER = Pattern.compile("[\\h\\v_-]");
-  private static final Pattern ROUNDED = Pattern.compile("\\d[.,]\\d+E\\+\\d+");
-  private static final Pattern TOTAL = Pattern.compile("(?i)((grand|sub) ?)?totals?:?");
-  private static final Pattern EDGE_SPACE = Pattern.compile("^[\\h\\v]|[\\h\\v]$");
 
   private final FieldTypes types;
   private final List<String> keyColumns;
@@ -92,20 +89,6 @@ final class Columns {
           "the key must have from 1 to " + Limits.KEY_CHARS + " characters");
     }
     return key;
-  }
-
-  /** Refuses the keys that come of a spreadsheet's habits, and not of its data. */
-  static void checkSpreadsheetKey(String part) {
-    if (ROUNDED.matcher(part).matches()) {
-      throw new IllegalArgumentException(
-          "the key " + part + " has been rounded. Format its column as text");
-    }
-    if (TOTAL.matcher(part).matches()) {
-      throw new IllegalArgumentException("\"" + part + "\" looks like a row of totals. Remove it");
-    }
-    if (EDGE_SPACE.matcher(part).find()) {
-      throw new IllegalArgumentException("the key \"" + part + "\" starts or ends with a space");
-    }
   }
 
   private static String plain(String name) {

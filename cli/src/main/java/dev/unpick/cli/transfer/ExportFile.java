@@ -3,11 +3,13 @@ package dev.unpick.cli.transfer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -48,10 +50,17 @@ final class ExportFile implements AutoCloseable {
   /** Writes the record as a JSON line, or the members of its flat form as a CSV line. */
   void write(Object record, Supplier<ObjectNode> flat) {
     if (format == FileFormat.JSONL) {
-      append(Json.write(record) + "\n");
+      append(Json.escapeSurrogates(Json.write(record)) + "\n");
     } else {
       ObjectNode members = flat.get();
-      append(csvLine(columns.stream().map(members::path).map(ExportFile::cell).toList()));
+      String line =
+          csvLine(columns.stream().map(column -> cell(column, members.path(column))).toList());
+      if (!StandardCharsets.UTF_8.newEncoder().canEncode(line)) {
+        throw new CommandFailure(
+            "CSV cannot hold half of a surrogate pair, as in %s. Export to .jsonl instead"
+                .formatted(Words.shorten(Json.escapeSurrogates(Json.write(members)))));
+      }
+      append(line);
     }
     if (++records % RECORDS_BETWEEN_REPORTS == 0) {
       terminal.progress("wrote " + Words.count(records, "record"));
@@ -74,14 +83,15 @@ final class ExportFile implements AutoCloseable {
     }
   }
 
-  private static String cell(JsonNode value) {
+  private String cell(String column, JsonNode value) {
     if (value.isTextual()) {
-      return Formulas.guard(value.textValue());
+      boolean isKey = column.equals(columns.getFirst());
+      return isKey ? KeyCells.write(value.textValue()) : Formulas.guard(value.textValue());
     }
     if (value.isNumber()) {
       return value.decimalValue().toPlainString();
     }
-    String json = value.isMissingNode() ? "null" : Json.write(value);
+    String json = value.isMissingNode() ? "null" : Json.escapeSurrogates(Json.write(value));
     return json.equals("null") ? "" : json;
   }
 

@@ -5,12 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.cli.data.FieldTypes;
 import dev.unpick.cli.data.NumberStyle;
 import dev.unpick.model.Json;
+import dev.unpick.sdk.Field;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -20,15 +20,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV or JSON Lines file as rows of one table. */
 final class RowFile {
+  private static final int HEADER_CHARS = 4096;
+
   private final Path file;
   private final ImportOptions options;
   private final FieldTypes types;
@@ -70,7 +74,8 @@ final class RowFile {
     }
   }
 
-  private void readCsv(Reader text, long skipped, Consumer<Line> visitor) throws IOException {
+  private void readCsv(BufferedReader text, long skipped, Consumer<Line> visitor)
+      throws IOException {
     String delimiter = options.delimiterOf(file);
     NumberStyle numbers =
         options.numbers(delimiter.equals(",") ? NumberStyle.POINT : NumberStyle.DOUBTFUL_POINT);
@@ -78,7 +83,7 @@ final class RowFile {
         CSVFormat.RFC4180
             .builder()
             .setDelimiter(delimiter)
-            .setIgnoreSurroundingSpaces(true)
+            .setIgnoreSurroundingSpaces(isPadded(text, delimiter))
             .get()
             .parse(text);
     Header header = null;
@@ -87,7 +92,7 @@ final class RowFile {
       for (CSVRecord record : parser) {
         long line = next;
         next = skipped + parser.getCurrentLineNumber() + 1;
-        List<String> cells = record.stream().map(Formulas::unguard).toList();
+        List<String> cells = record.toList();
         if (cells.stream().allMatch(String::isBlank)) {
           continue;
         }
@@ -107,6 +112,20 @@ final class RowFile {
       }
       throw e.getCause();
     }
+  }
+
+  /**
+   * Spaces around a value belong to it, as RFC 4180 has it, unless the header has them too. No
+   * column's name needs them, so there they can only be padding.
+   */
+  private static boolean isPadded(BufferedReader text, String delimiter) throws IOException {
+    var start = new char[HEADER_CHARS];
+    text.mark(start.length);
+    int length = IOUtils.read(text, start);
+    text.reset();
+    String header = new String(start, 0, length).strip().lines().findFirst().orElse("");
+    return !delimiter.equals(" ")
+        && (header.contains(delimiter + " ") || header.contains(" " + delimiter));
   }
 
   private record Header(
@@ -137,7 +156,10 @@ final class RowFile {
     ObjectNode fields = Json.MAPPER.createObjectNode();
     for (int place = 0; place < Math.max(names.size(), cells.size()); place++) {
       boolean named = place < names.size() && !names.get(place).isBlank();
-      boolean filled = place < cells.size() && !cells.get(place).isEmpty();
+      String field = named ? header.fields().get(place) : null;
+      String cell = place < cells.size() ? Formulas.unguard(cells.get(place)) : "";
+      boolean isText = field != null && types.of(field) == Field.Type.TEXT;
+      boolean filled = isText ? !cell.isEmpty() : !cell.isBlank();
       if (named ? place >= cells.size() : filled) {
         throw new IllegalArgumentException(
             named
@@ -145,13 +167,19 @@ final class RowFile {
                 : "column %d has the value \"%s\", but no name"
                     .formatted(place + 1, Words.shorten(cells.get(place))));
       }
-      String field = filled ? header.fields().get(place) : null;
-      if (field != null) {
-        fields.set(field, types.fromText(field, cells.get(place), numbers));
+      if (filled && field != null) {
+        fields.set(field, types.fromText(field, cell, numbers));
       }
     }
-    List<String> parts = header.keyPlaces().stream().map(cells::get).toList();
-    parts.forEach(Columns::checkSpreadsheetKey);
+    boolean onlyNumbers =
+        IntStream.range(0, names.size())
+            .filter(place -> !header.keyPlaces().contains(place))
+            .mapToObj(header.fields()::get)
+            .allMatch(field -> field == null || !fields.has(field) || fields.get(field).isNumber());
+    List<String> parts =
+        header.keyPlaces().stream()
+            .map(place -> KeyCells.read(cells.get(place), onlyNumbers))
+            .toList();
     return new Row(line, Columns.key(parts), fields);
   }
 

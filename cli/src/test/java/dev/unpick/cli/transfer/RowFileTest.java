@@ -3,9 +3,15 @@ package dev.unpick.cli.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.cli.data.FieldTypes;
+import dev.unpick.cli.data.NumberStyle;
 import dev.unpick.client.wire.Schema;
+import dev.unpick.model.Json;
+import dev.unpick.terminal.Terminal;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -158,5 +164,78 @@ class RowFileTest {
                       case RowFile.Fault fault -> fault.line() + ": " + fault.problem();
                     }));
     return lines;
+  }
+
+  @Test
+  void readsWhatPostgresWrites() throws IOException {
+    assertThat(read("key,name,unitPrice,stock,active\na,  indented ,1.10,,t\nb,,,3,f\n"))
+        .containsExactly(
+            "a {\"name\":\"  indented \",\"unitPrice\":1.10,\"active\":true}",
+            "b {\"stock\":3,\"active\":false}");
+    var blobs =
+        new FieldTypes(new Schema.Table("blob", List.of(new Schema.Field("data", "bytes"))));
+    assertThat(blobs.fromText("data", "\\x00ff10", NumberStyle.POINT).asText()).isEqualTo("AP8Q");
+  }
+
+  @Test
+  void keysThatNoSpreadsheetMadeAreTaken() throws IOException {
+    assertThat(read("key,name\nTotal,An oil firm\n2.5E+3,A part\n"))
+        .containsExactly("Total {\"name\":\"An oil firm\"}", "2.5E+3 {\"name\":\"A part\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Total",
+        "'Total",
+        "2.5E+3",
+        "4.01235E+12",
+        " a",
+        "a ",
+        " ",
+        "\ta",
+        "=a ",
+        "'=a",
+        "' a",
+        "'",
+        "key",
+        "a\u3000",
+        "\u2003a",
+        "a\r\nb",
+        "😀",
+        "\uffff"
+      })
+  void anExportComesBackTheSame(String odd) throws IOException {
+    ObjectNode text = Json.MAPPER.createObjectNode().put("name", odd);
+    ObjectNode number = Json.MAPPER.createObjectNode().put("stock", 1);
+    for (FileFormat format : FileFormat.values()) {
+      for (ObjectNode fields : List.of(text, number)) {
+        assertThat(read(export(format, odd, fields), "--format=" + format))
+            .containsExactly(odd + " " + fields);
+      }
+    }
+  }
+
+  @Test
+  void halfASurrogatePairIsExportedAsJsonLines_andRefusedAsCsv() throws IOException {
+    ObjectNode fields = Json.MAPPER.createObjectNode().put("name", "cut \ud83d");
+
+    assertThat(read(export(FileFormat.JSONL, "\ud800", fields), "--format=JSONL"))
+        .containsExactly("\ud800 " + fields);
+    assertThatThrownBy(() -> export(FileFormat.CSV, "a", fields))
+        .hasMessageContaining("cut \\ud83d")
+        .hasMessageContaining(".jsonl");
+  }
+
+  private byte[] export(FileFormat format, String key, ObjectNode fields) throws IOException {
+    Path file = folder.resolve("export");
+    var silent = new PrintWriter(Writer.nullWriter());
+    try (var out = new ExportFile(file, format, new Terminal(silent, silent, false, false))) {
+      ObjectNode row = Json.MAPPER.createObjectNode().put("key", key).setAll(fields);
+      out.header(List.of("key", "name", "stock"));
+      out.write(row, () -> row);
+      out.finish();
+    }
+    return Files.readAllBytes(file);
   }
 }

@@ -45,6 +45,14 @@ public final class OrdersFile {
   /** 1,234 may be a thousand or so, or just over one. */
   private static final Pattern AMBIGUOUS = Pattern.compile("[-+]?[1-9][0-9]{0,2},[0-9]{3}");
 
+  /** So may 1.234, unless the file's other numbers settle it. */
+  private static final Pattern DOUBTFUL = Pattern.compile("[-+]?[1-9][0-9]{0,2}\\.[0-9]{3}");
+
+  /** A currency's sign at either end, but not a cent's, and spaces between thousands. */
+  private static final Pattern DECORATION =
+      Pattern.compile(
+          "(?<=^|^[-+]) ?[\\p{Sc}&&[^¢]] ?| ?[\\p{Sc}&&[^¢]]$|(?<=[0-9])\\h(?=[0-9]{3}\\b)");
+
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?[0-9]{0,20}[.,]?[0-9]{1,20}([eE][-+]?[0-9]{1,2})?");
 
@@ -55,6 +63,9 @@ public final class OrdersFile {
   private final Map<String, Integer> columns = new HashMap<>();
   private int width;
   private long lineNumber;
+  private boolean hasDecimalComma;
+  private boolean hasDecimalPoint;
+  private @Nullable CommandFailure firstDoubt;
 
   /**
    * One row. The invoice, product and customer are fit to be keys, and the customer may be empty.
@@ -115,6 +126,11 @@ public final class OrdersFile {
         throw fault("the demo takes at most " + MAX_LINES + " order lines");
       }
       lines.add(line(row));
+    }
+    boolean pointIsDecimal =
+        !hasDecimalComma && (hasDecimalPoint || format.getDelimiterString().equals(","));
+    if (firstDoubt != null && !pointIsDecimal) {
+      throw firstDoubt;
     }
     return lines;
   }
@@ -184,14 +200,14 @@ public final class OrdersFile {
     return text.replace('\u00a0', ' ').strip();
   }
 
-  /** Tools that take an id for a number write 17850 as 17850.0. */
+  /** Tools that take an id for a number write 17850 as 17850.0. But 17.000 is not 17. */
   private String key(CSVRecord row, String column) {
     if (ROUNDED_ID.matcher(text(row, column)).matches()) {
       throw fault(
           "the %s %s has lost digits. Save that column as text"
               .formatted(column, text(row, column)));
     }
-    String text = text(row, column).replaceFirst("^([0-9]+)[.,]0+$", "$1");
+    String text = text(row, column).replaceFirst("^(?![0-9]{1,3}[.,]000$)([0-9]+)[.,]0+$", "$1");
     String key = URLEncoder.encode(text, StandardCharsets.UTF_8);
     if (key.isEmpty() || key.length() > MAX_KEY_CHARS) {
       throw fault(
@@ -203,11 +219,20 @@ public final class OrdersFile {
 
   private BigDecimal number(CSVRecord row, String column) {
     String text = text(row, column);
-    String digits = text.replaceAll("[\\p{Sc} ]", "").replace('\u2212', '-');
+    String digits = DECORATION.matcher(text.replace('\u2212', '-')).replaceAll("");
     if (!NUMBER.matcher(digits).matches() || AMBIGUOUS.matcher(digits).matches()) {
       throw fault(
           "the %s \"%s\" is not a plain number. Write it like 1234.5, with no thousands separator"
               .formatted(column, text));
+    }
+    if (!DOUBTFUL.matcher(digits).matches()) {
+      hasDecimalComma |= digits.contains(",");
+      hasDecimalPoint |= digits.contains(".");
+    } else if (firstDoubt == null) {
+      firstDoubt =
+          fault(
+              "the %s \"%s\" may be thousands or a fraction. Write numbers like 1234.5, with no thousands separator"
+                  .formatted(column, text));
     }
     var number = new BigDecimal(digits.replace(',', '.'));
     if (number.abs().compareTo(MAX_NUMBER) > 0) {

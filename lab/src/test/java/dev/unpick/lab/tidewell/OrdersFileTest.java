@@ -87,4 +87,20 @@ class OrdersFileTest {
   private List<OrdersFile.Line> read(byte[] bytes) throws IOException {
     return OrdersFile.read(Files.write(folder.resolve("orders.csv"), bytes));
   }
+
+  @Test
+  void aNumberIsNeverTakenForAnother() throws IOException {
+    String semicolons = HEADER.replace(',', ';');
+    assertRefused(semicolons + "1;A;;2.000;0,85;7;DE\n", "line 2: the Quantity \"2.000\" may be");
+    assertRefused(semicolons + "1;A;;2;1.250;7;DE\n", "line 2: the UnitPrice \"1.250\" may be");
+    assertRefused(HEADER + "1,A,,2.000,3,7,DE\n1,B,,1,\"0,85\",7,DE\n", "line 2: the Quantity");
+    for (String price : List.of("2€55", "2 55", "85¢")) {
+      assertRefused(HEADER + "1,A,,1," + price + ",7,FR\n", "line 2: the UnitPrice");
+    }
+
+    String plain = semicolons + "1;A;;2.000;0.85;17.000;UK\n1;B;;2 000;-£1 234.50 ;17.0;UK\n";
+    assertThat(read(plain.getBytes(UTF_8)))
+        .map(line -> line.quantity() + " at " + line.price() + " for " + line.customer())
+        .containsExactly("2 at 0.85 for 17.000", "2000 at -1234.50 for 17");
+  }
 }

@@ -1,0 +1,52 @@
+package dev.unpick.cli.transfer;
+
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Keys in a CSV file. Those that come of a spreadsheet's habits, and not of its data, are refused.
+ * An apostrophe before such a key says that it is meant, and an export puts it there.
+ */
+final class KeyCells {
+  /** A spreadsheet rounds only numbers of twelve digits or more. */
+  private static final Pattern ROUNDED = Pattern.compile("\\d[.,]\\d+E\\+[1-9]\\d+");
+
+  private static final Pattern TOTAL = Pattern.compile("(?i)((grand|sub) ?)?totals?:?");
+  private static final Pattern EDGE_SPACE = Pattern.compile("(?s)[\\h\\v].*|.*[\\h\\v]");
+
+  /** With no other cell, or cells that name their columns, it would repeat the header. */
+  private static final Pattern HEADER = Pattern.compile("\\$?key");
+
+  private KeyCells() {}
+
+  static String write(String key) {
+    return looksUnmeant(key) ? "'" + key : Formulas.guard(key);
+  }
+
+  /** A row of totals has nothing but numbers beside its label. */
+  static String read(String cell, boolean besideOnlyNumbers) {
+    if (cell.startsWith("'") && looksUnmeant(cell)) {
+      return cell.substring(1);
+    }
+    String mend = ", or put ' before it if it is right";
+    if (ROUNDED.matcher(cell).matches()) {
+      throw new IllegalArgumentException(
+          "the key " + cell + " has been rounded. Format its column as text" + mend);
+    }
+    if (besideOnlyNumbers && TOTAL.matcher(cell).matches()) {
+      throw new IllegalArgumentException(
+          "\"" + cell + "\" looks like a row of totals. Remove it" + mend);
+    }
+    if (EDGE_SPACE.matcher(cell).matches()) {
+      throw new IllegalArgumentException(
+          "the key \"" + cell + "\" starts or ends with a space. Trim it" + mend);
+    }
+    return Formulas.unguard(cell);
+  }
+
+  private static boolean looksUnmeant(String key) {
+    String bare = key.replaceFirst("^'+", "");
+    return Stream.of(ROUNDED, TOTAL, EDGE_SPACE, HEADER)
+        .anyMatch(habit -> habit.matcher(bare).matches());
+  }
+}
