@@ -26,6 +26,7 @@ import dev.unpick.cli.transfer.ExportCommand;
 import dev.unpick.cli.transfer.ImportCommand;
 import dev.unpick.lab.LabCommand;
 import dev.unpick.lab.demo.DemoCommand;
+import dev.unpick.node.config.ProcessLocale;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Function;
@@ -84,6 +85,7 @@ public final class Unpick {
   private Unpick() {}
 
   public static void main(String[] arguments) {
+    ProcessLocale.pin();
     System.exit(commandLine().execute(arguments));
   }
 

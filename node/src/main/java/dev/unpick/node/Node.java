@@ -25,6 +25,7 @@ import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
 import dev.unpick.sdk.Service;
+import dev.unpick.storage.RocksLibrary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +82,7 @@ public final class Node implements AutoCloseable {
     Connectors.check(catalog, cluster.connectors());
     var credentials = new Credentials(cluster.name(), cluster.secrets());
     LayoutRecord.verify(cluster, self);
+    RocksLibrary.load(self.data().resolve("native"));
     Groups groups =
         Groups.open(
             GroupsConfig.of(

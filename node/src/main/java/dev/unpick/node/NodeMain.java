@@ -2,6 +2,7 @@ package dev.unpick.node;
 
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.node.replica.StopLimits;
 import dev.unpick.node.services.Fuel;
 import dev.unpick.node.services.ServiceJar;
@@ -21,6 +22,7 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) throws InterruptedException {
+    ProcessLocale.pin();
     if (arguments.length != 2) {
       System.err.println("Give the cluster file and the node's name");
       System.exit(MISTAKE);

@@ -1,5 +1,6 @@
 package dev.unpick.storage;
 
+import com.github.luben.zstd.util.Native;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,41 +9,64 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 
 /**
- * Loads RocksDB's native library from the user's cache folder. Left to itself, RocksDB unpacks a
- * copy for each process, which is slow, shares no pages, and is left behind by a kill.
+ * Loads the native libraries, RocksDB's and zstd's, from the first folder that lets them run. Left
+ * to themselves, both use the temporary folder, which may be mounted noexec, and zstd fails only
+ * when the first segment is sealed. RocksDB's is large, so one copy serves every process.
  */
 public final class RocksLibrary {
   private static boolean loaded;
 
   private RocksLibrary() {}
 
-  /** Must come before any other use of RocksDB in the process to have its effect. */
-  public static synchronized void load() {
+  /**
+   * Must come before any other use of either library in the process to have its effect.
+   *
+   * @param spare folders to try after the user's cache, and before the temporary folder
+   * @throws IllegalArgumentException if no folder will do
+   */
+  public static synchronized void load(Path... spare) {
     if (loaded) {
       return;
     }
-    try {
-      RocksDB.loadLibrary(List.of(unpack().toString()));
-    } catch (IOException e) {
-      System.getLogger(RocksLibrary.class.getName())
-          .log(System.Logger.Level.WARNING, "RocksDB's library is not cached: {0}", e.toString());
-      RocksDB.loadLibrary();
+    var places = new ArrayList<>(List.of(cache()));
+    places.addAll(List.of(spare));
+    var failures = new ArrayList<String>();
+    for (Path place : places) {
+      try {
+        Path folder = unpack(place.toAbsolutePath());
+        RocksDB.loadLibrary(List.of(folder.toString()));
+        Native.load(folder.toFile());
+        loaded = true;
+        return;
+      } catch (IOException | LinkageError e) {
+        failures.add(e.toString());
+      }
     }
-    loaded = true;
+    try {
+      RocksDB.loadLibrary();
+      Native.load();
+      loaded = true;
+    } catch (RuntimeException | LinkageError e) {
+      throw new IllegalArgumentException(
+          "Native libraries cannot be loaded from %s, nor from the temporary folder. Set XDG_CACHE_HOME to a folder that can be written and is not mounted noexec. %s"
+              .formatted(places, failures),
+          e);
+    }
   }
 
-  private static Path unpack() throws IOException {
+  private static Path unpack(Path place) throws IOException {
     String packedName = Environment.getJniLibraryFileName("rocksdb");
     URL packed = RocksDB.class.getResource("/" + packedName);
     if (packed == null || !(packed.openConnection() instanceof JarURLConnection jar)) {
       throw new IOException("No jar on the class path holds " + packedName);
     }
-    Path folder = cache().resolve("rocksdb-%08x".formatted(jar.getJarEntry().getCrc()));
+    Path folder = place.resolve("rocksdb-%08x".formatted(jar.getJarEntry().getCrc()));
     // This is the name that RocksDB looks for in a given folder.
     Path library = folder.resolve(Environment.getJniLibraryFileName("rocksdbjni"));
     if (!Files.exists(library)) {

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -85,9 +87,8 @@ final class StoreFolder implements AutoCloseable {
   /** Makes a scratch folder of durable files the latest checkpoint, in one atomic step. */
   Path commit(Path scratch) {
     Path latest = latestCheckpoint();
-    long number =
-        latest == null ? 0 : Long.parseLong(Folders.name(latest).substring(CHECKPOINT.length()));
-    Path target = path.resolve(CHECKPOINT + "%012d".formatted(number + 1));
+    long number = latest == null ? 0 : numberOf(latest);
+    Path target = path.resolve(CHECKPOINT + String.format(Locale.ROOT, "%012d", number + 1));
     Folders.sync(scratch);
     Folders.run(target, () -> Files.move(scratch, target, StandardCopyOption.ATOMIC_MOVE));
     Folders.sync(path);
@@ -104,10 +105,16 @@ final class StoreFolder implements AutoCloseable {
     LOCKED.remove(path);
   }
 
+  /** Oldest first. Release 0.3.0 numbered them in the digits of the machine's locale. */
   private List<Path> checkpoints() {
     return Folders.list(path).stream()
-        .filter(entry -> Folders.name(entry).matches(CHECKPOINT + "\\d{12}"))
+        .filter(entry -> Folders.name(entry).matches(CHECKPOINT + "\\p{Nd}{12}"))
+        .sorted(Comparator.comparingLong(StoreFolder::numberOf))
         .toList();
+  }
+
+  private static long numberOf(Path checkpoint) {
+    return Long.parseLong(Folders.name(checkpoint).substring(CHECKPOINT.length()));
   }
 
   private static @Nullable FileChannel tryLock(Path file) {

@@ -2,6 +2,7 @@ package dev.unpick.lab.standin;
 
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.model.Json;
+import dev.unpick.node.config.ProcessLocale;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -113,6 +114,7 @@ public final class StandIns implements AutoCloseable {
    * listens.
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
+    ProcessLocale.pin();
     Path folder = Path.of(arguments[1]);
     int port = Integer.parseInt(arguments[2]);
     Quirks quirks = Json.read(arguments[3], Quirks.class);

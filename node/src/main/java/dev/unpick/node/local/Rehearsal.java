@@ -18,6 +18,7 @@ import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.node.drill.Drill;
 import dev.unpick.node.services.Fuel;
 import dev.unpick.sdk.Context;
@@ -77,6 +78,7 @@ final class Rehearsal {
   private Rehearsal() {}
 
   public static void main(String[] arguments) throws IOException {
+    ProcessLocale.pin();
     Path folder = Files.createTempDirectory("unpick-rehearsal");
     int exitCode = 1;
     try {
