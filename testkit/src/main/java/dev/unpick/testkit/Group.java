@@ -29,6 +29,7 @@ public final class Group {
   private @Nullable Catalog oldCatalog;
   private long term;
   private long skewMicros;
+  private long storeReads;
   private boolean commitsHeld;
   private boolean repairHeld;
 
@@ -44,6 +45,11 @@ public final class Group {
   /** What is committed. Ask again after {@link #depose}, which moves to another replica. */
   public Store store() {
     return store;
+  }
+
+  /** How many calls its leaders have made to the store, plus the entries that those returned. */
+  public long storeReads() {
+    return storeReads;
   }
 
   public boolean isUp() {
@@ -92,7 +98,7 @@ public final class Group {
               number,
               Objects.requireNonNullElse(oldCatalog, cluster.catalog()),
               cluster.settings(),
-              store,
+              new CountingStore(store, reads -> storeReads += reads),
               ++term,
               wallClock());
       leader = new Leader(cluster, this, machine);

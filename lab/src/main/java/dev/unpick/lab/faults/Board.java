@@ -2,6 +2,7 @@ package dev.unpick.lab.faults;
 
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
+import dev.unpick.lab.bench.RepairClock;
 import dev.unpick.lab.load.Span;
 import dev.unpick.model.api.RepairView;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The repairs as the operator last saw them. One thread updates it, and any may read. */
 final class Board {
@@ -19,6 +21,7 @@ final class Board {
   private final Logbook logbook;
   private final NavigableMap<Long, RepairView> repairs = new ConcurrentSkipListMap<>();
   private final Map<Long, Long> firstSeenMicros = new HashMap<>();
+  private final AtomicLong refreshes = new AtomicLong();
   private double longestSeconds;
 
   Board(Operator operator, Logbook logbook) {
@@ -35,6 +38,16 @@ final class Board {
       page = UnpickClient.await(operator.list(page.getLast().id(), PAGE));
       page.forEach(this::update);
     }
+    refreshes.incrementAndGet();
+  }
+
+  /** How many refreshes have ended. */
+  long refreshes() {
+    return refreshes.get();
+  }
+
+  int doneCount() {
+    return (int) repairs.values().stream().filter(RepairClock::isDone).count();
   }
 
   void update(RepairView repair) {

@@ -71,6 +71,7 @@ final class FaultRun implements AutoCloseable {
   private final Logbook logbook;
   private final NodeApi api;
   private final Health health;
+  private final Bystander bystander;
   private final @Nullable Machines machines;
   private final Acknowledgements acknowledgements = new Acknowledgements("live");
   private final Loops striking = new Loops();
@@ -87,6 +88,7 @@ final class FaultRun implements AutoCloseable {
         new Logbook(Files.newBufferedWriter(bed.folder().resolve("logbook.txt")), terminal::warn);
     api = new NodeApi(bed.cluster());
     health = new Health(api, bed, logbook);
+    bystander = new Bystander(bed, api, logbook);
     machines = options.site.isElsewhere() ? null : new Machines(bed, logbook);
     Checker.ERRORS.forEach(name -> figures.error(name, 0));
   }
@@ -153,6 +155,7 @@ final class FaultRun implements AutoCloseable {
     Topology topology = machines == null ? null : machines.topology();
     probes.start(watching, not(Topology::isLate), topology);
     probes.tryBlocks(watching, () -> witness.lastBlocked().map(bed::token));
+    bystander.start(watching, board);
     watching.start(HIRING, deputies::hire);
     LoadGenerator load = startLoad(deputies);
     try {
@@ -292,6 +295,7 @@ final class FaultRun implements AutoCloseable {
     var checker = new Checker(bed, terminal);
     try (var stores = new Stores(bed)) {
       witness.audit(stores.all(), deputies::audit);
+      bystander.audit(stores.all(), checker.repairs(), figures);
     }
     checker.checkAllButOutsideDecisions(acknowledgements, figures);
     terminal.progress("Comparing the replicas");

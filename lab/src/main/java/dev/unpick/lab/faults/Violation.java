@@ -6,6 +6,8 @@ import java.util.Locale;
 enum Violation {
   /** A read that no single order of its register's reads and writes explains. */
   NONLINEARIZABLE_READS,
+  /** A read that saw a value outside the closure changed, or its row missing. */
+  WRONG_READS_MEANWHILE,
   /** An operator's order that was acknowledged and is gone, or a finished repair that reopened. */
   LOST_ORDERS,
   /** A write that was refused for good and is stored, or refused for a reason that cannot hold. */

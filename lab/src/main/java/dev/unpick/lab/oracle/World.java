@@ -133,7 +133,7 @@ final class World {
         (partition, store) -> rows(partition).compareWith(store, partition, mismatch));
   }
 
-  private static Cells after(Cells old, Write write) {
+  static Cells after(Cells old, Write write) {
     var values = new Value[Math.max(old.width(), write.values().width())];
     for (int cell = 0; cell < values.length; cell++) {
       if (Cells.has(write.setMask(), cell)) {

@@ -1,0 +1,110 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.BatchCodec;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Batch;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.MemoryCluster;
+import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster in memory that counts what its repairs cost. It never looks at the time. */
+public final class WorkMeter {
+  private static final long POLL_MICROS = 20_000;
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  /**
+   * What one repair cost all groups together.
+   *
+   * @param operations calls to the stores, entries that they returned, and entries into handlers
+   * @param largestStep the most operations that one machine made without returning to its host
+   */
+  public record Work(long operations, long logBytes, long largestStep, long largestBatchBytes) {}
+
+  private final TestCluster unpick;
+  private final MemoryCluster cluster;
+  private @Nullable RepairView repair;
+  private long handlerEntries;
+  private long counted;
+  private long logBytes;
+  private long largestStep;
+  private long largestBatchBytes;
+
+  public WorkMeter(Catalog catalog) {
+    Settings usual = Settings.defaults("metered");
+    unpick =
+        TestCluster.of(
+            catalog,
+            new Settings(
+                usual.cluster(),
+                usual.retention(),
+                usual.cacheEntries(),
+                usual.sliceSteps(),
+                () -> handlerEntries++));
+    unpick.settleAfterEachWrite(false);
+    cluster = unpick.cluster();
+    cluster.onCommit((_, batch) -> weigh(batch));
+  }
+
+  public TestCluster unpick() {
+    return unpick;
+  }
+
+  /** Revokes a principal and runs its repair to the end, on new leaders with empty caches. */
+  public Work revoke(String principal) {
+    cluster.settle();
+    cluster.groups().forEach(Group::restart);
+    cluster.settle();
+    long before = operations();
+    counted = before;
+    logBytes = 0;
+    largestStep = 0;
+    largestBatchBytes = 0;
+    repair = null;
+
+    var always = new Ruling.Revoke(principal, 0, Long.MAX_VALUE);
+    follow(new Control.Revoke(unpick.author(), List.of(always), true));
+    if (!cluster.timeline().runUntil(this::countStepAndSeeIfDone, PATIENCE)) {
+      throw new Violation(EverythingEnds.class, "The repair never ended: " + repair);
+    }
+    return new Work(operations() - before, logBytes, largestStep, largestBatchBytes);
+  }
+
+  private void follow(Control command) {
+    cluster
+        .coordinator()
+        .submit(
+            command,
+            reply -> {
+              RepairView view = ((Reply.Repairs) reply).repairs().getFirst();
+              repair = view;
+              if (view.state() != RepairView.State.DONE) {
+                cluster.timeline().after(POLL_MICROS, () -> follow(new Control.Show(view.id())));
+              }
+            });
+  }
+
+  private boolean countStepAndSeeIfDone() {
+    long now = operations();
+    largestStep = Math.max(largestStep, now - counted);
+    counted = now;
+    return repair != null && repair.state() == RepairView.State.DONE;
+  }
+
+  private void weigh(Batch batch) {
+    int bytes = BatchCodec.BATCH.encode(batch).length;
+    logBytes += bytes;
+    largestBatchBytes = Math.max(largestBatchBytes, bytes);
+  }
+
+  private long operations() {
+    return handlerEntries + cluster.groups().stream().mapToLong(Group::storeReads).sum();
+  }
+}
