@@ -8,8 +8,8 @@ import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 
 /**
- * Where commands wait while a new partition does not know who is revoked. That normally takes a
- * moment, so they are refused only if it takes longer.
+ * Where commands wait while a new leader finds out who is revoked. That takes a moment, unless its
+ * partition is new too and the coordinator is out of reach. Then they are refused.
  */
 final class Doorstep {
   private static final int MAX_WAITING = 50_000;
@@ -30,6 +30,10 @@ final class Doorstep {
     } else {
       refuse(ticket);
     }
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
   }
 
   void tick(long now) {

@@ -8,6 +8,8 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.revocation.Gossip;
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
@@ -15,17 +17,13 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** A partition's dealings with the coordinator: it obeys directives, and sends reports. */
@@ -46,7 +44,8 @@ final class Liaison {
   private final Repairs repairs;
   private final Outbox outbox;
   private final Register<Version> obeyed;
-  private final Register<Set<String>> blocked;
+  private final RevocationLog revocations;
+  private final Gossip gossip;
   private final Shelf<Long, Ruling.Verdict> followUps;
   private final Register<Long> followUpsMade;
   private final Register<Long> followUpsTaken;
@@ -61,14 +60,8 @@ final class Liaison {
     this.outbox = outbox;
     Staging staging = parts.staging();
     obeyed = staging.register(Spaces.META, 'v', ControlCodec.VERSION, Version.NONE);
-    blocked =
-        staging.register(
-            Spaces.META,
-            'b',
-            new Codec<>(
-                (out, names) -> out.list(names, Encoder::text),
-                in -> new LinkedHashSet<>(in.list(Decoder::text))),
-            Set.of());
+    revocations = parts.revocations();
+    gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
     followUps =
         staging.shelf(
             Spaces.META, 'u', number -> Keys.of(number.longValue()), HistoryCodec.VERDICT);
@@ -85,8 +78,21 @@ final class Liaison {
     return !obeyed.get().equals(Version.NONE) || parts.history().firstClock() != Long.MAX_VALUE;
   }
 
+  /** Whether this leader knows well enough who is revoked to take commands. */
+  boolean mayServe(long now) {
+    return gossip.isInformed(now) && isEnlisted();
+  }
+
   boolean isBlocked(String principal) {
-    return blocked.get().contains(principal);
+    return revocations.current().isBlocked(principal);
+  }
+
+  void hear(int peer, Frame.Gossip frame, long now) {
+    gossip.receive(peer, frame, now);
+  }
+
+  void tick(long now) {
+    gossip.tick(now);
   }
 
   /** The clock value before which history is gone. */
@@ -102,16 +108,21 @@ final class Liaison {
   void obey(Directive directive, long now) {
     Directive.Standing before = repairs.standing();
     Directive.Standing standing = directive.standing();
+    revocations.take(directive.revocations());
+    if (revocations.version() < standing.blockVersion()) {
+      news = true;
+      return;
+    }
     if (!directive.version().isAfter(obeyed.get()) || directive.leaderTerm() > parts.term()) {
       return;
+    }
+    if (directive.leaderTerm() == parts.term()) {
+      gossip.directed(now);
     }
     if (isEnlisted()) {
       obeyed.setLazily(directive.version());
     } else {
       obeyed.set(directive.version());
-    }
-    if (standing.blockVersion() != before.blockVersion()) {
-      blocked.set(new LinkedHashSet<>(Objects.requireNonNull(directive.blocked())));
     }
     repairs.follow(directive, now);
     directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
@@ -163,7 +174,7 @@ final class Liaison {
         new Report(
             new Version(parts.term(), ++reports),
             parts.clock().read(),
-            standing.blockVersion(),
+            revocations.version(),
             standing.lastDone(),
             standing.released(),
             parts.history().firstClock(),

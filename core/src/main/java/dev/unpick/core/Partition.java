@@ -72,10 +72,23 @@ final class Partition implements Machine, Outbox.Host {
 
   @Override
   public void submit(long ticket, Command command, long now) {
-    if (!liaison.isEnlisted() && !(command instanceof Query)) {
+    if (!letIn(now) && !(command instanceof Query)) {
       doorstep.hold(ticket, command, now);
-      return;
+    } else {
+      serve(ticket, command, now);
     }
+  }
+
+  /** Returns whether commands may be served, and if so serves those that have waited for that. */
+  private boolean letIn(long now) {
+    boolean open = liaison.mayServe(now);
+    if (open && !doorstep.isEmpty()) {
+      doorstep.letIn((ticket, command) -> serve(ticket, command, now));
+    }
+    return open;
+  }
+
+  private void serve(long ticket, Command command, long now) {
     switch (command) {
       case Command.Write write -> requests.submit(ticket, write, now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
@@ -141,9 +154,11 @@ final class Partition implements Machine, Outbox.Host {
         case Frame.Fetched fetched -> lookups.receive(fetched, now);
         case Frame.Control control -> {
           liaison.obey(ControlCodec.DIRECTIVE.decode(control.bytes()), now);
-          if (liaison.isEnlisted()) {
-            doorstep.letIn((ticket, command) -> submit(ticket, command, now));
-          }
+          letIn(now);
+        }
+        case Frame.Gossip gossip -> {
+          liaison.hear(from, gossip, now);
+          letIn(now);
         }
       }
     }
@@ -151,6 +166,8 @@ final class Partition implements Machine, Outbox.Host {
 
   @Override
   public void tick(long now) {
+    liaison.tick(now);
+    letIn(now);
     doorstep.tick(now);
     requests.tick(now);
     inbox.tick();

@@ -1,5 +1,6 @@
 package dev.unpick.core.control;
 
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -122,7 +123,7 @@ public final class ControlCodec {
   private static void writeDirective(Encoder out, Directive directive) {
     VERSION.writer().accept(out, directive.version());
     writeStanding(out.signed(directive.leaderTerm()), directive.standing());
-    out.optional(directive.blocked(), (o, names) -> o.list(names, Encoder::text))
+    out.list(directive.revocations(), RevocationLog.Change.CODEC.writer())
         .number(directive.followUpsTaken())
         .list(directive.drafts(), ControlCodec::writeDrive);
   }
@@ -132,7 +133,7 @@ public final class ControlCodec {
         VERSION.reader().apply(in),
         in.signed(),
         readStanding(in),
-        in.optional(i -> i.list(Decoder::text)),
+        in.list(RevocationLog.Change.CODEC.reader()),
         in.number(),
         in.list(ControlCodec::readDrive));
   }

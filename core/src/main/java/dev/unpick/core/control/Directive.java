@@ -1,5 +1,6 @@
 package dev.unpick.core.control;
 
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderTerm of the partition's latest report. An older leader has been replaced, and must
  *     not take a frontier that rests on its successor's work
- * @param blocked left out if the partition has reported this version of it
+ * @param revocations the next changes after the version that the partition has reported
  * @param followUpsTaken how many of the partition's verdicts are in a repair
  * @param drafts the open epochs
  */
@@ -19,12 +20,13 @@ public record Directive(
     Version version,
     long leaderTerm,
     Standing standing,
-    @Nullable List<String> blocked,
+    List<RevocationLog.Change> revocations,
     long followUpsTaken,
     List<Drive> drafts) {
   /**
    * What holds for the whole cluster.
    *
+   * @param blockVersion of the revocation log. A partition obeys nothing until it has got so far
    * @param lastEpoch any epoch up to this that is not open is closed for good
    * @param lastDone the last epoch that was published in full
    * @param released corrections of the epochs up to this may leave
@@ -69,12 +71,14 @@ public record Directive(
    * A repair's rulings, as far as one partition needs them.
    *
    * @param rulings how many the repair has in all
-   * @param inForce every revocation that holds after this repair
+   * @param principals those whose revocations it changes; null for everybody
+   * @param inForce their revocations after this repair
    * @param changed the revocations that it adds or ends
    */
   public record Brief(
       long repair,
       int rulings,
+      @Nullable List<String> principals,
       List<Ruling.Revoke> inForce,
       List<Ruling.Revoke> changed,
       List<Ruling.Verdict> verdicts) {}

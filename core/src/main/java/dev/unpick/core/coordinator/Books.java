@@ -2,11 +2,9 @@ package dev.unpick.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import dev.unpick.core.control.Directive;
-import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** The coordinator's stored state, apart from the repairs themselves. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -18,13 +16,6 @@ final class Books {
   long released;
   long settled;
   long horizon;
-  long blockVersion;
-
-  /** By principal, the latest repair that revokes it. */
-  TreeMap<String, Long> blocked = new TreeMap<>();
-
-  /** The revocations of the repairs that are done. */
-  List<Ruling.Revoke> inForce = new ArrayList<>();
 
   /** The repairs that are neither done nor discarded, oldest first. */
   List<Long> open = new ArrayList<>();
@@ -34,24 +25,8 @@ final class Books {
 
   TreeMap<Integer, Long> followUpsTaken = new TreeMap<>();
 
-  Directive.Standing standing() {
+  Directive.Standing standing(long blockVersion) {
     return new Directive.Standing(
         blockVersion, lastEpoch, lastDone, released, horizon, List.copyOf(open));
-  }
-
-  /** The revocations that hold once a repair is done. */
-  List<Ruling.Revoke> inForceAfter(Repair repair) {
-    return Stream.concat(
-            inForce.stream().filter(revocation -> !repair.ends(revocation)),
-            repair.rulingsOf(Ruling.Revoke.class).stream())
-        .distinct()
-        .toList();
-  }
-
-  /** The revocations that a repair adds or ends. */
-  List<Ruling.Revoke> changedBy(Repair repair) {
-    return Stream.concat(
-            inForce.stream().filter(repair::ends), repair.rulingsOf(Ruling.Revoke.class).stream())
-        .toList();
   }
 }

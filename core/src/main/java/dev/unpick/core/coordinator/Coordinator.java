@@ -79,7 +79,7 @@ public final class Coordinator implements Machine {
           switch (command) {
             case Control control -> execute(control, now);
             case AuditCommand audit -> trail.submit(audit, now);
-            case Command.Vouch vouch -> vouch.answer(docket.books().blocked::containsKey);
+            case Command.Vouch vouch -> vouch.answer(docket.revocations().current()::isBlocked);
             default -> Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
           };
     } catch (Refusal e) {
@@ -219,7 +219,7 @@ public final class Coordinator implements Machine {
     schedule();
     reports.save(now);
     reports.enlist();
-    director.direct(docket.books(), courses.values(), now);
+    director.direct(docket.books(), docket.revocations(), courses.values(), now);
   }
 
   private void schedule() {

@@ -2,6 +2,8 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
@@ -118,7 +120,7 @@ final class Course {
     return holders;
   }
 
-  Directive.Drive drive(int partition, Books books, long now) {
+  Directive.Drive drive(int partition, Revocations before, long now) {
     Report.Progress progress = reports.of(partition, repair.epoch);
     var reported = new TreeMap<Integer, Long>();
     for (int peer : progress == null ? Set.<Integer>of() : progress.sent().keySet()) {
@@ -128,7 +130,7 @@ final class Course {
     boolean briefed = progress != null && progress.rulings() == repair.rulings.size();
     return new Directive.Drive(
         repair.epoch,
-        briefed ? null : brief(partition, books),
+        briefed ? null : brief(partition, before),
         isApplying(),
         issued,
         computed.position(),
@@ -139,18 +141,21 @@ final class Course {
         reported);
   }
 
-  private Directive.Brief brief(int partition, Books books) {
+  private Directive.Brief brief(int partition, Revocations before) {
     briefs.values().removeIf(brief -> brief.rulings() != repair.rulings.size());
     return briefs.computeIfAbsent(
         partition,
-        _ ->
-            new Directive.Brief(
-                repair.id,
-                repair.rulings.size(),
-                books.inForceAfter(repair),
-                books.changedBy(repair),
-                repair.rulingsOf(Ruling.Verdict.class).stream()
-                    .filter(verdict -> verdict.action().partition() == partition)
-                    .toList()));
+        _ -> {
+          var delta = RevocationDelta.of(repair, before);
+          return new Directive.Brief(
+              repair.id,
+              repair.rulings.size(),
+              delta.after().stream().map(PrincipalState::principal).toList(),
+              delta.after().stream().flatMap(state -> state.revocations().stream()).toList(),
+              delta.changed(),
+              repair.rulingsOf(Ruling.Verdict.class).stream()
+                  .filter(verdict -> verdict.action().partition() == partition)
+                  .toList());
+        });
   }
 }

@@ -6,6 +6,7 @@ import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.revocation.RevocationLog;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -33,11 +34,11 @@ final class Director {
     this.term = term;
   }
 
-  void direct(Books books, Collection<Course> courses, long now) {
-    Directive.Standing standing = books.standing();
+  void direct(Books books, RevocationLog revocations, Collection<Course> courses, long now) {
+    Directive.Standing standing = books.standing(revocations.version());
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
-      boolean blocks = report != null && report.blockVersion() == books.blockVersion;
+      boolean blocks = report != null && report.blockVersion() == revocations.version();
       boolean current =
           report != null
               && blocks
@@ -49,9 +50,11 @@ final class Director {
               new Version(term, count + 1),
               report == null ? 0 : report.version().term(),
               standing,
-              blocks ? null : List.copyOf(books.blocked.keySet()),
+              report == null ? List.of() : revocations.after(report.blockVersion()),
               books.followUpsTaken.getOrDefault(partition, 0L),
-              courses.stream().map(course -> course.drive(partition, books, now)).toList());
+              courses.stream()
+                  .map(course -> course.drive(partition, revocations.current(), now))
+                  .toList());
       Last last = sent.get(partition);
       if (last == null
           || Math.abs(now - last.at) >= (current && courses.isEmpty() ? QUIET_MICROS : BUSY_MICROS)
@@ -63,8 +66,14 @@ final class Director {
     }
   }
 
+  private static long lastChange(Directive directive) {
+    return directive.revocations().isEmpty() ? 0 : directive.revocations().getLast().version();
+  }
+
   private static boolean isNews(Directive directive, Directive last, @Nullable Report report) {
     if (!directive.standing().equals(last.standing())
+        || directive.leaderTerm() != last.leaderTerm()
+        || lastChange(directive) > lastChange(last)
         || directive.drafts().size() != last.drafts().size()) {
       return true;
     }

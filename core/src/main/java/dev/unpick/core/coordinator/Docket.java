@@ -1,5 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
@@ -9,7 +11,6 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,12 +25,14 @@ final class Docket {
   private final Register<Books> books;
   private final Register<PlansTurn> plansTurn;
   private final Shelf<Long, Repair> stored;
+  private final RevocationLog revocations;
   private final Map<Long, Repair> open = new TreeMap<>();
 
   Docket(Staging staging) {
     books = staging.register(Spaces.META, 'B', Codec.json(Books.class), new Books());
     plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
     stored = staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Codec.json(Repair.class));
+    revocations = new RevocationLog(staging);
     books.get().open.forEach(id -> open.put(id, Objects.requireNonNull(stored.get(id))));
   }
 
@@ -42,6 +45,14 @@ final class Docket {
   Books amend() {
     books.set(books.get());
     return books.get();
+  }
+
+  RevocationLog revocations() {
+    return revocations;
+  }
+
+  PrincipalState stateOf(String principal) {
+    return revocations.current().of(principal);
   }
 
   @Nullable Repair find(long id) {
@@ -76,12 +87,16 @@ final class Docket {
     repair.rulings.addAll(rulings);
     repair.createdMicros = now;
     repair.record(command, author, now);
-    for (Ruling.Revoke revocation : repair.rulingsOf(Ruling.Revoke.class)) {
-      books.blocked.put(revocation.principal(), repair.id);
-      repair.blockVersion = ++books.blockVersion;
-    }
-    if (books.changedBy(repair).stream()
-        .anyMatch(revocation -> revocation.sinceMicros() < books.horizon)) {
+    List<PrincipalState> blocked =
+        repair.rulingsOf(Ruling.Revoke.class).stream()
+            .map(Ruling.Revoke::principal)
+            .distinct()
+            .map(principal -> stateOf(principal).block(repair.id, now))
+            .toList();
+    revocations.append(blocked);
+    repair.blockVersion = blocked.isEmpty() ? 0 : revocations.version();
+    if (RevocationDelta.of(repair, revocations.current()).changed().stream()
+        .anyMatch(revocation -> revocation.earliestMicros() < books.horizon)) {
       repair.expiredBeforeMicros = books.horizon;
     }
     books.open.add(repair.id);
@@ -103,14 +118,8 @@ final class Docket {
 
   void finish(Repair repair, List<RepairView.Share> shares, long now) {
     Books books = amend();
-    books.inForce = new ArrayList<>(books.inForceAfter(repair));
+    revocations.append(RevocationDelta.of(repair, revocations.current()).after());
     books.lastDone = repair.epoch;
-    for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
-      if (books.blocked.getOrDefault(reinstated.principal(), 0L) < repair.id) {
-        books.blocked.remove(reinstated.principal());
-        books.blockVersion++;
-      }
-    }
     repair.shares = shares;
     repair.doneMicros = now;
     close(repair);

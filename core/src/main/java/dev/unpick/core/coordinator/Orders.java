@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
@@ -71,7 +72,7 @@ final class Orders {
   /** Otherwise a revoked operator could discard its own repair, or reinstate itself. */
   private void requireUnrevoked(Control.Author author) {
     require(
-        !docket.books().blocked.containsKey(author.principal()),
+        !docket.stateOf(author.principal()).isBlocked(),
         Problem.REVOKED,
         author.principal() + " is revoked. Another operator must give this order");
   }
@@ -105,10 +106,18 @@ final class Orders {
     if (repair == null
         || command.revocations().stream()
             .anyMatch(revocation -> isReinstatedAfter(revocation.principal(), id))) {
-      repair = docket.create(command.revocations(), "revoke", command.author(), now);
+      List<Ruling.Revoke> stamped =
+          command.revocations().stream().map(each -> stamp(each, now)).toList();
+      repair = docket.create(stamped, "revoke", command.author(), now);
       known.put(content, repair.id);
     }
     return command.apply() ? approve(repair, null, command.author(), now) : repair;
+  }
+
+  /** A principal that is blocked already may have slipped writes in ever since that order. */
+  private Ruling.Revoke stamp(Ruling.Revoke revocation, long now) {
+    PrincipalState state = docket.stateOf(revocation.principal());
+    return revocation.orderedAt(state.isBlocked() ? state.blockedMicros() : now);
   }
 
   private @Nullable Repair twin(String content) {
@@ -125,11 +134,9 @@ final class Orders {
   Repair reinstate(Control.Reinstate command, long now) {
     String principal = command.principal();
     Repair repair = twin("reinstate " + principal);
-    if (repair == null || repair.id < docket.books().blocked.getOrDefault(principal, 0L)) {
+    if (repair == null || repair.id < docket.stateOf(principal).blockedBy()) {
       require(
-          docket.books().blocked.containsKey(principal),
-          Problem.NOT_FOUND,
-          principal + " is not revoked");
+          docket.stateOf(principal).isBlocked(), Problem.NOT_FOUND, principal + " is not revoked");
       for (Repair other : docket.open()) {
         boolean revokes =
             other.rulingsOf(Ruling.Revoke.class).stream()
@@ -163,7 +170,7 @@ final class Orders {
 
   private Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
     for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
-      long revoked = docket.books().blocked.getOrDefault(reinstated.principal(), 0L);
+      long revoked = docket.stateOf(reinstated.principal()).blockedBy();
       require(
           revoked < repair.id || !docket.isOpen(repair) || docket.isApproved(repair),
           Problem.CONFLICT,

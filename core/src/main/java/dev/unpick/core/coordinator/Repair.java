@@ -33,10 +33,6 @@ final class Repair {
     return rulings.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
-  boolean ends(Ruling.Revoke revocation) {
-    return rulings.contains(new Ruling.Reinstate(revocation.principal()));
-  }
-
   void record(String command, Control.Author author, long now) {
     orders.add(new RepairView.Order(command, author.principal(), author.reason(), now));
   }

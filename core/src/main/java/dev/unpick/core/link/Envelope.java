@@ -35,6 +35,7 @@ public record Envelope(int from, List<Frame> frames) {
               .list(
                   f.suspicions(), (o, s) -> o.number(s.epoch()).mask(s.wrong()).mask(s.awaited()));
       case Frame.Control f -> out.number(4).bytes(f.bytes());
+      case Frame.Gossip f -> out.number(6).bytes(f.bytes());
       case Frame.Hint f -> out.number(5).number(f.epoch()).bytes(f.signal());
     }
   }
@@ -53,6 +54,7 @@ public record Envelope(int from, List<Frame> frames) {
               in.list(i -> new Frame.Suspicion(i.number(), i.mask(), i.mask())));
       case 4 -> new Frame.Control(in.bytes());
       case 5 -> new Frame.Hint(in.number(), in.bytes());
+      case 6 -> new Frame.Gossip(in.bytes());
       default -> throw Decoder.unknown("frame", tag);
     };
   }

@@ -35,6 +35,9 @@ public sealed interface Frame {
   /** A scout's signal. Its receiver relies on none of it. */
   record Hint(long epoch, byte[] signal) implements Frame {}
 
+  /** A question or an answer between partitions about who is revoked. */
+  record Gossip(byte[] bytes) implements Frame {}
+
   /** A report to the coordinator, or its directive. */
   record Control(byte[] bytes) implements Frame {}
 }

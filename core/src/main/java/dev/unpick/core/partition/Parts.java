@@ -13,6 +13,7 @@ import dev.unpick.core.history.Serials;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
@@ -42,6 +43,7 @@ public record Parts(
     Links<Delivery> calls,
     WaitingCalls waiting,
     Readers readers,
+    RevocationLog revocations,
     Coverage coverage) {
 
   public static Parts open(int id, long term, Catalog catalog, Settings settings, Store store) {
@@ -73,6 +75,7 @@ public record Parts(
         new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
         new WaitingCalls(staging),
         new Readers(staging),
+        new RevocationLog(staging),
         new Coverage(staging, clock));
   }
 

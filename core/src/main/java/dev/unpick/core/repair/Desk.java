@@ -36,7 +36,7 @@ record Desk(
     return new Desk(
         epoch,
         parts,
-        new Rulings(parts.staging(), space),
+        new Rulings(parts.staging(), space, parts.revocations()),
         new WorkQueue(parts, space),
         drafts,
         new DraftValues(epoch, parts, drafts),

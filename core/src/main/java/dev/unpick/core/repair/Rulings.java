@@ -2,6 +2,9 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
@@ -10,11 +13,12 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The rulings under which one epoch replays, and the queueing of the actions that they name. */
@@ -22,15 +26,17 @@ final class Rulings {
   private final Register<Directive.Brief> brief;
   private final Shelf<Position, Ruling.Verdict> verdicts;
   private final Register<Long> verdictCount;
-  private Map<String, List<Ruling.Revoke>> revocations = Map.of();
+  private final RevocationLog log;
+  private Revocations revocations = Revocations.NONE;
 
-  Rulings(Staging staging, int space) {
+  Rulings(Staging staging, int space, RevocationLog log) {
+    this.log = log;
     brief =
         staging.register(
             space,
             'b',
             Codec.json(Directive.Brief.class),
-            new Directive.Brief(0, 0, List.of(), List.of(), List.of()));
+            new Directive.Brief(0, 0, List.of(), List.of(), List.of(), List.of()));
     verdicts = staging.shelf(space, 'v', Keys::of, HistoryCodec.VERDICT);
     verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
     index();
@@ -55,7 +61,7 @@ final class Rulings {
       var sweep =
           new Visit.Cursor(
               Terms.principal(revocation.principal()), null, Terms.PRESENT, Visit.Cursor.ENDLESS);
-      queue.follow(sweep, Position.before(Math.max(horizon, revocation.sinceMicros())));
+      queue.follow(sweep, Position.before(Math.max(horizon, revocation.earliestMicros())));
     }
     for (Ruling.Verdict verdict :
         next.verdicts().subList(verdictCount.get().intValue(), next.verdicts().size())) {
@@ -67,28 +73,43 @@ final class Rulings {
     }
     verdictCount.set((long) next.verdicts().size());
     brief.set(
-        new Directive.Brief(next.repair(), next.rulings(), next.inForce(), List.of(), List.of()));
+        new Directive.Brief(
+            next.repair(),
+            next.rulings(),
+            next.principals(),
+            next.inForce(),
+            List.of(),
+            List.of()));
     index();
   }
 
+  /** Only a repair that is done changes what is in force, and that ends every open epoch. */
   private void index() {
+    Directive.Brief given = brief.get();
+    Map<String, List<PrincipalState.InForce>> inForce = new TreeMap<>();
+    for (String principal : Objects.requireNonNullElse(given.principals(), List.<String>of())) {
+      inForce.put(principal, new ArrayList<>());
+    }
+    for (Ruling.Revoke revocation : given.inForce()) {
+      inForce
+          .computeIfAbsent(revocation.principal(), _ -> new ArrayList<>())
+          .add(new PrincipalState.InForce(given.repair(), revocation));
+    }
+    Revocations others = given.principals() == null ? Revocations.NONE : log.current();
     revocations =
-        brief.get().inForce().stream().collect(Collectors.groupingBy(Ruling.Revoke::principal));
+        others.with(
+            inForce.entrySet().stream()
+                .map(each -> others.of(each.getKey()).with(each.getValue()))
+                .toList());
+  }
+
+  /** Those that hold in this epoch. */
+  Revocations revocations() {
+    return revocations;
   }
 
   boolean revokes(Action action) {
-    return action.origin() instanceof Origin.Request request
-        && (revokes(request.principal(), action)
-            || request.via().stream().anyMatch(name -> revokes(name, action)));
-  }
-
-  private boolean revokes(String name, Action action) {
-    for (Ruling.Revoke revocation : revocations.getOrDefault(name, List.of())) {
-      if (revocation.covers(action)) {
-        return true;
-      }
-    }
-    return false;
+    return revocations.revokes(action);
   }
 
   /** The verdict in force on an action, given the one that was. */

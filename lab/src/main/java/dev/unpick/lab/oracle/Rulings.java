@@ -78,11 +78,12 @@ final class Rulings {
             request.principal().equals(revoke.principal())
                 || request.via().contains(revoke.principal());
         long time = action.wallMicros();
+        boolean inRange = time >= revoke.sinceMicros() && time < revoke.untilMicros();
+        boolean slippedIn = revoke.orderedMicros() != null && time >= revoke.orderedMicros();
         if (named
             && clock >= revocation.fromClock
             && clock < revocation.untilClock
-            && time >= revoke.sinceMicros()
-            && time < revoke.untilMicros()) {
+            && (inRange || slippedIn)) {
           return true;
         }
       }

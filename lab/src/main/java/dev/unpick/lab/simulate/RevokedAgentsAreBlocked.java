@@ -1,18 +1,27 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.MemoryStore;
+import java.util.HashSet;
 
-/** Once a revocation is reported complete, nothing new is recorded for its principals. */
+/**
+ * Once a revocation is reported complete, nothing new is recorded for its principals. What slipped
+ * in after the order is undone by its repair, whatever range it names.
+ */
 final class RevokedAgentsAreBlocked implements Checker {
   private final Repairs repairs;
+  private final Replicas replicas;
 
-  RevokedAgentsAreBlocked(Repairs repairs) {
+  RevokedAgentsAreBlocked(Repairs repairs, Replicas replicas) {
+    this.replicas = replicas;
     this.repairs = repairs;
   }
 
@@ -24,6 +33,36 @@ final class RevokedAgentsAreBlocked implements Checker {
         require(
             Clients.SUSPECTS.stream().noneMatch(name -> request.isBy(name) && isBlocked(name)),
             () -> "Recorded although blocked: " + action);
+      }
+    }
+  }
+
+  @Override
+  public void repairDone(RepairView repair) {
+    if (!repair.orders().getFirst().command().equals("revoke")) {
+      return;
+    }
+    for (MemoryStore store : replicas.stores()) {
+      var archive = new Archive(store);
+      var undone = new HashSet<Position>();
+      archive.forEachRevised(
+          revised -> {
+            if (revised.current().isCancelled()) {
+              undone.add(revised.action().position());
+            }
+          });
+      for (Action action : archive.actions(repair.createdMicros() - 1, Integer.MAX_VALUE)) {
+        boolean slippedIn =
+            action.wallMicros() >= repair.createdMicros()
+                && action.origin() instanceof Origin.Request request
+                && names(repair, new Caller(request.principal(), request.via()));
+        require(
+            !slippedIn || undone.contains(action.position()),
+            () ->
+                "It slipped in after the order of repair "
+                    + repair.id()
+                    + ", and stands: "
+                    + action);
       }
     }
   }

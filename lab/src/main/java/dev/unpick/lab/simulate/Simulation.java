@@ -94,7 +94,7 @@ final class Simulation {
         List.of(
             new NoSavedWriteIsLost(cluster),
             new PublishedHistoryIsFinal(repairs),
-            new RevokedAgentsAreBlocked(repairs),
+            new RevokedAgentsAreBlocked(repairs, replicas),
             new LiveWritesContinue(repairs),
             new CausesSortFirst(),
             replay,

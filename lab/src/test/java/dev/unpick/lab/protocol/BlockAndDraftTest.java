@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 final class BlockAndDraftTest extends ThreeDepots {
   @Test
   void aRevocationIsIncompleteUntilEveryPartitionHasIt_andWhatSlipsInIsRepaired() {
-    Network.Hold unreachable = cut(cluster.coordinator(), group(south));
+    Network.Hold unreachable = cluster.network().hold((_, to) -> to == group(south).number());
     RepairView repair = unpick.startRevoking("bot");
     pass(500);
 

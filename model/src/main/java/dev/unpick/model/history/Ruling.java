@@ -3,24 +3,49 @@ package dev.unpick.model.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.ActionId;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** An order about recorded actions. A repair applies a list of them on top of all earlier ones. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Ruling {
+  /** A ruling about all that one principal or grant did. */
+  sealed interface OnPrincipal extends Ruling {
+    String principal();
+  }
+
   /**
    * Cancels the requests by or through a principal or grant, with {@code since <= time < until}.
+   *
+   * @param orderedMicros when the principal was ordered blocked. What has slipped in since is
+   *     cancelled too. Null if the range covers that anyway
    */
-  record Revoke(String principal, long sinceMicros, long untilMicros) implements Ruling {
+  record Revoke(String principal, long sinceMicros, long untilMicros, @Nullable Long orderedMicros)
+      implements OnPrincipal {
+    public Revoke(String principal, long sinceMicros, long untilMicros) {
+      this(principal, sinceMicros, untilMicros, null);
+    }
+
+    public Revoke orderedAt(long micros) {
+      boolean covered = sinceMicros <= micros && untilMicros == Long.MAX_VALUE;
+      return new Revoke(principal, sinceMicros, untilMicros, covered ? null : micros);
+    }
+
+    /** It covers nothing before this time. */
+    public long earliestMicros() {
+      return orderedMicros == null ? sinceMicros : Math.min(sinceMicros, orderedMicros);
+    }
+
     public boolean covers(Action action) {
+      long time = action.wallMicros();
       return action.origin() instanceof Origin.Request request
           && request.isBy(principal)
-          && sinceMicros <= action.wallMicros()
-          && action.wallMicros() < untilMicros;
+          && ((sinceMicros <= time && time < untilMicros)
+              || (orderedMicros != null && orderedMicros <= time));
     }
   }
 
   /** Ends every earlier revocation of a principal. */
-  record Reinstate(String principal) implements Ruling {}
+  record Reinstate(String principal) implements OnPrincipal {}
 
   /**
    * A decision about one action, replacing any earlier one. It does not bring back an action that

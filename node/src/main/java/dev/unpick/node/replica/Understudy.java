@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
+import dev.unpick.core.revocation.Gossip;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -63,7 +64,7 @@ final class Understudy {
     for (Batch.Append record : next.records()) {
       Action action = HistoryCodec.ACTION.decode(record.bytes());
       if (action.origin() instanceof Origin.Request request) {
-        machine = machine == null ? throwaway.apply(now) : machine;
+        machine = machine == null ? open(now) : machine;
         machine.submit(requestsLeft--, commandOf(action, request), now);
       }
       if (System.nanoTime() - start > SLICE_NANOS) {
@@ -76,6 +77,15 @@ final class Understudy {
     long spent = System.nanoTime() - start;
     nanosLeft -= spent;
     restUntilNanos = start + 2 * spent;
+  }
+
+  /**
+   * Nobody will answer its questions about who is revoked, so it starts with that wait behind it.
+   */
+  private Machine open(long now) {
+    Machine machine = throwaway.apply(now);
+    machine.tick(now - Gossip.PATIENCE_MICROS);
+    return machine;
   }
 
   private static Command commandOf(Action action, Origin.Request request) {

@@ -1,0 +1,49 @@
+package dev.unpick.core.revocation;
+
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import java.util.Collection;
+import java.util.List;
+
+/** The state of every principal at one moment. It is immutable, so any thread may ask it. */
+public final class Revocations {
+  public static final Revocations NONE = new Revocations(new HashTrie<>());
+
+  private final HashTrie<PrincipalState> states;
+
+  private Revocations(HashTrie<PrincipalState> states) {
+    this.states = states;
+  }
+
+  /** It costs what is changed, however many others there are. */
+  public Revocations with(Collection<PrincipalState> changed) {
+    HashTrie<PrincipalState> next = states;
+    for (PrincipalState state : changed) {
+      next = next.with(state.principal(), state);
+    }
+    return new Revocations(next);
+  }
+
+  public PrincipalState of(String principal) {
+    PrincipalState state = states.get(principal);
+    return state == null ? new PrincipalState(principal, 0, 0, List.of()) : state;
+  }
+
+  public boolean isBlocked(String principal) {
+    PrincipalState state = states.get(principal);
+    return state != null && state.isBlocked();
+  }
+
+  /** Whether a revocation in force cancels an action. */
+  public boolean revokes(Action action) {
+    return action.origin() instanceof Origin.Request request
+        && (revokes(request.principal(), action)
+            || request.via().stream().anyMatch(name -> revokes(name, action)));
+  }
+
+  private boolean revokes(String name, Action action) {
+    PrincipalState state = states.get(name);
+    return state != null
+        && state.inForce().stream().anyMatch(each -> each.revocation().covers(action));
+  }
+}
