@@ -166,6 +166,11 @@ public final class HttpInspector implements Inspector {
 
     Get with(String name, @Nullable Object value) {
       if (value != null) {
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(value.toString())) {
+          // It would arrive as "?", which can name another row.
+          throw new IllegalArgumentException(
+              "A URL cannot carry the half of a surrogate pair in " + name);
+        }
         target.add(name + "=" + URLEncoder.encode(value.toString(), StandardCharsets.UTF_8));
       }
       return this;

@@ -2,11 +2,13 @@ package dev.unpick.node;
 
 import static dev.unpick.client.UnpickClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.Request;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.model.Json;
+import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Paging;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
@@ -196,6 +198,10 @@ class ScopeAndTextTest {
             await(client.write(admin, Request.invoke("sales", "count", "{\"key\":\"u\"}")))
                 .answer())
         .isEqualTo("[7,2]");
+
+    var halved = new CellName("sales", "notes", "u/\ud800", null);
+    assertThatThrownBy(() -> client.inspect().history(halved, new Paging(null, 1)))
+        .hasMessageContaining("surrogate");
 
     var paged = new ArrayList<String>();
     String cursor = null;

@@ -72,8 +72,12 @@ final class PlainYaml {
         line,
         text);
     String name = value.currentName();
+    if (name == null || !PATHS.contains(name)) {
+      return;
+    }
+    check(!text.isBlank(), "%s: %s needs a path. This file's own folder is .", line, name);
     check(
-        name == null || !PATHS.contains(name) || !FOR_A_SHELL.matcher(text).find(),
+        !FOR_A_SHELL.matcher(text).find(),
         "%s: no shell expands %s here. Write the full path, or one from this file's folder",
         line,
         text);

@@ -180,6 +180,7 @@ class ClusterFileTest {
           port: 7100 | port: 07100 | line 4: YAML reads 07100 as octal
           port: 7100 | port: 7100, data: ~/x | line 4: no shell expands ~/x
           port: 7100 | port: 7100, data: ~ | line 4: no shell expands ~
+          port: 7100 | port: 7100, data: "" | line 4: data needs a path
           port: 7100 | port: 7100, data: $HOME/x | line 4: no shell expands $HOME/x
           lib/shop.jar | "lib/shop-${VERSION}.jar" | line 2: no shell expands lib/shop-${VERSION}
           port: 7100 | port: 7100, memory: &d 2g, data: *d | line 4: *d is an alias
