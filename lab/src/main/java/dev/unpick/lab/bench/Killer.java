@@ -10,9 +10,10 @@ import dev.unpick.terminal.CommandFailure;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -26,19 +27,24 @@ import java.util.stream.Stream;
 final class Killer {
   private static final int COORDINATOR_EVERY = 5;
   private static final int BUSIEST = 5;
+  private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration RESTART_PATIENCE = Duration.ofMinutes(2);
 
   private final Testbed bed;
   private final Supplier<RepairView> repair;
+  private final Majorities majorities;
+  private final Queue<CompletableFuture<Void>> returns = new ConcurrentLinkedQueue<>();
   private final AtomicLong kills = new AtomicLong();
   private final AtomicLong serviceRestarts = new AtomicLong();
   private final List<CompletableFuture<Void>> loops;
   private volatile boolean stopping;
 
   /** Starts killing. The supplier gives the repair as it was last seen. */
-  Killer(Testbed bed, Duration pace, Supplier<RepairView> repair, long seed) {
+  Killer(
+      Testbed bed, Duration pace, Supplier<RepairView> repair, Majorities majorities, long seed) {
     this.bed = bed;
     this.repair = repair;
+    this.majorities = majorities;
     this.loops =
         Stream.<Runnable>of(
                 () -> killLeaders(pace, new SplittableRandom(seed)),
@@ -54,11 +60,30 @@ final class Killer {
     figures.put("kills", kills.get()).put("service_restarts", serviceRestarts.get());
   }
 
+  /** Returns once every absence has been noted. Call it when the nodes are ready. */
+  void awaitReturns() {
+    returns.forEach(CompletableFuture::join);
+  }
+
+  private void kill(LocalNode node) {
+    long from = Span.nowMicros();
+    bed.kill(node);
+    Runnable watch =
+        () -> {
+          long deadline = Span.starting(from, RESTART_PATIENCE).toMicros();
+          while (!node.isReady() && Span.nowMicros() < deadline) {
+            LockSupport.parkNanos(POLL.toNanos());
+          }
+          majorities.wasDown(node.name(), Span.since(from));
+        };
+    returns.add(CompletableFuture.runAsync(watch, Thread::startVirtualThread));
+  }
+
   private void killLeaders(Duration pace, SplittableRandom random) {
     for (long due = Span.nowMicros(); !stopping; due = Span.starting(due, pace).toMicros()) {
       int group = kills.get() % COORDINATOR_EVERY == 1 ? Catalog.COORDINATOR : busyGroup(random);
       LocalNode victim = bed.leaderOf(group);
-      bed.kill(victim);
+      kill(victim);
       kills.incrementAndGet();
       victim.start();
       LoadGenerator.parkUntil(Span.starting(due, pace).toMicros());
@@ -91,7 +116,7 @@ final class Killer {
               .distinct()
               .map(spec -> bed.nodes().node(spec.name()))
               .toList();
-      nodes.forEach(bed::kill);
+      nodes.forEach(this::kill);
       nodes.forEach(LocalNode::start);
       serviceRestarts.incrementAndGet();
       long deadline = Span.starting(Span.nowMicros(), RESTART_PATIENCE).toMicros();
@@ -100,7 +125,7 @@ final class Killer {
         if (Span.nowMicros() > deadline) {
           throw new CommandFailure(service.name() + " did not come back after it was killed.");
         }
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+        LockSupport.parkNanos(POLL.toNanos());
       }
     }
   }

@@ -61,6 +61,7 @@ final class OperatorWaits extends Scenario {
     var workload = new NightWorkload(firm, night, ordinary, Span.nowMicros());
     try (var trial = new Trial(options.layout(), options.site, workload, terminal)) {
       trial.loadHistory(false);
+      trial.meter(false);
       trial.startCluster(options.rate);
       editAfterReading(trial.bed(), night.exampleLine().orElseThrow());
       trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
@@ -68,6 +69,7 @@ final class OperatorWaits extends Scenario {
       long repair = clock.await(view -> view.state() == RepairView.State.PLANNED).id();
       read(trial, "plan_", repair, repair);
       UnpickClient.await(trial.bed().operator().apply(repair, "A benchmark", null));
+      trial.awaitDone(clock);
       clock.await(RepairView::settled);
       read(trial, "done_", repair, null);
       decideInBulk(trial);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +33,14 @@ public enum PlantedFault {
   DOUBLED_COMPENSATION,
 
   /** A cell that no repaired action wrote has another value. */
-  CHANGED_OUTSIDE_CELL;
+  CHANGED_OUTSIDE_CELL,
+
+  /** During the repair, a client finds a row missing that the repair left alone. */
+  VANISHED_ROW;
 
   /** The stores as the fault leaves them. Nothing is written to the real ones. */
   List<Store> spoil(List<Store> stores) {
-    if (this == DOUBLED_COMPENSATION) {
+    if (this == DOUBLED_COMPENSATION || this == VANISHED_ROW) {
       return stores;
     }
     var spoiled = new ArrayList<>(stores);
@@ -70,6 +74,20 @@ public enum PlantedFault {
             first.reference(),
             first.payload(),
             first.amends()));
+  }
+
+  List<ReadCheck.Sighting> spoilReads(
+      List<ReadCheck.Sighting> reads, Predicate<ReadCheck.Sighting> isOfRepairedRow) {
+    if (this != VANISHED_ROW) {
+      return reads;
+    }
+    ReadCheck.Sighting real =
+        reads.stream()
+            .filter(read -> read.fields() != null && !isOfRepairedRow.test(read))
+            .findFirst()
+            .orElseThrow(this::nowhereToPlant);
+    var missing = new ReadCheck.Sighting(real.place(), real.clock(), null);
+    return Stream.concat(reads.stream(), Stream.of(missing)).toList();
   }
 
   /** Takes an action whose new result is still in its row, and puts the old one back. */

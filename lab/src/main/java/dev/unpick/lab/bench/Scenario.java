@@ -83,6 +83,7 @@ abstract class Scenario extends TerminalCommand {
       } else {
         trial.restore(saved);
       }
+      Meters meters = trial.meter(options.killEverySeconds != null);
       afterLoading(trial.bed());
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
@@ -90,7 +91,7 @@ abstract class Scenario extends TerminalCommand {
       Duration cpuBefore = trial.bed().nodesCpuTime();
       RepairClock clock =
           trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
-      awaitDone(clock, trial, terminal);
+      awaitDone(clock, trial, meters, terminal);
       if (options.killEverySeconds == null && !options.site.isElsewhere()) {
         figures.put("repair_cpu_s", trial.bed().nodesCpuTime().minus(cpuBefore).toMillis() / 1e3);
       }
@@ -120,18 +121,19 @@ abstract class Scenario extends TerminalCommand {
             References.fullReplaySeconds(layout, workload, options.site.folder, terminal));
   }
 
-  private void awaitDone(RepairClock clock, Trial trial, Terminal terminal) {
+  private void awaitDone(RepairClock clock, Trial trial, Meters meters, Terminal terminal) {
     if (options.killEverySeconds == null) {
-      clock.await(RepairClock::isDone);
+      trial.awaitDone(clock);
       return;
     }
     Duration pace = Duration.ofMillis(Math.round(1000 * options.killEverySeconds));
-    var killer = new Killer(trial.bed(), pace, clock::view, options.seed);
+    var killer = new Killer(trial.bed(), pace, clock::view, meters.majorities(), options.seed);
     try {
-      clock.await(RepairClock::isDone);
+      trial.awaitDone(clock);
     } finally {
       killer.stop(trial.figures());
     }
     trial.bed().nodes().awaitReady(terminal::progress);
+    killer.awaitReturns();
   }
 }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class Trial implements AutoCloseable {
   private @Nullable Traffic traffic;
   private @Nullable LoadGenerator live;
   private @Nullable StatusWatch statuses;
+  private @Nullable Meters meters;
   private long liveSinceMicros;
   private boolean right;
 
@@ -83,6 +85,12 @@ public final class Trial implements AutoCloseable {
     System.gc();
   }
 
+  /** Adds what only benchmarks measure of a repair. Call it between the load and the start. */
+  Meters meter(boolean withKills) {
+    meters = new Meters(bed, workload, withKills);
+    return meters;
+  }
+
   /** Starts the nodes and the clients, for traffic up to a rate. */
   public Traffic startCluster(int peakRate) {
     bed.start(terminal);
@@ -97,13 +105,24 @@ public final class Trial implements AutoCloseable {
     figures.put("warm_up_s", Span.since(start).seconds());
     liveSinceMicros = Span.nowMicros();
     live = traffic().start(workload, rate);
-    LoadGenerator.parkUntil(Span.starting(liveSinceMicros, LEAD_IN.plus(BEFORE)).toMicros());
+    if (meters != null) {
+      meters.trafficStarts(live, rate);
+    }
+    LoadGenerator.parkUntil(Span.starting(liveSinceMicros, LEAD_IN).toMicros());
+    withMeters(Meters::baselineStarts);
+    LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), BEFORE).toMicros());
   }
 
   public RepairClock revoke(boolean apply) {
+    withMeters(Meters::repairStarts);
     var clock = new RepairClock(bed.operator(), terminal, workload.sinceMicros(), apply);
     statuses = new StatusWatch(bed.inspector(), clock.view().id(), bed.catalog());
     return clock;
+  }
+
+  void awaitDone(RepairClock clock) {
+    clock.await(RepairClock::isDone);
+    withMeters(running -> running.repairIsDone(clock.untilDone()));
   }
 
   /** Waits for the providers, stops the traffic, and notes the repair's figures. */
@@ -111,7 +130,9 @@ public final class Trial implements AutoCloseable {
     long deadline = Span.starting(Span.nowMicros(), TRAFFIC_WHILE_DRAINING).toMicros();
     clock.await(
         view -> view.settled() || (RepairClock.isDone(view) && Span.nowMicros() > deadline));
-    LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), AFTER).toMicros());
+    long end = Span.starting(Span.nowMicros(), AFTER).toMicros();
+    withMeters(Meters::awaitRest);
+    LoadGenerator.parkUntil(end);
     Span whole = Span.since(liveSinceMicros);
     LoadGenerator generator = Objects.requireNonNull(live);
     generator.close();
@@ -124,6 +145,7 @@ public final class Trial implements AutoCloseable {
         .put("executions", RepairText.sum(repair, Tally::executions))
         .put("repair_messages", RepairText.sum(repair, Trial::messageCount))
         .put("fences", repair.fences());
+    withMeters(finished -> finished.report(RepairText.sum(repair, Tally::actionCount), figures));
     reportLatency(generator, clock.untilDone(), whole);
     List<DecisionGroup> groups = bed.inspector().decisionGroups(DecisionFilter.OPEN);
     figures
@@ -147,6 +169,7 @@ public final class Trial implements AutoCloseable {
     new Checker(bed, terminal).check(traffic().acknowledgements(), fault, figures);
     try (var stores = new Stores(bed)) {
       workload.check(bed.catalog(), stores.all(), figures, terminal::warn);
+      withMeters(finished -> finished.check(stores.all(), fault, figures, terminal::warn));
     }
     right = figures.exitCode() == 0 || fault != null;
     return figures.put("check_s", Span.since(start).seconds());
@@ -155,6 +178,7 @@ public final class Trial implements AutoCloseable {
   @Override
   public void close() {
     memory.close();
+    withMeters(Meters::close);
     if (statuses != null) {
       statuses.close();
     }
@@ -177,11 +201,20 @@ public final class Trial implements AutoCloseable {
     figures
         .put("live_rate", latencies.writesPerSecond(during))
         .put("live_rate_before", latencies.writesPerSecond(before))
+        .put("live_p50_ms_before", latencies.percentileMillis(before, 50))
         .put("live_p99_ms_before", latencies.percentileMillis(before, 99))
         .put("live_p99_ms_during", latencies.percentileMillis(during, 99))
+        .put("near_damage_p99_ms", latencies.nearDamagePercentileMillis(during, 99))
+        .put("least_second_share", latencies.leastSecondShare(during))
         .put("live_refusals", generator.refusals())
         .put("latency_series", latencies.series(whole, during.fromMicros()));
     traffic().reportRefusals(figures);
+  }
+
+  private void withMeters(Consumer<Meters> step) {
+    if (meters != null) {
+      step.accept(meters);
+    }
   }
 
   private static long messageCount(Tally tally) {

@@ -17,12 +17,13 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks one chosen node, once. The client library would look for the leader, and so would seldom ask
  * a node that wrongly believes that it still leads.
  */
-final class NodeApi implements AutoCloseable {
+public final class NodeApi implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** The body is missing if no answer came. */
@@ -41,7 +42,7 @@ final class NodeApi implements AutoCloseable {
   private final Cluster cluster;
   private final HttpClient http;
 
-  NodeApi(Cluster cluster) throws IOException {
+  public NodeApi(Cluster cluster) throws IOException {
     this.cluster = cluster;
     HttpClient.Builder builder =
         HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
@@ -50,6 +51,12 @@ final class NodeApi implements AutoCloseable {
 
   Answer get(NodeSpec node, String path, String token) {
     return send(request(node, path, token));
+  }
+
+  /** The body of a successful answer, or null if there was none. */
+  public @Nullable String text(NodeSpec node, String path, String token) {
+    HttpResponse<String> response = exchange(request(node, path, token));
+    return response != null && response.statusCode() == 200 ? response.body() : null;
   }
 
   Answer post(NodeSpec node, String path, String token, JsonNode body) {
@@ -71,12 +78,17 @@ final class NodeApi implements AutoCloseable {
   }
 
   private Answer send(HttpRequest.Builder request) {
+    HttpResponse<String> response = exchange(request);
+    return response == null
+        ? Answer.NONE
+        : new Answer(response.statusCode(), Json.read(response.body(), JsonNode.class));
+  }
+
+  private @Nullable HttpResponse<String> exchange(HttpRequest.Builder request) {
     try {
-      HttpResponse<String> response =
-          http.send(request.build(), HttpResponse.BodyHandlers.ofString());
-      return new Answer(response.statusCode(), Json.read(response.body(), JsonNode.class));
+      return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
     } catch (IOException | InterruptedException _) {
-      return Answer.NONE;
+      return null;
     }
   }
 

@@ -2,9 +2,11 @@ package dev.unpick.lab.load;
 
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import dev.unpick.model.api.Problem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,9 +21,13 @@ public final class Latencies {
   private static final long BUCKET_MICROS = 100_000;
   private static final long LONGEST_MICROS = TimeUnit.HOURS.toMicros(1);
 
+  /** Writes that end so were rightly refused, and are owed no acknowledgement. */
+  private static final Set<Problem> TURNED_DOWN = Set.of(Problem.REJECTED, Problem.REVOKED);
+
   private final Map<Long, Bucket> buckets = new ConcurrentHashMap<>();
 
-  private record Bucket(Histogram clear, Histogram nearDamage, LongAdder acknowledged) {}
+  private record Bucket(
+      Histogram clear, Histogram nearDamage, LongAdder scheduled, LongAdder acknowledged) {}
 
   /**
    * One second of a run.
@@ -34,18 +40,48 @@ public final class Latencies {
       long second, long writes, double p50Ms, double p99Ms, double maxMs, double nearDamageP99Ms) {}
 
   /** Latency counts at the time that a request was due, and an acknowledgement when it came. */
-  void record(long dueMicros, long endedMicros, boolean nearDamage, boolean acknowledged) {
+  void record(long dueMicros, long endedMicros, boolean nearDamage, Gateway.Result result) {
+    recordLatency(dueMicros, endedMicros, nearDamage);
+    if (result instanceof Gateway.Saved) {
+      bucket(endedMicros).acknowledged().increment();
+    }
+    if (!(result instanceof Gateway.Refused refused && TURNED_DOWN.contains(refused.problem()))) {
+      bucket(dueMicros).scheduled().increment();
+    }
+  }
+
+  public void recordLatency(long dueMicros, long endedMicros, boolean nearDamage) {
     Bucket due = bucket(dueMicros);
     (nearDamage ? due.nearDamage() : due.clear())
         .recordValue(Math.clamp(endedMicros - dueMicros, 0, LONGEST_MICROS));
-    if (acknowledged) {
-      bucket(endedMicros).acknowledged().increment();
-    }
   }
 
   /** Of the requests that were due in a span and not aimed at damaged rows. */
   public double percentileMillis(Span span, double percentile) {
     return percentile(span, Bucket::clear, percentile);
+  }
+
+  /** Of the requests that were due in a span and aimed at damaged rows. */
+  public double nearDamagePercentileMillis(Span span, double percentile) {
+    return percentile(span, Bucket::nearDamage, percentile);
+  }
+
+  /**
+   * Acknowledged over scheduled writes, in the worst second of a span, wherever that begins. A
+   * shorter span is extended to a second.
+   */
+  public double leastSecondShare(Span span) {
+    long first = span.fromMicros() / BUCKET_MICROS;
+    long last = Math.max(first, Math.ceilDiv(span.toMicros() - 1_000_000, BUCKET_MICROS));
+    double least = 1;
+    for (long index = first; index <= last; index++) {
+      Span second = Span.starting(index * BUCKET_MICROS, Duration.ofSeconds(1));
+      long scheduled = within(second).mapToLong(bucket -> bucket.scheduled().sum()).sum();
+      if (scheduled > 0) {
+        least = Math.min(least, writesPerSecond(second) / (double) scheduled);
+      }
+    }
+    return Math.round(1000 * least) / 1000.0;
   }
 
   public long writesPerSecond(Span span) {
@@ -91,7 +127,8 @@ public final class Latencies {
 
   private Bucket bucket(long micros) {
     return buckets.computeIfAbsent(
-        micros / BUCKET_MICROS, _ -> new Bucket(histogram(), histogram(), new LongAdder()));
+        micros / BUCKET_MICROS,
+        _ -> new Bucket(histogram(), histogram(), new LongAdder(), new LongAdder()));
   }
 
   private static Histogram histogram() {

@@ -31,6 +31,13 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<Thread> senders = new ArrayList<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile long endMicros = Long.MAX_VALUE;
+  private volatile Listener listener = (_, _, _, _) -> {};
+
+  /** Hears of each task's end, on any thread. */
+  @FunctionalInterface
+  public interface Listener {
+    void answered(long dueMicros, long endedMicros, Task task, Gateway.Result result);
+  }
 
   /** To watch each task and its outcome, wrap the gateway. */
   public LoadGenerator(Gateway gateway, Acknowledgements acknowledgements) {
@@ -66,6 +73,10 @@ public final class LoadGenerator implements AutoCloseable {
     for (long wait = micros - Span.nowMicros(); wait > 0; wait = micros - Span.nowMicros()) {
       LockSupport.parkNanos(wait * 1000);
     }
+  }
+
+  public void listen(Listener other) {
+    listener = other;
   }
 
   public Latencies latencies() {
@@ -133,7 +144,8 @@ public final class LoadGenerator implements AutoCloseable {
       case Gateway.Refused refused ->
           refusals.computeIfAbsent(refused.problem(), _ -> new LongAdder()).increment();
     }
-    latencies.record(
-        dueMicros, Span.nowMicros(), task.nearDamage(), outcome instanceof Gateway.Saved);
+    long now = Span.nowMicros();
+    latencies.record(dueMicros, now, task.nearDamage(), outcome);
+    listener.answered(dueMicros, now, task, outcome);
   }
 }

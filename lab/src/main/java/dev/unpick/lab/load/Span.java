@@ -28,6 +28,14 @@ public record Span(long fromMicros, long toMicros) {
     return new Span(fromMicros, toMicros - TimeUnit.MICROSECONDS.convert(margin));
   }
 
+  public boolean contains(long micros) {
+    return fromMicros <= micros && micros < toMicros;
+  }
+
+  public boolean overlaps(Span other) {
+    return fromMicros < other.toMicros && other.fromMicros < toMicros;
+  }
+
   public long micros() {
     return toMicros - fromMicros;
   }

@@ -45,6 +45,7 @@ public final class HttpApi implements AutoCloseable {
     options = serverOptions(layout, self);
     var rates = new Rates(layout.requestsPerSecond());
     var metrics = new Metrics();
+    metrics.watch(groups);
     routes = new Routes(vertx, credentials, rates, groups.clock());
     data =
         new DataRoutes(

@@ -6,8 +6,10 @@ import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
@@ -49,6 +51,10 @@ final class Metrics {
 
   Metrics() {
     new JvmMemoryMetrics().bindTo(registry);
+    FunctionCounter.builder("process.cpu", this, _ -> cpuSeconds())
+        .description("CPU time of all its threads")
+        .baseUnit("seconds")
+        .register(registry);
     for (Problem problem : Problem.values()) {
       refusals.put(
           problem,
@@ -57,6 +63,17 @@ final class Metrics {
               .tag("problem", ProblemDetails.slug(problem))
               .register(registry));
     }
+  }
+
+  void watch(Groups groups) {
+    FunctionCounter.builder("unpick.proposed", groups, Groups::proposedBytes)
+        .description("Log entries that its leaders have proposed")
+        .baseUnit("bytes")
+        .register(registry);
+  }
+
+  private static double cpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
   }
 
   private Timer timer(String name, String description) {

@@ -52,6 +52,9 @@ public interface Groups extends AutoCloseable {
   /** The replicas on this node. */
   List<ReplicaStatus> localStatus();
 
+  /** The size of all the log entries that leaders on this node have proposed since it started. */
+  long proposedBytes();
+
   /** The nodes that this one has just heard from, and that therefore run. */
   List<String> heardLately();
 

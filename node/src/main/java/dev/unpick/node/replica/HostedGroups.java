@@ -34,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +90,7 @@ final class HostedGroups implements Groups {
             new DiskSpace(Files.getFileStore(config.data()), links.self()),
             courier,
             dispatcher,
+            new LongAdder(),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
@@ -113,6 +115,11 @@ final class HostedGroups implements Groups {
   @Override
   public List<String> heardLately() {
     return links.heardLately();
+  }
+
+  @Override
+  public long proposedBytes() {
+    return services.proposedBytes().sum();
   }
 
   @Override

@@ -154,6 +154,7 @@ final class RunningReplica implements AutoCloseable {
     var entry = new Entry(store().lastBatch(), batch);
     byte[] bytes = Entry.CODEC.encode(entry);
     int size = bytes.length;
+    services.proposedBytes().add(size);
     var proposal =
         new ReplicatedLog.Proposal() {
           @Override

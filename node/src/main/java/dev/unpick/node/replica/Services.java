@@ -8,11 +8,13 @@ import dev.unpick.node.transport.Courier;
 import dev.unpick.replication.Replication;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 
 /**
  * What a node gives to each of its replicas.
  *
+ * @param proposedBytes counts what its leaders put into their logs
  * @param survey asks all replicas of a group how they are
  */
 record Services(
@@ -23,6 +25,7 @@ record Services(
     DiskSpace diskSpace,
     Courier courier,
     Dispatcher dispatcher,
+    LongAdder proposedBytes,
     IntFunction<CompletableFuture<List<ReplicaStatus>>> survey) {
 
   /** {@link Machine#open}, or a test's stand-in. */

@@ -1,0 +1,75 @@
+package dev.unpick.lab.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.lab.load.Span;
+import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.Json;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.store.Store;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.TestCluster;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The agent creates a row, and a handler that would otherwise have created it adds a note. */
+class ReadCheckTest {
+  private static final Table CARDS = Table.of("desk", "cards");
+  private static final Field<String> NAME = CARDS.text("name");
+  private static final Field<String> NOTE = CARDS.text("note");
+  private static final Endpoint<Note> ADD = new Endpoint<>("desk", "note", Note.class, "card");
+  private static final RowSample.Place CARD = new RowSample.Place(1, new RowRef(0, "c"));
+
+  public record Note(String card, String text) {}
+
+  private final TestCluster unpick =
+      TestCluster.of(
+          Service.named("desk")
+              .tables(CARDS)
+              .handler(Handler.of(ADD, 1, ReadCheckTest::note))
+              .build());
+
+  private static void note(Context context, Note note) {
+    Row card = context.row(CARDS, note.card());
+    if (!card.exists()) {
+      card.insert();
+    }
+    card.set(NOTE, note.text());
+  }
+
+  @Test
+  void onlyTheAgentsFieldMayChangeUnderAReader() {
+    unpick.as(Firm.PRICING_AGENT).insert(CARDS, "c", Map.of(NAME.name(), "wrong"));
+    long first = unpick.as("ann").call(ADD, new Note("c", "first")).action().position().clock();
+    RowSample rows = RowSample.of(stores(), List.of(new Span(0, 1)));
+    long second = unpick.as("ann").call(ADD, new Note("c", "second")).action().position().clock();
+    unpick.revoke(Firm.PRICING_AGENT);
+    var check = new ReadCheck(unpick.cluster().catalog(), stores(), rows);
+
+    assertThat(rows.suspect()).containsExactly(CARD);
+    assertThat(check.fault(read(first, Map.of("name", "wrong", "note", "first")))).isEmpty();
+    assertThat(check.fault(read(first, Map.of("note", "first")))).isEmpty();
+    assertThat(check.fault(read(second, Map.of("note", "second")))).isEmpty();
+    assertThat(check.fault(read(second, Map.of("note", "first")))).isPresent();
+    assertThat(check.fault(read(first, Map.of("name", "wrong")))).isPresent();
+    assertThat(check.fault(new ReadCheck.Sighting(CARD, first, null)))
+        .hasValueSatisfying(fault -> assertThat(fault).contains("read as missing", "first"));
+  }
+
+  private List<Store> stores() {
+    return unpick.cluster().partitions().stream().<Store>map(Group::store).toList();
+  }
+
+  private static ReadCheck.Sighting read(long clock, Map<String, String> fields) {
+    return new ReadCheck.Sighting(CARD, clock, Json.MAPPER.<ObjectNode>valueToTree(fields));
+  }
+}
