@@ -2,7 +2,6 @@ package dev.unpick.lab.tpcc;
 
 import static dev.unpick.examples.tpcc.Schema.key;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.examples.tpcc.Schema.Customer;
 import dev.unpick.examples.tpcc.Schema.Item;
@@ -70,8 +69,9 @@ class TpccRepairTest {
     IntStream.range(0, 200).forEach(_ -> damaged.step("clerk", false));
     damaged.unpick.as("agent").set(Customer.BALANCE, key(1, 1, 1), 1L);
 
-    assertThatThrownBy(copy(damaged)::checkConsistency)
-        .hasMessageContaining("conditions 10 and 12");
+    assertThat(damaged.brokenConditions())
+        .containsExactly(
+            "Condition 10 fails in " + key(1, 1, 1), "Condition 12 fails in " + key(1, 1, 1));
   }
 
   private void stepBoth() {
@@ -79,14 +79,8 @@ class TpccRepairTest {
     twin.step("clerk", false);
   }
 
-  private static Database copy(Terminals terminals) {
-    terminals.unpick.settle();
-    return new Database(terminals.unpick.cluster());
-  }
-
   private void repairUnderLoad() {
-    assertThat(copy(damaged).column(Customer.BALANCE))
-        .isNotEqualTo(copy(twin).column(Customer.BALANCE));
+    assertThat(damaged.column(Customer.BALANCE)).isNotEqualTo(twin.column(Customer.BALANCE));
     TestCluster unpick = damaged.unpick;
 
     RepairView started = unpick.startRevoking("agent");
@@ -98,9 +92,7 @@ class TpccRepairTest {
     Report report = Oracle.of(cluster.catalog(), stores, List.of(repair)).thoroughly().check();
     assertThat(report.errors() + report.decisions()).as("%s", report).isZero();
     assertThat(report.changedActions()).isGreaterThan(300);
-    Database repaired = copy(damaged);
-    Database neverDamaged = copy(twin);
-    repaired.checkConsistency();
+    assertThat(damaged.brokenConditions()).isEmpty();
     for (Field<Long> field :
         List.of(
             Item.PRICE,
@@ -110,9 +102,7 @@ class TpccRepairTest {
             Customer.BALANCE,
             Stock.QUANTITY,
             Warehouse.YEAR_TO_DATE)) {
-      assertThat(repaired.column(field).equals(neverDamaged.column(field)))
-          .as("%s", field)
-          .isTrue();
+      assertThat(damaged.column(field).equals(twin.column(field))).as("%s", field).isTrue();
     }
   }
 }
