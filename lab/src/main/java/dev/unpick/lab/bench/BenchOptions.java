@@ -4,6 +4,7 @@ import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -102,6 +103,12 @@ final class BenchOptions {
   @Option(names = "--load-only", description = "Stop once --saved-history has been loaded.")
   boolean loadOnly;
 
+  @Option(
+      names = "--profiler",
+      paramLabel = "PROGRAM",
+      description = "Run \"PROGRAM start NODE=PID...\" before the repair, and with stop after it.")
+  @Nullable Path profiler;
+
   /** When the history ends. */
   long endMicros = Span.nowMicros();
 
@@ -109,6 +116,8 @@ final class BenchOptions {
 
   void validate() {
     require(killEverySeconds == null || !site.isElsewhere(), "--kill-every cannot reach --hosts");
+    require(profiler == null || !site.isElsewhere(), "--profiler cannot reach --hosts");
+    require(profiler == null || Files.isExecutable(profiler), "--profiler must be a program");
     require(!loadOnly || savedHistory != null, "--load-only needs --saved-history");
     require(scale > 0 && scale <= MAX_SCALE, "--scale must be above 0 and at most " + MAX_SCALE);
     require(

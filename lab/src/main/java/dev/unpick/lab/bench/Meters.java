@@ -82,7 +82,7 @@ final class Meters implements AutoCloseable {
     var check = new ReadCheck(bed.catalog(), stores, rows);
     List<ReadCheck.Sighting> seen = reads().sightings();
     if (fault != null) {
-      seen = fault.spoilReads(seen, check::isOfRepairedRow);
+      seen = fault.spoilReads(seen, stores);
     }
     List<String> faults = seen.stream().flatMap(read -> check.fault(read).stream()).toList();
     faults.stream().limit(MAX_EXAMPLES).forEach(warn);

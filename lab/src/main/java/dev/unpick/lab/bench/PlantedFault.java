@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,7 @@ public enum PlantedFault {
   /** A cell that no repaired action wrote has another value. */
   CHANGED_OUTSIDE_CELL,
 
-  /** During the repair, a client finds a row missing that the repair left alone. */
+  /** During the repair, a client finds a row missing that is there before and after. */
   VANISHED_ROW;
 
   /** The stores as the fault leaves them. Nothing is written to the real ones. */
@@ -76,14 +75,14 @@ public enum PlantedFault {
             first.amends()));
   }
 
-  List<ReadCheck.Sighting> spoilReads(
-      List<ReadCheck.Sighting> reads, Predicate<ReadCheck.Sighting> isOfRepairedRow) {
+  List<ReadCheck.Sighting> spoilReads(List<ReadCheck.Sighting> reads, List<Store> stores) {
     if (this != VANISHED_ROW) {
       return reads;
     }
     ReadCheck.Sighting real =
         reads.stream()
-            .filter(read -> read.fields() != null && !isOfRepairedRow.test(read))
+            .filter(
+                read -> read.fields() != null && RowSample.stored(stores, read.place()).exists())
             .findFirst()
             .orElseThrow(this::nowhereToPlant);
     var missing = new ReadCheck.Sighting(real.place(), real.clock(), null);

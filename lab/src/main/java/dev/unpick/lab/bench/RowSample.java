@@ -93,7 +93,7 @@ record RowSample(
     return List.copyOf(all.subList(0, Math.min(all.size(), ROWS_OF_EACH_KIND)));
   }
 
-  private static Cells stored(List<? extends Store> stores, Place place) {
+  static Cells stored(List<? extends Store> stores, Place place) {
     byte[] stored = stores.get(place.partition() - 1).get(Spaces.ROWS, Keys.of(place.row()));
     return stored == null ? Cells.EMPTY : Codec.CELLS.decode(stored);
   }

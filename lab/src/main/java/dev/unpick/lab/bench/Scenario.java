@@ -88,6 +88,8 @@ abstract class Scenario extends TerminalCommand {
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
       trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
+      var profiler = new Profiler(options.profiler, trial.bed());
+      profiler.tell("start");
       Duration cpuBefore = trial.bed().nodesCpuTime();
       RepairClock clock =
           trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
@@ -95,6 +97,7 @@ abstract class Scenario extends TerminalCommand {
       if (options.killEverySeconds == null && !options.site.isElsewhere()) {
         figures.put("repair_cpu_s", trial.bed().nodesCpuTime().minus(cpuBefore).toMillis() / 1e3);
       }
+      profiler.tell("stop");
       terminal.say("Repaired in " + clock.untilDone().seconds() + " s");
       trial.finishRepair(clock);
       long repaired = (long) figures.number("actions_repaired");
