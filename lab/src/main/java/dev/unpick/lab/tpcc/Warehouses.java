@@ -32,7 +32,7 @@ record Warehouses(int first, int count, int items, int customers) {
   private static final int NAMESAKES = 3;
 
   static long price(long item) {
-    return 100 + Math.floorMod(Hashes.of(0, item), 9901);
+    return 100L + Math.floorMod(Hashes.of(0, item), 9901);
   }
 
   /** Gives the requests that create each table's rows, with their count. */

@@ -2,10 +2,11 @@ package dev.unpick.lab.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.Settings;
 import dev.unpick.lab.load.Gateway;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.load.Task;
-import dev.unpick.sdk.Service;
+import dev.unpick.model.Catalog;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
@@ -16,12 +17,17 @@ class MajoritiesTest {
   private static final long SECOND = 1_000_000;
   private static final Relays.Relay FIRST = Relays.RING.getFirst();
 
-  private final TestCluster unpick =
-      TestCluster.of(new Relays().services(Map.of()).toArray(Service[]::new));
+  private final TestCluster unpick = TestCluster.of(onePartitionEach(), Settings.defaults("test"));
   private final Majorities majorities =
       new Majorities(
           unpick.cluster().catalog(),
           List.of(List.of(), List.of("a1", "a2", "a3"), List.of("b1", "b2", "b3"), List.of()));
+
+  private static Catalog onePartitionEach() {
+    var catalog = new Catalog();
+    new Relays().services(Map.of()).forEach(service -> catalog.add(service, 1));
+    return catalog;
+  }
 
   @Test
   void onlyAGroupWithoutAMajorityExcusesAWrite() {

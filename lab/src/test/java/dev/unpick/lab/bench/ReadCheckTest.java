@@ -27,7 +27,6 @@ class ReadCheckTest {
   private static final Field<String> NAME = CARDS.text("name");
   private static final Field<String> NOTE = CARDS.text("note");
   private static final Endpoint<Note> ADD = new Endpoint<>("desk", "note", Note.class, "card");
-  private static final RowSample.Place CARD = new RowSample.Place(1, new RowRef(0, "c"));
 
   public record Note(String card, String text) {}
 
@@ -37,6 +36,10 @@ class ReadCheckTest {
               .tables(CARDS)
               .handler(Handler.of(ADD, 1, ReadCheckTest::note))
               .build());
+
+  private final RowSample.Place place =
+      new RowSample.Place(
+          unpick.cluster().catalog().serviceOrThrow("desk").partitionOf("c"), new RowRef(0, "c"));
 
   private static void note(Context context, Note note) {
     Row card = context.row(CARDS, note.card());
@@ -55,13 +58,13 @@ class ReadCheckTest {
     unpick.revoke(Firm.PRICING_AGENT);
     var check = new ReadCheck(unpick.cluster().catalog(), stores(), rows);
 
-    assertThat(rows.suspect()).containsExactly(CARD);
+    assertThat(rows.suspect()).containsExactly(place);
     assertThat(check.fault(read(first, Map.of("name", "wrong", "note", "first")))).isEmpty();
     assertThat(check.fault(read(first, Map.of("note", "first")))).isEmpty();
     assertThat(check.fault(read(second, Map.of("note", "second")))).isEmpty();
     assertThat(check.fault(read(second, Map.of("note", "first")))).isPresent();
     assertThat(check.fault(read(first, Map.of("name", "wrong")))).isPresent();
-    assertThat(check.fault(new ReadCheck.Sighting(CARD, first, null)))
+    assertThat(check.fault(new ReadCheck.Sighting(place, first, null)))
         .hasValueSatisfying(fault -> assertThat(fault).contains("read as missing", "first"));
   }
 
@@ -69,7 +72,7 @@ class ReadCheckTest {
     return unpick.cluster().partitions().stream().<Store>map(Group::store).toList();
   }
 
-  private static ReadCheck.Sighting read(long clock, Map<String, String> fields) {
-    return new ReadCheck.Sighting(CARD, clock, Json.MAPPER.<ObjectNode>valueToTree(fields));
+  private ReadCheck.Sighting read(long clock, Map<String, String> fields) {
+    return new ReadCheck.Sighting(place, clock, Json.MAPPER.<ObjectNode>valueToTree(fields));
   }
 }
