@@ -3,16 +3,14 @@ package dev.unpick.lab.standin;
 import dev.unpick.lab.standin.OutsideHistory.Course;
 import dev.unpick.lab.standin.OutsideHistory.State;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
-import dev.unpick.sdk.Mail;
+import dev.unpick.sdk.Service;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out from the receivers' own logs what each now holds, and compares that with the effects
  * that should stand. Every step on the way must lead to a state that was right, and was right later
- * than the one before.
+ * than the one before. Effects that may have moved between actions cannot be followed one by one,
+ * and are left to the {@link ProviderCheck}.
  */
 public final class EffectCheck {
-  private static final int MAX_EXAMPLES = 10;
-
   /**
    * What the check found.
    *
@@ -64,20 +60,18 @@ public final class EffectCheck {
   private final Set<String> excused;
   private final Map<String, Held> held = new HashMap<>();
   private final Map<String, Long> reachedStages = new HashMap<>();
-  private final Map<Long, Position> claims = new HashMap<>();
   private final Set<String> keys = new HashSet<>();
   private final Map<String, String> lastCorrections = new HashMap<>();
-  private final List<String> examples = new ArrayList<>();
-  private long compensations;
-  private long duplicates;
-  private long missing;
-  private long wrong;
-  private long overtaken;
+  private final Findings findings = new Findings();
+  private final Accounts accounts;
+  private final ProviderCheck provider;
 
   private EffectCheck(Catalog catalog, OutsideHistory history, Set<EffectId> excused) {
     this.catalog = catalog;
     this.history = history;
     this.excused = excused.stream().map(EffectId::token).collect(Collectors.toSet());
+    accounts = new Accounts(catalog, history);
+    provider = new ProviderCheck(accounts, excused, findings);
   }
 
   /**
@@ -93,34 +87,33 @@ public final class EffectCheck {
     var check = new EffectCheck(catalog, history, excused);
     received.forEach(check::take);
     check.compare();
-    return new Result(
-        received.size(),
-        check.compensations,
-        check.duplicates,
-        check.missing,
-        check.wrong,
-        check.overtaken,
-        Map.copyOf(check.claims),
-        List.copyOf(check.examples));
+    check.provider.compare();
+    return check.findings.result(received.size());
   }
 
   private void take(Received request) {
     if (!keys.add(request.key())) {
-      duplicates += note("A key took effect twice", request);
+      findings.duplicate("A key took effect twice", request);
       return;
     }
+    Service sender = Received.sender(request.key(), catalog);
     EffectKind<?> kind =
-        Received.sender(request.key(), catalog).effects().stream()
+        sender.effects().stream()
             .filter(candidate -> candidate.name().equals(request.kind()))
             .findFirst()
             .orElseThrow(() -> new IllegalArgumentException("No such kind of effect: " + request));
     String token = EffectId.tokenOf(request.key());
+    Accounts.Account account = accounts.find(sender.name(), kind, request.reference());
+    if (account != null && (accounts.course(token) != null || history.find(token) == null)) {
+      provider.take(account, request);
+      return;
+    }
     Held standing = held.get(token);
     if (!request.amends().isEmpty() && kind.compensation() instanceof Compensation.Correction) {
-      compensations++;
+      findings.compensations++;
       correct(kind, request);
     } else if (standing != null && takesBack(kind, request, standing)) {
-      compensations++;
+      findings.compensations++;
       held.remove(token);
       // A receiver inside is not told the reference, which may be all that changed.
       Run.Effect sent = ahead(token, reached(token)).getFirst().effect();
@@ -136,9 +129,9 @@ public final class EffectCheck {
       held.put(token, sent);
       advance(token, state -> matches(sent, state), "Sent, and was not right", request);
     } else if (standing != null && !request.amends().isEmpty()) {
-      wrong += note("A compensation does not match what was sent", request);
+      findings.wrong("A compensation does not match what was sent", request);
     } else {
-      duplicates += note("An effect was sent or taken back twice", request);
+      findings.duplicate("An effect was sent or taken back twice", request);
     }
   }
 
@@ -148,7 +141,7 @@ public final class EffectCheck {
     if (found.isPresent()) {
       reach(token, Math.max(reached(token), found.get().stage()));
     } else if (!excused.contains(token)) {
-      wrong += note(fault, request);
+      findings.wrong(fault, request);
     }
   }
 
@@ -162,7 +155,7 @@ public final class EffectCheck {
     boolean isClaim = repair != 0 && ahead.size() > 1;
     if (isClaim) {
       Position position = Objects.requireNonNull(history.find(token)).id.action().position();
-      claims.merge(repair, position, BinaryOperator.maxBy(Comparator.naturalOrder()));
+      findings.claim(repair, position);
     }
     return isClaim;
   }
@@ -177,17 +170,13 @@ public final class EffectCheck {
     return course == null ? List.of(new State(0, null, 0)) : course.from(stage);
   }
 
-  private static <P extends Record> boolean takesBack(
-      EffectKind<P> kind, Received request, Held standing) {
+  private static boolean takesBack(EffectKind<?> kind, Received request, Held standing) {
     if (request.verb() == Attempt.Verb.VOID) {
       return request.amends().equals(List.of(standing.key()));
     }
-    return kind.compensation() instanceof Compensation.Reversal<P> reversal
-        && request.reference().equals(standing.reference())
-        && reversal
-            .opposite()
-            .apply(Json.read(standing.payload(), kind.payload()))
-            .equals(Json.read(request.payload(), kind.payload()));
+    return request.reference().equals(standing.reference())
+        && Payloads.words(kind, request.payload())
+            .equals(Payloads.opposite(kind, standing.payload()));
   }
 
   /** A correction counts only if it says what the service would say about the right changes. */
@@ -198,7 +187,7 @@ public final class EffectCheck {
       repeatsTheLast &= request.payload().equals(lastCorrections.put(key, request.payload()));
     }
     if (repeatsTheLast) {
-      duplicates += note("A correction was sent twice", request);
+      findings.duplicate("A correction was sent twice", request);
       return;
     }
     List<String> tokens = request.amends().stream().map(EffectId::tokenOf).toList();
@@ -212,14 +201,14 @@ public final class EffectCheck {
               (_, old) -> right == null ? null : new Held(old.key(), kind, old.reference(), right));
           isOvertaken |= reach(token, stage);
         }
-        overtaken += isOvertaken ? 1 : 0;
+        findings.overtaken += isOvertaken ? 1 : 0;
         return;
       }
     }
     if (tokens.stream().anyMatch(excused::contains)) {
       excused.addAll(tokens);
     } else {
-      wrong += note("A correction says the wrong thing", request);
+      findings.wrong("A correction says the wrong thing", request);
     }
   }
 
@@ -234,25 +223,21 @@ public final class EffectCheck {
         .toList();
   }
 
-  private <P extends Record> boolean says(
-      EffectKind<P> kind, Received request, List<String> tokens, long stage) {
-    var changes = new ArrayList<Compensation.Change<P>>();
+  private boolean says(EffectKind<?> kind, Received request, List<String> tokens, long stage) {
+    var sent = new ArrayList<String>();
+    var rights = new ArrayList<@Nullable String>();
     for (String token : tokens) {
       Held told = held.get(token);
       String right = rightFor(request, token, stage);
       if (told == null
           || !told.reference().equals(request.reference())
-          || (right != null && same(kind, told.payload(), right))) {
+          || (right != null && Payloads.same(kind, told.payload(), right))) {
         return false;
       }
-      // Mail arrives with other line ends, so compose from the form in which it was sent.
-      changes.add(
-          new Compensation.Change<>(
-              plain(kind, told.payload()),
-              right == null ? null : Json.read(right, kind.payload())));
+      sent.add(told.payload());
+      rights.add(right);
     }
-    return kind.compensation() instanceof Compensation.Correction<P> correction
-        && same(kind, Json.write(correction.compose().apply(changes)), request.payload());
+    return Payloads.same(kind, Payloads.correction(kind, sent, rights), request.payload());
   }
 
   private @Nullable String rightFor(Received correction, String token, long stage) {
@@ -270,15 +255,18 @@ public final class EffectCheck {
         .forEach(
             (token, course) -> {
               Run.Effect effect = course.last().effect();
-              if (effect != null && !held.containsKey(token) && !excused.contains(token)) {
-                missing += note("An effect should stand and does not", token + " " + effect);
+              if (effect != null
+                  && !held.containsKey(token)
+                  && !excused.contains(token)
+                  && accounts.course(token) == null) {
+                findings.missing("An effect should stand and does not", token + " " + effect);
               }
             });
     held.forEach(
         (token, standing) -> {
           State right = ahead(token, Long.MAX_VALUE).getFirst();
           if (!excused.contains(token) && !matches(standing, right)) {
-            wrong += note("An effect stands that should be " + right.effect(), standing);
+            findings.wrong("An effect stands that should be " + right.effect(), standing);
           }
         });
   }
@@ -288,37 +276,6 @@ public final class EffectCheck {
     return effect != null
         && standing.kind().name().equals(effect.kind())
         && (standing.reference().isEmpty() || standing.reference().equals(effect.reference()))
-        && same(standing.kind(), standing.payload(), effect.payload());
-  }
-
-  /** SMTP keeps a mail's words, but not the white space between them. */
-  private static boolean same(EffectKind<?> kind, String one, String other) {
-    return one.equals(other) || Objects.equals(words(kind, one), words(kind, other));
-  }
-
-  private static Object words(EffectKind<?> kind, String payload) {
-    Object value = Json.read(payload, kind.payload());
-    return value instanceof Mail mail
-        ? new Mail(
-            mail.subject().strip().replaceAll("\\s+", " "),
-            mail.body().strip().replaceAll("\\s+", " "))
-        : value;
-  }
-
-  private static <P extends Record> P plain(EffectKind<P> kind, String payload) {
-    P value = Json.read(payload, kind.payload());
-    return value instanceof Mail mail
-        ? kind.payload()
-            .cast(
-                new Mail(
-                    mail.subject(), mail.body().replaceFirst("\r\n\\z", "").replace("\r\n", "\n")))
-        : value;
-  }
-
-  private int note(String what, Object subject) {
-    if (examples.size() < MAX_EXAMPLES) {
-      examples.add(what + ": " + subject);
-    }
-    return 1;
+        && Payloads.same(standing.kind(), standing.payload(), effect.payload());
   }
 }
