@@ -114,7 +114,7 @@ final class HttpConnector implements Connector {
       request
           .header("Idempotency-Key", attempt.key())
           .header("Content-Type", "application/json")
-          .POST(HttpRequest.BodyPublishers.ofString(Json.write(body)));
+          .POST(HttpRequest.BodyPublishers.ofString(Json.escapeSurrogates(Json.write(body))));
     }
     return request.build();
   }

@@ -130,6 +130,7 @@ final class Liaison {
       followUps.put(followUpsTaken.get(), null);
       followUpsTaken.set(followUpsTaken.get() + 1);
     }
+    outbox.done(standing.lastDone(), directive.changedEffects());
     if (standing.released() != before.released()) {
       outbox.releaseCorrections(standing.released());
     }

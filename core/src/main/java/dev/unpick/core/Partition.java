@@ -25,8 +25,10 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
@@ -51,7 +53,9 @@ final class Partition implements Machine, Outbox.Host {
 
   Partition(Parts parts) {
     this.parts = parts;
-    outbox = new Outbox(parts.staging(), parts.catalog(), parts.id(), parts.settings(), this);
+    outbox =
+        new Outbox(
+            parts.staging(), parts.post(), parts.catalog(), parts.id(), parts.settings(), this);
     repairs = new Repairs(parts, outbox);
     lookups = new Lookups(parts, repairs);
     reading = new Reading(parts, repairs);
@@ -145,9 +149,11 @@ final class Partition implements Machine, Outbox.Host {
             inbox.receive(from, packet, now);
           }
         }
+        case Frame.Packet packet when packet.epoch() == Outbox.LINK -> outbox.receive(from, packet);
         case Frame.Packet packet -> repairs.receive(from, packet);
         case Frame.Ack ack when ack.epoch() == 0 ->
             parts.calls().acknowledged(from, ack.number(), now);
+        case Frame.Ack ack when ack.epoch() == Outbox.LINK -> outbox.receive(from, ack, now);
         case Frame.Ack ack -> repairs.receive(from, ack, now);
         case Frame.Hint hint -> repairs.receive(from, hint, now);
         case Frame.Fetch fetch -> reading.serve(from, fetch, now);
@@ -225,6 +231,12 @@ final class Partition implements Machine, Outbox.Host {
   @Override
   public void runResult(Origin.Result origin, String key, String handler, String input) {
     inbox.add(new Delivery(origin, key, handler, input));
+  }
+
+  @Override
+  public String inputOf(Position result) {
+    Revised stored = Objects.requireNonNull(parts.history().get(result));
+    return (stored.current().isCancelled() ? stored.action().run() : stored.current()).input();
   }
 
   @Override

@@ -125,6 +125,7 @@ public final class ControlCodec {
     writeStanding(out.signed(directive.leaderTerm()), directive.standing());
     out.list(directive.revocations(), RevocationLog.Change.CODEC.writer())
         .number(directive.followUpsTaken())
+        .map(directive.changedEffects(), Encoder::number, (o, all) -> o.list(all, Encoder::count))
         .list(directive.drafts(), ControlCodec::writeDrive);
   }
 
@@ -135,6 +136,7 @@ public final class ControlCodec {
         readStanding(in),
         in.list(RevocationLog.Change.CODEC.reader()),
         in.number(),
+        in.map(Decoder::number, i -> i.list(Decoder::count)),
         in.list(ControlCodec::readDrive));
   }
 

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     not take a frontier that rests on its successor's work
  * @param revocations the next changes after the version that the partition has reported
  * @param followUpsTaken how many of the partition's verdicts are in a repair
+ * @param changedEffects by epoch that has lately been done, the partitions in which it changed
+ *     outside effects, if they are several
  * @param drafts the open epochs
  */
 public record Directive(
@@ -22,6 +24,7 @@ public record Directive(
     Standing standing,
     List<RevocationLog.Change> revocations,
     long followUpsTaken,
+    Map<Long, List<Integer>> changedEffects,
     List<Drive> drafts) {
   /**
    * What holds for the whole cluster.

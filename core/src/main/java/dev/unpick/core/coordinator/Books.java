@@ -25,6 +25,9 @@ final class Books {
 
   TreeMap<Integer, Long> followUpsTaken = new TreeMap<>();
 
+  /** See {@link Directive#changedEffects}. An epoch is kept until every partition knows it done. */
+  TreeMap<Long, List<Integer>> changedEffects = new TreeMap<>();
+
   Directive.Standing standing(long blockVersion) {
     return new Directive.Standing(
         blockVersion, lastEpoch, lastDone, released, horizon, List.copyOf(open));

@@ -52,6 +52,7 @@ final class Director {
               standing,
               report == null ? List.of() : revocations.after(report.blockVersion()),
               books.followUpsTaken.getOrDefault(partition, 0L),
+              books.changedEffects,
               courses.stream()
                   .map(course -> course.drive(partition, revocations.current(), now))
                   .toList());

@@ -120,6 +120,14 @@ final class Docket {
     Books books = amend();
     revocations.append(RevocationDelta.of(repair, revocations.current()).after());
     books.lastDone = repair.epoch;
+    List<Integer> changed =
+        shares.stream()
+            .filter(share -> !share.tally().outside().isEmpty())
+            .map(RepairView.Share::partition)
+            .toList();
+    if (changed.size() > 1) {
+      books.changedEffects.put(repair.epoch, changed);
+    }
     repair.shares = shares;
     repair.doneMicros = now;
     close(repair);

@@ -6,6 +6,8 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What the coordinator does between repairs: follow-ups, releasing corrections, and retention. */
 final class Upkeep {
@@ -16,6 +18,9 @@ final class Upkeep {
   /** A follow-up outdates every plan, so it waits longer while somebody may be reading one. */
   private static final long FOLLOW_UP_BESIDE_PLANS_MICROS = 60_000_000;
 
+  /** Corrections wait this long for a silent partition, which is far longer than an election. */
+  private static final long OUTAGE_MICROS = 30_000_000;
+
   /** The horizon moves in this many steps over one period of retention. */
   private static final int RETENTION_STEPS = 720;
 
@@ -23,6 +28,7 @@ final class Upkeep {
   private final Reports reports;
   private final long retentionMicros;
   private final Uptime uptime;
+  private final Map<Integer, Long> silentSince = new HashMap<>();
   private long lastFollowUp;
 
   Upkeep(Staging staging, Docket docket, Reports reports, Duration retention, long now) {
@@ -34,6 +40,10 @@ final class Upkeep {
 
   void run(long now) {
     Books books = docket.books();
+    // No follow-up can end during an outage. A second correction is better than none at all.
+    if (hasOutage(now) && books.released != books.lastDone) {
+      docket.amend().released = books.lastDone;
+    }
     if (docket.applying() != null) {
       lastFollowUp = now;
       return;
@@ -45,6 +55,9 @@ final class Upkeep {
     }
     if (!reports.all(report -> report.lastDone() == books.lastDone)) {
       return;
+    }
+    if (!books.changedEffects.isEmpty()) {
+      docket.amend().changedEffects.clear();
     }
     boolean resultsAreIn =
         reports.all(report -> report.awaitedResults() == 0 && report.followUps().isEmpty());
@@ -70,6 +83,17 @@ final class Upkeep {
         && horizon - books.horizon > retentionMicros / RETENTION_STEPS) {
       docket.amend().horizon = horizon;
     }
+  }
+
+  private boolean hasOutage(long now) {
+    for (int partition : reports.partitions()) {
+      if (reports.isSilent(partition, now)) {
+        silentSince.putIfAbsent(partition, now);
+      } else {
+        silentSince.remove(partition);
+      }
+    }
+    return silentSince.values().stream().anyMatch(since -> Math.abs(now - since) >= OUTAGE_MICROS);
   }
 
   private boolean followUp(long now) {

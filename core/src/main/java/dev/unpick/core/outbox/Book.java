@@ -24,6 +24,8 @@ final class Book {
   static final int ENTRIES = Spaces.OUTBOX;
   static final int QUEUES = Spaces.OUTBOX + 1;
   static final int LISTINGS = Spaces.OUTBOX + 2;
+  static final int NETTING = Spaces.OUTBOX + 3;
+  static final int OFFERS = Spaces.OUTBOX + 4;
 
   private record Queue(Stage stage, int lane) {
     static Queue of(Stage stage, int lane) {

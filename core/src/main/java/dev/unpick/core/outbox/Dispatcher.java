@@ -7,7 +7,9 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.sdk.EffectKind;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,7 @@ final class Dispatcher {
 
   private @Nullable EffectId heldCursor;
   private long heldPausedMicros;
-  private @Nullable EffectId gatheringCursor;
-  private boolean gatheringMayEnd = true;
+  private final Map<Stage, Sweep> sweeps = new EnumMap<>(Stage.class);
 
   Dispatcher(
       Settings settings,
@@ -49,6 +50,9 @@ final class Dispatcher {
     this.reconciler = reconciler;
     this.operations = new Operations(settings, book, reconciler, host);
     this.host = host;
+    for (Stage stage : List.of(Stage.GATHERING, Stage.AWAITING_TWINS, Stage.WITHHELD)) {
+      sweeps.put(stage, new Sweep(book, stage));
+    }
     for (int lane = 0; lane < lanes.count(); lane++) {
       for (EffectId id : book.page(Stage.IN_FLIGHT, lane, null, Integer.MAX_VALUE)) {
         lanes.get(lane).inherit(id);
@@ -57,9 +61,8 @@ final class Dispatcher {
   }
 
   void pump(long now) {
-    if (lanes.count() == 0 && !gatheringMayEnd) {
-      return;
-    }
+    growth.drained();
+    sweeps.values().forEach(sweep -> sweep.advance(MAX_PER_PUMP, id -> reconsider(id, now)));
     growth.drained();
     EffectId due;
     for (int i = 0; i < MAX_PER_PUMP && !growth.isFull() && (due = book.due(now)) != null; i++) {
@@ -67,8 +70,6 @@ final class Dispatcher {
     }
     growth.drained();
     releaseHeld(now);
-    growth.drained();
-    releaseGathered(now);
     growth.drained();
     for (int number = 0; number < lanes.count(); number++) {
       Lane lane = lanes.get(number);
@@ -123,24 +124,19 @@ final class Dispatcher {
     }
   }
 
-  void correctionsReleased() {
-    gatheringCursor = null;
-    gatheringMayEnd = true;
+  /** What the effects of a stage wait for may have come. */
+  void wake(Stage stage) {
+    Objects.requireNonNull(sweeps.get(stage)).restart();
   }
 
-  private void releaseGathered(long now) {
-    if (gatheringMayEnd) {
-      List<EffectId> page = book.page(Stage.GATHERING, 0, gatheringCursor, MAX_PER_PUMP);
-      gatheringMayEnd = page.size() == MAX_PER_PUMP;
-      for (EffectId id : page) {
-        reconciler.reconcile(take(id), now);
-        gatheringCursor = id;
-        if (growth.isFull()) {
-          gatheringMayEnd = true;
-          return;
-        }
-      }
-    }
+  /** Whether some effects of a stage have yet to learn that. */
+  boolean isWaking(Stage stage) {
+    return Objects.requireNonNull(sweeps.get(stage)).isDue() && book.first(stage, 0) != null;
+  }
+
+  private boolean reconsider(EffectId id, long now) {
+    reconciler.reconcile(take(id), now);
+    return !growth.isFull();
   }
 
   private void giveUpOnSilent(Lane lane, long now) {
@@ -181,7 +177,7 @@ final class Dispatcher {
     // What may have arrived is not held: it has to be settled while its key is still known.
     if (operation == null || !operation.mayHaveArrived()) {
       entry.holder = host.holder(entry.position(), 0);
-      if (entry.holder != 0) {
+      if (entry.holder != 0 || reconciler.isWithheld(entry)) {
         return false;
       }
     }
@@ -206,21 +202,17 @@ final class Dispatcher {
             operation.lookingUp ? Attempt.Verb.LOOK_UP : verb,
             lanes.target(kind, operation.payload()),
             kind.name(),
-            entry.id.key(settings.cluster(), operation.number),
+            entry.key(settings.cluster(), operation.number),
             operation.subject.reference(),
             operation.payload(),
             operation.step == Operation.Step.SEND
                 ? List.of()
-                : reconciler.groupOf(entry).stream().map(this::sendKey).toList(),
+                : reconciler.groupOf(entry).stream()
+                    .map(one -> one.sendKey(settings.cluster(), one.heldOperation))
+                    .toList(),
             clock.toWall(deadline)));
     lane.started(entry.id, entry.stage, chars, deadline + Attempt.MAX_DURATION_MICROS, now);
     reconciler.launch(entry);
-  }
-
-  private String sendKey(Entry entry) {
-    EffectId sender =
-        entry.linkedTo == null ? entry.id : new EffectId(entry.id.action(), entry.linkedTo);
-    return sender.key(settings.cluster(), entry.heldOperation);
   }
 
   void attempted(OutboxCommand.Attempted report, long now) {

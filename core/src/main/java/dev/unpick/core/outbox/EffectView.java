@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param note what it waits for, or what the receiver said
  * @param cause set while it waits for a person
  * @param resolutions what a person may now say about it
- * @param linkedTo the effect whose compensation failed late, and so opened this one
+ * @param linkedTo the effect that had held what this one takes back, if that is another
  */
 public record EffectView(
     EffectId id,

@@ -5,7 +5,9 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,14 +52,18 @@ final class Entry {
    * @param position null until it has run
    * @param operation the send whose answer it now has, or {@link #NONE} if it has been undone
    */
-  record Result(@Nullable Position position, String handler, int operation) {}
+  record Result(@Nullable Position position, String handler, int operation) {
+    Result of(int otherOperation) {
+      return new Result(position, handler, otherOperation);
+    }
+  }
 
   final EffectId id;
 
   /** The key of the action that requested it. */
   String key = "";
 
-  /** For an effect that a late failure opened, the name of the one whose send it takes back. */
+  /** For an effect that only takes something back, the name of the one that had held that. */
   @Nullable String linkedTo;
 
   /** Set while {@link #wanted} and {@link #held} are left out, both being what history says. */
@@ -73,6 +79,13 @@ final class Entry {
   String answer = "";
 
   int operations;
+
+  /** By number, the keys of the operations that it has taken over from other effects. */
+  Map<Integer, String> inherited = Map.of();
+
+  /** What people are told of its last handover, if its latest repair made one. */
+  String moved = "";
+
   @Nullable Operation operation;
   @Nullable Result result;
 
@@ -116,6 +129,31 @@ final class Entry {
     return new EffectId(id.action(), id.name() + "#failed-" + listings.getLast().repair());
   }
 
+  /** The idempotency key of one of its operations. */
+  String key(String cluster, int number) {
+    String foreign = inherited.get(number);
+    return foreign == null ? id.key(cluster, number) : foreign;
+  }
+
+  /** The key under which what is held, or what was held under a number, was sent. */
+  String sendKey(String cluster, int number) {
+    return linkedTo == null || inherited.containsKey(number)
+        ? key(cluster, number)
+        : new EffectId(id.action(), linkedTo).key(cluster, number);
+  }
+
+  /** Returns the number under which it knows another effect's key from now on. */
+  int inherit(String foreignKey) {
+    inherited = new TreeMap<>(inherited);
+    inherited.put(operations, foreignKey);
+    return operations++;
+  }
+
+  /** Whether it carries an operation that may yet turn out to have had its effect. */
+  boolean isUnderWay() {
+    return operation != null && (stage == Stage.IN_FLIGHT || operation.mayHaveArrived());
+  }
+
   /** About how much room its payloads take. */
   long chars() {
     long chars = wanted == null ? 0 : wanted.payload().length();
@@ -143,6 +181,7 @@ final class Entry {
             && wanted != null
             && held.kind().equals(wanted.kind())
             && held.reference().equals(wanted.reference())
+            && question != Cause.LATE
         ? wanted
         : null;
   }

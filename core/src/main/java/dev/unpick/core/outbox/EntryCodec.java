@@ -27,7 +27,11 @@ final class EntryCodec {
           (out, entry) -> new EntryCodec(entry.id).write(out, entry),
           in -> new EntryCodec(ID.reader().apply(in)).read(in));
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** It lacks what comes of handovers. */
+  private static final int FIRST_FORMAT = 1;
+
   private static final List<Stage> STAGES = List.of(Stage.values());
   private static final List<Cause> CAUSES = List.of(Cause.values());
   private static final List<Operation.Step> STEPS = List.of(Operation.Step.values());
@@ -69,11 +73,16 @@ final class EntryCodec {
     out.constant(entry.stage).number(entry.lane).number(entry.timerMicros);
     out.optional(entry.recipient, Encoder::text);
     out.flag(entry.countsAsUnanswered).flag(entry.countsAsAwaited);
+    out.map(entry.inherited, Encoder::count, Encoder::text).text(entry.moved);
   }
 
   private Entry read(Decoder in) {
     var entry = new Entry(id);
-    entry.operations = in.expectFormat("outbox entry", FORMAT).count();
+    int format = in.count();
+    if (format != FIRST_FORMAT && format != FORMAT) {
+      throw Decoder.unknown("format of an outbox entry", format);
+    }
+    entry.operations = in.count();
     entry.heldOperation = in.count();
     entry.result =
         in.optional(
@@ -104,6 +113,10 @@ final class EntryCodec {
     entry.recipient = in.optional(Decoder::text);
     entry.countsAsUnanswered = in.flag();
     entry.countsAsAwaited = in.flag();
+    if (format > FIRST_FORMAT) {
+      entry.inherited = in.map(Decoder::count, Decoder::text);
+      entry.moved = in.text();
+    }
     return entry;
   }
 

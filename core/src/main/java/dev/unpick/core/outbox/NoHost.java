@@ -23,6 +23,11 @@ final class NoHost implements Outbox.Host {
   }
 
   @Override
+  public String inputOf(Position result) {
+    throw readOnly();
+  }
+
+  @Override
   public void requestVerdict(Ruling.Verdict verdict) {
     throw readOnly();
   }

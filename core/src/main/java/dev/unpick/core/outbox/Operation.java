@@ -67,6 +67,20 @@ final class Operation {
     this.target = target;
   }
 
+  /** Takes all that is known of the same request as another effect made it, but no reports. */
+  void carryOn(Operation same) {
+    composed = same.composed;
+    lookingUp = same.lookingUp;
+    doubt = same.doubt == NO_DOUBT ? NO_DOUBT : MANY_DOUBTS;
+    pending = same.pending;
+    failures = same.failures;
+    startedMicros = same.startedMicros;
+    firstSeenMicros = same.firstSeenMicros;
+    dueMicros = same.dueMicros;
+    cause = same.cause;
+    note = same.note;
+  }
+
   int latestAttempt() {
     return (number << ATTEMPT_BITS) + attempts;
   }

@@ -71,7 +71,7 @@ final class Operations {
         break;
       }
       if (!id.equals(carrier.id)
-          && !reconciler.isGathering(member)
+          && reconciler.mayBeCorrected(member)
           && host.holder(member.position(), member.holder) == 0) {
         Operation share = new Operation(Step.CORRECT, number, member.subject(), member.corrected());
         share.carrier = carrier.id;

@@ -1,6 +1,8 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Post;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * time, and its parts work in that of the {@link SteadyClock}.
  */
 public final class Outbox {
+  /** Stands for the epoch in the packets that outboxes send to each other. */
+  public static final long LINK = Long.MAX_VALUE;
+
   /** What the outbox needs from its partition. All of it joins the open batch. */
   public interface Host {
     /**
@@ -55,6 +60,9 @@ public final class Outbox {
      */
     void runResult(Origin.Result origin, String key, String handler, String input);
 
+    /** The input that a result's action has now. */
+    String inputOf(Position result);
+
     /** Has the coordinator apply a verdict on a result's action in a follow-up repair. */
     void requestVerdict(Ruling.Verdict verdict);
   }
@@ -70,27 +78,36 @@ public final class Outbox {
   private final Questions questions;
   private final Resolver resolver;
   private final SteadyClock clock;
+  private final Rounds rounds;
+  private final Mailboxes mailboxes;
+  private final Netting netting;
 
-  public Outbox(Staging staging, Catalog catalog, int partition, Settings settings, Host host) {
+  public Outbox(
+      Staging staging, Post post, Catalog catalog, int partition, Settings settings, Host host) {
     this.service = catalog.ofPartition(partition);
     this.partition = partition;
     book = new Book(staging, partition);
     listings = new Listings(staging, partition);
     lanes = new Lanes(staging, catalog, service);
     releasedEpoch = staging.register(Book.QUEUES, 'e', Codec.NUMBER, 0L);
-    reconciler =
-        new Reconciler(service, book, listings, lanes, new Results(service, host), releasedEpoch);
+    rounds = new Rounds(staging, partition);
+    var results = new Results(service, host);
+    reconciler = new Reconciler(service, book, listings, lanes, results, rounds, releasedEpoch);
+    mailboxes = new Mailboxes(staging, post, partition);
+    var handovers = new Handovers(settings.cluster(), book, listings, reconciler, results);
+    netting =
+        new Netting(service, book, listings, rounds, mailboxes, new Matcher(staging), handovers);
     clock = new SteadyClock(staging);
     dispatcher = new Dispatcher(settings, book, lanes, reconciler, clock, host);
     questions = new Questions(book, reconciler);
-    resolver = new Resolver(service, book, listings, reconciler, questions);
+    resolver = new Resolver(book, listings, reconciler, questions);
   }
 
   /** The outbox in a store that nothing else is using, for its listings and counts alone. */
   public static Outbox reading(Store store, Catalog catalog, int partition) {
     var settings = Settings.defaults("");
     var staging = new Staging(store, 0, settings.cacheEntries());
-    return new Outbox(staging, catalog, partition, settings, new NoHost());
+    return new Outbox(staging, new Post(partition), catalog, partition, settings, new NoHost());
   }
 
   /** A live action has requested effects. */
@@ -103,7 +120,10 @@ public final class Outbox {
     }
   }
 
-  /** A repair has published an action whose effects differ from those that counted before. */
+  /**
+   * A repair has published an action whose effects differ from those that counted before. Actions
+   * may come in any order: nothing leaves for them until their epoch is {@link #done}.
+   */
   public void revised(
       Action action,
       List<Run.Effect> before,
@@ -111,6 +131,7 @@ public final class Outbox {
       long repair,
       long epoch,
       long now) {
+    rounds.changed(epoch, repair);
     var fresh = LinkedHashMap.<String, Run.Effect>newLinkedHashMap(after.size());
     after.forEach(effect -> fresh.put(effect.name(), effect));
     for (Run.Effect old : before) {
@@ -144,6 +165,7 @@ public final class Outbox {
     entry.epoch = epoch;
     entry.holder = 0;
     entry.left = false;
+    entry.moved = "";
     if (before == null && isLate(action, subject, now)) {
       entry.question = Cause.LATE;
     }
@@ -208,27 +230,72 @@ public final class Outbox {
     };
   }
 
+  /**
+   * The epochs up to this one are published in full. It may be said again.
+   *
+   * @param changed by epoch, the partitions in which it changed effects, if they are several
+   */
+  public void done(long epoch, Map<Long, List<Integer>> changed) {
+    changed.forEach(
+        (each, partitions) -> {
+          int first = service.firstPartition();
+          List<Integer> peers =
+              partitions.stream()
+                  .filter(peer -> peer >= first && peer < first + service.partitions())
+                  .toList();
+          if (peers.size() > 1 && peers.contains(partition)) {
+            rounds.shared(each, peers);
+          }
+        });
+    rounds.done(epoch);
+  }
+
+  /** Takes a packet whose epoch is {@link #LINK}. */
+  public void receive(int from, Frame.Packet packet) {
+    mailboxes.links().receive(from, packet);
+  }
+
+  public void receive(int from, Frame.Ack ack, long now) {
+    mailboxes.links().acknowledged(from, ack.number(), now);
+  }
+
+  /**
+   * From now on, the effects that these repairs have changed start nothing new, and count neither
+   * as unanswered nor as awaited. It is not stored, so tell each new leader before it pumps.
+   */
+  public void withhold(List<Long> repairs) {
+    if (!repairs.containsAll(reconciler.withheld)) {
+      dispatcher.wake(Stage.WITHHELD);
+    }
+    reconciler.withheld = List.copyOf(repairs);
+  }
+
   /** Every follow-up to the repairs up to this epoch is done, so their corrections may leave. */
   public void releaseCorrections(long epoch) {
     if (epoch > releasedEpoch.get()) {
       releasedEpoch.set(epoch);
-      dispatcher.correctionsReleased();
+      dispatcher.wake(Stage.GATHERING);
     }
   }
 
   /** Starts a bounded number of the attempts that are due. Called before each drain. */
   public void pump(long now) {
+    if (netting.pump(clock.read(now))) {
+      dispatcher.wake(Stage.AWAITING_TWINS);
+    }
     dispatcher.pump(clock.read(now));
+    mailboxes.links().flush(now);
   }
 
   /** Compensations that will change a result, and that their receivers have yet to answer once. */
   public long awaitedResults() {
-    return book.awaited();
+    return book.awaited() + (dispatcher.isWaking(Stage.WITHHELD) ? 1 : 0);
   }
 
   /** Effects of repairs that are neither settled, nor pending at a receiver, nor with a person. */
   public long unanswered() {
-    return book.unanswered();
+    boolean mayRise = rounds.due() != null || dispatcher.isWaking(Stage.WITHHELD);
+    return book.unanswered() + (mayRise ? 1 : 0);
   }
 
   /** The first effect of each queue that needs no person. With none, nothing more will be sent. */
@@ -238,6 +305,9 @@ public final class Outbox {
 
   /** The oldest action whose history an open effect still needs, or {@link Position#END}. */
   public Position pin() {
+    if (!rounds.isEmpty()) {
+      return Position.START;
+    }
     return book.heads(lanes.count(), _ -> true).stream()
         .map(id -> id.action().position())
         .reduce(Position.END, Position::min);

@@ -49,11 +49,18 @@ final class Questions {
         listing == null ? Status.AWAITING_DECISION : listing.status(),
         sent == null ? null : sent.payload(),
         right == null ? null : right.payload(),
-        open ? note(entry, carrier, cause) : entry.left ? "A person left it as it is" : "",
+        open ? note(entry, carrier, cause) : closingNote(entry, listing),
         cause,
         open || entry.listings.getLast().equals(listing) ? resolutions(entry) : List.of(),
         entry.decisions,
         entry.linkedTo == null ? null : new EffectId(entry.id.action(), entry.linkedTo));
+  }
+
+  private static String closingNote(Entry entry, Entry.@Nullable Listing listing) {
+    if (entry.left) {
+      return "A person left it as it is";
+    }
+    return entry.listings.getLast().equals(listing) ? entry.moved : "";
   }
 
   private static String note(Entry entry, Entry carrier, @Nullable Cause cause) {
@@ -72,6 +79,8 @@ final class Questions {
               switch (carrier.stage) {
                 case HELD -> "Held until its action is final in repair " + carrier.holder;
                 case GATHERING -> "Waiting for the repair's follow-ups";
+                case AWAITING_TWINS -> "Waiting to see whether it has only moved to another action";
+                case WITHHELD -> "Withheld until its repair is approved";
                 case IN_FLIGHT -> "On its way";
                 case DELAYED -> "To be tried again";
                 default -> entry.left ? "A person left it as it is" : "Queued";

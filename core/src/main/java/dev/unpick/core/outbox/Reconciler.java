@@ -2,6 +2,7 @@ package dev.unpick.core.outbox;
 
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.List;
@@ -24,7 +25,11 @@ final class Reconciler {
   private final Listings listings;
   private final Lanes lanes;
   private final Results results;
+  private final Rounds rounds;
   private final Register<Long> releasedEpoch;
+
+  /** The repairs whose effects start nothing new. */
+  List<Long> withheld = List.of();
 
   Reconciler(
       Deployment service,
@@ -32,7 +37,9 @@ final class Reconciler {
       Listings listings,
       Lanes lanes,
       Results results,
+      Rounds rounds,
       Register<Long> releasedEpoch) {
+    this.rounds = rounds;
     this.service = service;
     this.book = book;
     this.listings = listings;
@@ -138,12 +145,22 @@ final class Reconciler {
 
   private Stage stageOf(Entry entry, long now) {
     Operation operation = entry.operation;
+    // What is in doubt never waits: it has to be settled while its key is still known.
+    boolean mayWait = operation == null || !operation.mayHaveArrived();
+    // One that is right may have been wrong after an earlier repair, whose round is still open.
+    boolean mayHaveTwin = operation != null || !entry.isRight() || entry.listings.size() > 1;
+    if (mayWait && mayHaveTwin && rounds.isOpen(entry.epoch)) {
+      return Stage.AWAITING_TWINS;
+    }
     if (operation == null && entry.isRight()) {
       entry.question = null;
       return Stage.SETTLED;
     }
     if (causeOf(entry) != null) {
       return Stage.PARKED;
+    }
+    if (mayWait && isWithheld(entry)) {
+      return Stage.WITHHELD;
     }
     if (operation != null && operation.dueMicros > now) {
       return Stage.DELAYED;
@@ -160,7 +177,17 @@ final class Reconciler {
     return entry.listings.isEmpty() ? Stage.READY : Stage.READY_FOR_REPAIR;
   }
 
-  boolean isGathering(Entry entry) {
+  boolean isWithheld(Entry entry) {
+    return !withheld.isEmpty()
+        && entry.listings.stream().anyMatch(one -> one.isOpen() && withheld.contains(one.repair()));
+  }
+
+  /** Whether an effect that needs a correction may be part of one now. */
+  boolean mayBeCorrected(Entry entry) {
+    return !isGathering(entry) && !rounds.isOpen(entry.epoch) && !isWithheld(entry);
+  }
+
+  private boolean isGathering(Entry entry) {
     return entry.epoch > releasedEpoch.get()
         && kindOrThrow(entry).compensation() instanceof Compensation.Correction;
   }
@@ -183,6 +210,11 @@ final class Reconciler {
     return kind.compensation() instanceof Compensation.None ? Cause.NO_COMPENSATION : null;
   }
 
+  boolean isCorrected(Run.@Nullable Effect effect) {
+    EffectKind<?> kind = effect == null ? null : service.effect(effect.kind());
+    return kind != null && kind.compensation() instanceof Compensation.Correction;
+  }
+
   EffectKind<?> kindOrThrow(Entry entry) {
     return Objects.requireNonNull(service.effect(entry.subject().kind()));
   }
@@ -193,25 +225,25 @@ final class Reconciler {
     book.file(entry, stage, lane, operation == null ? 0 : operation.dueMicros);
     boolean moving = stage != Stage.SETTLED && stage != Stage.PARKED;
     boolean needsCorrection =
-        moving
-            && operation == null
-            && entry.held != null
-            && kindOrThrow(entry).compensation() instanceof Compensation.Correction;
+        moving && operation == null && !entry.isRight() && isCorrected(entry.held);
     book.gather(entry, needsCorrection ? entry.addressee() : null);
     listings.update(entry);
     boolean unanswered =
-        moving && !entry.listings.isEmpty() && (operation == null || !operation.pending);
+        moving
+            && stage != Stage.WITHHELD
+            && !entry.listings.isEmpty()
+            && (operation == null || !operation.pending);
     boolean awaited = false;
     if (results.concerns(entry)) {
       // While a rebooking follows a void, the result waits, so that it changes only once.
       boolean imminent =
           unanswered
-              && (stage.isInLane() || stage == Stage.DELAYED)
+              && (stage.isInLane() || stage == Stage.DELAYED || stage == Stage.AWAITING_TWINS)
               && (operation == null || operation.failures < MAX_AWAITED_FAILURES);
       awaited = imminent || !results.align(entry);
     }
     book.count(entry, unanswered || awaited, awaited);
-    if (!awaited) {
+    if (!awaited && !results.keepsAnswer(entry)) {
       entry.answer = "";
     }
     entry.implied = stage == Stage.SETTLED && entry.listings.isEmpty() && entry.decisions.isEmpty();

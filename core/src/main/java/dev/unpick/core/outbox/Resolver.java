@@ -5,7 +5,6 @@ import static dev.unpick.model.api.OutboxCommand.Resolution.HAPPENED;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LEAVE;
 import static dev.unpick.model.api.OutboxCommand.Resolution.SEND;
 
-import dev.unpick.model.Deployment;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
@@ -13,8 +12,6 @@ import dev.unpick.model.api.OutboxCommand.Resolve;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Run;
-import dev.unpick.sdk.Compensation;
-import dev.unpick.sdk.EffectKind;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,19 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a person's word about effects, and carries it out. */
 final class Resolver {
-  private final Deployment service;
   private final Book book;
   private final Listings listings;
   private final Reconciler reconciler;
   private final Questions questions;
 
-  Resolver(
-      Deployment service,
-      Book book,
-      Listings listings,
-      Reconciler reconciler,
-      Questions questions) {
-    this.service = service;
+  Resolver(Book book, Listings listings, Reconciler reconciler, Questions questions) {
     this.book = book;
     this.listings = listings;
     this.reconciler = reconciler;
@@ -126,7 +116,7 @@ final class Resolver {
     if (entry.held == null) {
       entry.received(entry.subject(), entry.operations++, answer);
     } else {
-      entry.compensated(isCorrected(entry.held) ? entry.corrected() : null);
+      entry.compensated(reconciler.isCorrected(entry.held) ? entry.corrected() : null);
     }
     reconciler.reconcile(entry, now);
   }
@@ -152,16 +142,13 @@ final class Resolver {
     var linked = new Entry(failed.linkedId());
     linked.key = failed.key;
     linked.linkedTo = Objects.requireNonNullElse(failed.linkedTo, failed.id.name());
-    linked.received(sent, listing.takenBackOperation(), "");
+    int number = listing.takenBackOperation();
+    String foreignKey = failed.inherited.get(number);
+    linked.received(sent, foreignKey == null ? number : linked.inherit(foreignKey), "");
     linked.wanted = listing.right();
-    linked.wanted = isCorrected(sent) ? linked.corrected() : null;
+    linked.wanted = reconciler.isCorrected(sent) ? linked.corrected() : null;
     linked.question = Cause.FAILED_LATER;
     listings.open(linked, listing.repair(), sent);
     reconciler.reconcile(linked, now);
-  }
-
-  private boolean isCorrected(Run.Effect effect) {
-    EffectKind<?> kind = service.effect(effect.kind());
-    return kind != null && kind.compensation() instanceof Compensation.Correction;
   }
 }

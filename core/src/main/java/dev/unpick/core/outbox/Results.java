@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
+import dev.unpick.model.Position;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
@@ -14,6 +15,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the child action that took a receiver's answer in step with what the receiver holds. */
@@ -38,6 +40,47 @@ final class Results {
     return kind == null ? null : kind.resultHandler().orElse(null);
   }
 
+  /** Whether an entry keeps the receiver's answer, for the result of a twin that may take over. */
+  boolean keepsAnswer(Entry entry) {
+    return !entry.listings.isEmpty() && handler(entry.held) != null;
+  }
+
+  /** The answer to what an entry holds. Of a live effect's, only the child's input is left. */
+  String answer(Entry entry) {
+    Position child = child(entry);
+    return entry.answer.isEmpty() && child != null ? host.inputOf(child) : entry.answer;
+  }
+
+  /** Whether one's child can stand as the other's: it has the same key, and runs after it. */
+  static boolean servesBoth(Entry giver, Entry taker) {
+    Position child = child(giver);
+    return child != null
+        && taker.result == null
+        && taker.key.equals(giver.key)
+        && taker.position().isBefore(child);
+  }
+
+  /** Where the answer to what is held was taken, if it has been. */
+  private static @Nullable Position child(Entry entry) {
+    return entry.held != null
+            && entry.result != null
+            && entry.result.operation() == entry.heldOperation
+        ? entry.result.position()
+        : null;
+  }
+
+  /** Undoes the child that came with a holding, if its taker has no use for it. */
+  void disown(Entry holding) {
+    if (holding.result != null) {
+      undo(holding, Objects.requireNonNull(holding.result.position()));
+    }
+  }
+
+  private void undo(Entry entry, Position child) {
+    var action = new ActionId(entry.id.action().partition(), child);
+    host.requestVerdict(new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0));
+  }
+
   /** Returns false if the child must change but has not run yet, so that it has no name. */
   boolean align(Entry entry) {
     Run.Effect held = entry.held;
@@ -53,11 +96,11 @@ final class Results {
         String input = input(handler, entry, held);
         host.requestVerdict(new Ruling.Verdict(child, Ruling.Choice.REPLACE, input, 0));
       } else if (result.operation() != Entry.NONE) {
-        host.requestVerdict(new Ruling.Verdict(child, Ruling.Choice.UNDO, "", 0));
+        undo(entry, result.position());
       }
       boolean isOrphan =
           held != null && (handler == null || !handler.name().equals(result.handler()));
-      result = isOrphan ? null : new Entry.Result(result.position(), result.handler(), operation);
+      result = isOrphan ? null : result.of(operation);
     }
     entry.result = result;
     if (result == null && held != null && handler != null) {

@@ -25,7 +25,13 @@ enum Stage {
   /** Its turn, after a failure or two. */
   RETRYING,
   /** Its turn, after more failures than that. It comes last. */
-  FAILING;
+  FAILING,
+  /**
+   * The end of {@link Netting}, which may find that it has only moved to or from another action.
+   */
+  AWAITING_TWINS,
+  /** An operator, who has stopped its repair or not yet approved so many effects. */
+  WITHHELD;
 
   /** The queues of a lane, in the order in which they are served. */
   static final List<Stage> TURNS = List.of(READY, RETRYING, READY_FOR_REPAIR, FAILING);

@@ -195,9 +195,11 @@ class CompensationTest {
   void anEffectThatAPersonLeftIsAskedAboutAgainByALaterRepair() {
     EffectId id = rig.delivered(effect(FAX, "ann", "12"));
     rig.repair(id, effect(FAX, "ann", "10"));
+    rig.soon();
     rig.resolve(Resolution.LEAVE, "", id);
     assertThat(rig.view(id).status()).isEqualTo(Status.RE_EXECUTED);
     rig.repair(id, null);
+    rig.soon();
 
     assertThat(rig.view(id).cause()).isEqualTo(Cause.NO_COMPENSATION);
     assertThat(rig.view(id).sent()).contains("12");

@@ -324,6 +324,7 @@ class DeliveryTest {
     rig.soon();
     rig.repair++;
     old.forEach(id -> rig.revise(id, null));
+    rig.finish();
     IntStream.range(0, 4).forEach(n -> rig.request(effect(SMS, "live", "new")));
     var verbs = new ArrayList<Verb>();
     for (int tick = 0; tick < 490; tick++) {

@@ -1,6 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.link.Post;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
@@ -17,6 +18,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 
 /**
@@ -42,7 +44,7 @@ final class OutboxBenchmark implements Outbox.Host {
 
   private OutboxBenchmark(EffectKind<Rig.Note> kind) {
     this.kind = kind;
-    outbox = new Outbox(staging, Rig.catalog(kind), 1, settings, this);
+    outbox = new Outbox(staging, new Post(1), Rig.catalog(kind), 1, settings, this);
   }
 
   public static void main(String[] arguments) {
@@ -76,6 +78,7 @@ final class OutboxBenchmark implements Outbox.Host {
                         1,
                         now),
                 this::commit));
+    outbox.done(1, Map.of());
     outbox.releaseCorrections(1);
     measure(name + " drain", this::drain);
   }
@@ -158,6 +161,11 @@ final class OutboxBenchmark implements Outbox.Host {
 
   @Override
   public void runResult(Origin.Result origin, String key, String handler, String input) {}
+
+  @Override
+  public String inputOf(Position result) {
+    return "";
+  }
 
   @Override
   public void requestVerdict(Ruling.Verdict verdict) {}

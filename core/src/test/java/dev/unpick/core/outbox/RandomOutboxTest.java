@@ -57,7 +57,6 @@ class RandomOutboxTest {
     private final Map<String, Long> actedAt = new HashMap<>();
     private final Map<String, String> holds = new HashMap<>();
     private final Map<String, Status> statuses = new HashMap<>();
-    private final Map<EffectId, String> lastKeys = new HashMap<>();
     private boolean calm;
 
     Story(int seed) {
@@ -71,6 +70,7 @@ class RandomOutboxTest {
       }
       calm = true;
       rig.underRepair.clear();
+      rig.finish();
       rig.outbox.releaseCorrections(rig.repair);
       for (int round = 0; round < 200 && !rig.outbox.pin().equals(Position.END); round++) {
         dispatch(Duration.ofMinutes(2));
@@ -82,14 +82,13 @@ class RandomOutboxTest {
       assertThat(rig.outbox.pin()).isEqualTo(Position.END);
       assertThat(rig.outbox.unanswered() + rig.outbox.awaitedResults()).isZero();
       assertThat(statuses.values()).allMatch(status -> status.rank() == 2);
-      for (EffectId id : ids) {
-        assertThat(holds.get(id.token()))
-            .isEqualTo(
-                rig.action(id).run().effects().stream()
-                    .map(right -> right.reference() + " " + text(right.payload()))
-                    .findFirst()
-                    .orElse(null));
-      }
+      assertThat(holds.values())
+          .containsExactlyInAnyOrderElementsOf(
+              ids.stream()
+                  .flatMap(id -> rig.action(id).run().effects().stream())
+                  .map(
+                      right -> right.kind() + " " + right.reference() + " " + text(right.payload()))
+                  .toList());
     }
 
     private void step() {
@@ -97,11 +96,15 @@ class RandomOutboxTest {
         case 0 -> ids.add(rig.request(anyEffect()));
         case 1, 2 -> {
           if (!ids.isEmpty()) {
+            rig.finish();
             rig.repair++;
             random
                 .ints(3, 0, ids.size())
                 .distinct()
                 .forEach(n -> rig.revise(ids.get(n), anyEffect()));
+            if (random.nextInt(4) > 0) {
+              rig.finish();
+            }
           }
         }
         case 3 -> rig.outbox.releaseCorrections(rig.repair);
@@ -133,10 +136,7 @@ class RandomOutboxTest {
     }
 
     private void dispatch(Duration wait) {
-      for (Attempt attempt : rig.after(wait)) {
-        onTheirWay.add(attempt);
-        lastKeys.put(attempt.effect(), attempt.key());
-      }
+      onTheirWay.addAll(rig.after(wait));
     }
 
     private void arrive() {
@@ -175,18 +175,18 @@ class RandomOutboxTest {
     }
 
     private void act(Attempt attempt) {
-      String to = attempt.reference() + " ";
+      String to = attempt.kind() + " " + attempt.reference() + " ";
       String text = text(attempt.payload());
       if (attempt.amends().isEmpty()) {
-        assertThat(holds.put(attempt.effect().token(), to + text)).isNull();
+        assertThat(holds.put(attempt.key(), to + text)).isNull();
       }
       for (int n = 0; n < attempt.amends().size(); n++) {
         assertThat(actedAt).containsKey(attempt.amends().get(n));
-        String token = EffectId.tokenOf(attempt.amends().get(n));
+        String key = attempt.amends().get(n);
         String[] change = text.split(",", -1)[n].replace("-", "").split(">", -1);
-        assertThat(holds.remove(token)).isEqualTo(to + change[0]);
+        assertThat(holds.remove(key)).isEqualTo(to + change[0]);
         if (change.length == 2 && !change[1].equals("null")) {
-          holds.put(token, to + change[1]);
+          holds.put(key, to + change[1]);
         }
       }
     }
@@ -208,9 +208,9 @@ class RandomOutboxTest {
 
     private String keyInDoubt(EffectId id) {
       var book = new Book(new Staging(rig.store, 0, 4), 1);
-      Operation operation = book.get(id).operation;
-      EffectId carrier = operation == null || operation.carrier == null ? id : operation.carrier;
-      return lastKeys.getOrDefault(carrier, "");
+      Operation operation = Objects.requireNonNull(book.get(id).operation);
+      return book.get(Objects.requireNonNullElse(operation.carrier, id))
+          .key("rig", operation.number);
     }
 
     private void checkStatuses() {

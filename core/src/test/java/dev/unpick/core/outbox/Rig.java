@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.link.Post;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -84,6 +85,7 @@ final class Rig implements Outbox.Host {
 
   private final Map<EffectId, Action> actions = new HashMap<>();
   private final List<Attempt> dispatched = new ArrayList<>();
+  private final List<Position> resultPositions = new ArrayList<>();
   private Staging staging;
   private long term;
 
@@ -120,7 +122,7 @@ final class Rig implements Outbox.Host {
   void restart() {
     dispatched.clear();
     staging = new Staging(store, ++term, 4);
-    outbox = new Outbox(staging, catalog, 1, Settings.defaults("rig"), this);
+    outbox = new Outbox(staging, new Post(1), catalog, 1, Settings.defaults("rig"), this);
   }
 
   void commit() {
@@ -162,6 +164,12 @@ final class Rig implements Outbox.Host {
     repair++;
     revise(id, right);
     outbox.releaseCorrections(repair);
+    finish();
+  }
+
+  /** The current repair is published in full. */
+  void finish() {
+    outbox.done(repair, Map.of());
     commit();
   }
 
@@ -202,7 +210,8 @@ final class Rig implements Outbox.Host {
   void runResults() {
     for (Origin.Result origin : List.copyOf(resultsToRun)) {
       resultsToRun.remove(origin);
-      outbox.resultRan(origin, Position.live(++now, 1), now);
+      resultPositions.add(Position.live(++now, 1));
+      outbox.resultRan(origin, resultPositions.getLast(), now);
     }
     commit();
   }
@@ -247,6 +256,11 @@ final class Rig implements Outbox.Host {
   public void runResult(Origin.Result origin, String key, String handler, String input) {
     resultsToRun.add(origin);
     resultInputs.add(input);
+  }
+
+  @Override
+  public String inputOf(Position result) {
+    return resultInputs.get(resultPositions.indexOf(result));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.store.Batch;
 import java.util.HashMap;
@@ -21,7 +22,9 @@ final class CausesSortFirst implements Checker {
   @Override
   public void sent(int from, int to, Envelope envelope) {
     for (Frame frame : envelope.frames()) {
-      if (frame instanceof Frame.Packet packet && packet.epoch() != 0) {
+      if (frame instanceof Frame.Packet packet
+          && packet.epoch() != 0
+          && packet.epoch() != Outbox.LINK) {
         // A repair message begins with its position.
         long clock = new Decoder(packet.messages()).position().clock();
         clocks.put(new Packet(from, to, packet.epoch(), packet.number()), clock);

@@ -1,0 +1,184 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.outbox.NettingMessage.Handover;
+import dev.unpick.core.outbox.NettingMessage.Match;
+import dev.unpick.core.outbox.Rounds.Round;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Run;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves what a receiver holds from one entry to another, with its key, its answer and any operation
+ * in doubt. If the payload is the one that the taker wants, nothing is left to do. If it is not,
+ * the taker takes it back before it sends its own, as with any effect that has changed.
+ */
+final class Handovers {
+  private final String cluster;
+  private final Book book;
+  private final Listings listings;
+  private final Reconciler reconciler;
+  private final Results results;
+
+  Handovers(String cluster, Book book, Listings listings, Reconciler reconciler, Results results) {
+    this.cluster = cluster;
+    this.book = book;
+    this.listings = listings;
+    this.reconciler = reconciler;
+    this.results = results;
+  }
+
+  /** Whether an earlier repair's question may be answered by a twin from this round. */
+  static boolean isLeftOver(Entry parked, Round round) {
+    return round.repair != 0
+        && parked.epoch < round.epoch
+        && !parked.listings.isEmpty()
+        && parked.question != Cause.FAILED_LATER;
+  }
+
+  /** What an entry has and does not want, if anything. */
+  Run.@Nullable Effect surplus(Entry entry, Round round) {
+    Run.Effect had = had(entry, round);
+    return entry.left || fits(had, wanted(entry, round), round) ? null : had;
+  }
+
+  /** What an entry wants and does not have, if anything. */
+  Run.@Nullable Effect need(Entry entry, Round round) {
+    Run.Effect wanted = wanted(entry, round);
+    return entry.left || fits(had(entry, round), wanted, round) ? null : wanted;
+  }
+
+  /** A later epoch may have changed it again, and is not done yet. */
+  private static Run.@Nullable Effect wanted(Entry entry, Round round) {
+    Entry.Listing listing = entry.listing(round.repair);
+    return listing == null || entry.epoch <= round.epoch ? entry.wanted : listing.right();
+  }
+
+  /** What is being taken back can be nobody's twin, but it must go before another is sent. */
+  private Run.@Nullable Effect had(Entry entry, Round round) {
+    Operation operation = entry.operation;
+    if (operation == null || !reconciler.carrierOf(entry).isUnderWay()) {
+      return entry.held;
+    }
+    return round.byPayload || operation.target != null ? operation.target : entry.held;
+  }
+
+  private static boolean fits(Run.@Nullable Effect had, Run.@Nullable Effect wanted, Round round) {
+    return had != null
+        && wanted != null
+        && had.kind().equals(wanted.kind())
+        && had.reference().equals(wanted.reference())
+        && (!round.byPayload || had.payload().equals(wanted.payload()));
+  }
+
+  /** Whether the outcome of an attempt, or the run of a result, is still to be reported to it. */
+  boolean isBusy(EffectId id) {
+    Entry entry = book.get(id);
+    return reconciler.carrierOf(entry).stage == Stage.IN_FLIGHT
+        || (entry.result != null && entry.result.position() == null);
+  }
+
+  /** Null if there is nothing to give any more. */
+  @Nullable Entry give(Match match, Round round, long now) {
+    Entry giver = book.get(match.giver());
+    if (surplus(giver, round) == null || !detach(giver, now)) {
+      return null;
+    }
+    Entry taker = book.find(match.taker());
+    boolean withResult = taker != null && Results.servesBoth(giver, taker);
+    Entry holding = strip(giver);
+    if (withResult) {
+      holding.result = giver.result;
+      giver.result = null;
+    }
+    giver.moved = "What was sent has passed to " + match.taker();
+    reconciler.reconcile(giver, now);
+    return holding;
+  }
+
+  void take(Handover handover, Round round, long now) {
+    Entry holding = handover.holding();
+    Entry taker = book.get(handover.taker());
+    // A person may have settled the taker's question since it was offered.
+    if (need(taker, round) == null || taker.stage == Stage.SETTLED || !detach(taker, now)) {
+      results.disown(holding);
+      setAside(holding, taker, round, now);
+      return;
+    }
+    if (taker.held != null || taker.operation != null) {
+      setAside(strip(taker), taker, round, now);
+    }
+    install(holding, taker);
+    if (taker.result == null && holding.result != null) {
+      taker.result = holding.result.of(taker.heldOperation);
+    } else {
+      results.disown(holding);
+    }
+    taker.moved = "It has taken over what was sent for " + holding.id;
+    reconciler.reconcile(taker, now);
+  }
+
+  /**
+   * Drops an operation that certainly had no effect. Returns false if the entry shares a correction
+   * that is in doubt, which cannot be split.
+   */
+  private boolean detach(Entry entry, long now) {
+    Entry carrier = reconciler.carrierOf(entry);
+    if (carrier.operation != null && !carrier.isUnderWay()) {
+      reconciler.abandon(carrier, now);
+    }
+    return entry.operation == null || reconciler.groupOf(carrier).size() == 1;
+  }
+
+  /** Takes all that the receiver has, or may have, out of an entry. */
+  private Entry strip(Entry entry) {
+    var holding = new Entry(entry.id);
+    holding.answer = results.answer(entry);
+    copy(entry, holding);
+    entry.held = null;
+    entry.answer = "";
+    entry.operation = null;
+    return holding;
+  }
+
+  private void install(Entry holding, Entry taker) {
+    taker.answer = holding.answer;
+    copy(holding, taker);
+  }
+
+  /** The keys stay as the receiver knows them, under numbers that the target has not used. */
+  private void copy(Entry from, Entry to) {
+    if (from.held != null) {
+      to.held = named(from.held, to);
+      to.heldOperation = to.inherit(from.sendKey(cluster, from.heldOperation));
+    }
+    Operation open = from.operation;
+    if (open != null) {
+      int number = to.inherit(from.key(cluster, open.number));
+      to.operation =
+          new Operation(
+              open.step,
+              number,
+              named(open.subject, to),
+              open.target == null ? null : named(open.target, to));
+      to.operation.carryOn(open);
+      to.operation.members = open.members.isEmpty() ? List.of() : List.of(to.id);
+    }
+  }
+
+  private static Run.Effect named(Run.Effect effect, Entry owner) {
+    return new Run.Effect(owner.id.name(), effect.kind(), effect.reference(), effect.payload());
+  }
+
+  /** What nobody wants becomes an effect of its own, which is listed and taken back. */
+  private void setAside(Entry holding, Entry origin, Round round, long now) {
+    var spare =
+        new Entry(new EffectId(origin.id.action(), origin.id.name() + "#replaced-" + round.pass()));
+    spare.key = origin.key;
+    spare.linkedTo = origin.id.name();
+    spare.epoch = round.epoch;
+    install(holding, spare);
+    listings.open(spare, round.repair, spare.subject());
+    reconciler.reconcile(spare, now);
+  }
+}

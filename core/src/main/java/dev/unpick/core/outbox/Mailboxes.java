@@ -1,0 +1,130 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Post;
+import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * A stored queue of {@link NettingMessage}s from each partition of the service, this one included.
+ * A peer may be a step or a whole round ahead, so what it sends is kept until it is wanted.
+ */
+final class Mailboxes {
+  private static final int PAGE_MESSAGES = 128;
+  private static final Codec<List<NettingMessage>> PAGE =
+      new Codec<>(
+          (out, page) -> out.list(page, NettingMessage.CODEC.writer()),
+          in -> in.list(NettingMessage.CODEC.reader()));
+
+  private record Slot(int peer, long page) {}
+
+  /** The pages from {@code first} up to {@code end} are still to be read. */
+  private record Range(long first, long end) {}
+
+  private final int self;
+  private final Staging staging;
+  private final Links<List<NettingMessage>> links;
+  private final Shelf<Slot, List<NettingMessage>> pages;
+  private final Register<Map<Integer, Range>> ranges;
+  private final Map<Integer, List<NettingMessage>> outgoing = new TreeMap<>();
+
+  Mailboxes(Staging staging, Post post, int self) {
+    this.self = self;
+    this.staging = staging;
+    links = new Links<>(staging, Book.NETTING, Outbox.LINK, post, PAGE);
+    pages =
+        staging.shelf(
+            Book.NETTING,
+            'm',
+            slot -> new Encoder().number(slot.peer).fixed(slot.page).toBytes(),
+            PAGE);
+    Codec<Map<Integer, Range>> codec =
+        new Codec<>(
+            (out, all) -> out.map(all, Encoder::count, (o, r) -> o.number(r.first).number(r.end)),
+            in -> new TreeMap<>(in.map(Decoder::count, i -> new Range(i.number(), i.number()))));
+    ranges = staging.register(Book.NETTING, 'r', codec, new TreeMap<>());
+  }
+
+  Links<?> links() {
+    return links;
+  }
+
+  void send(int to, NettingMessage message) {
+    List<NettingMessage> page = outgoing.computeIfAbsent(to, _ -> new ArrayList<>());
+    page.add(message);
+    if (page.size() == PAGE_MESSAGES) {
+      outgoing.remove(to);
+      post(to, page);
+    }
+  }
+
+  /** Makes what has been sent part of the open batch. */
+  void seal() {
+    outgoing.forEach(this::post);
+    outgoing.clear();
+  }
+
+  private void post(int to, List<NettingMessage> page) {
+    if (to == self) {
+      store(page, self);
+    } else {
+      links.send(to, page);
+    }
+  }
+
+  /** Stores what has arrived, as far as one batch has room. */
+  void collect() {
+    long limit = staging.heldBytes() + Growth.LIMIT / 4;
+    while (links.hasArrivals() && staging.heldBytes() < limit) {
+      links.take(this::store);
+    }
+  }
+
+  private void store(List<NettingMessage> page, int from) {
+    Range range = range(from);
+    pages.create(new Slot(from, range.end), page);
+    set(from, new Range(range.first, range.end + 1));
+  }
+
+  /**
+   * Shows a peer's messages to a reader, in order, until it declines one. That one stays first.
+   *
+   * @param reader returns whether it has taken the message
+   */
+  void read(int from, Predicate<NettingMessage> reader) {
+    while (range(from).first < range(from).end) {
+      var slot = new Slot(from, range(from).first);
+      List<NettingMessage> page = Objects.requireNonNull(pages.get(slot));
+      for (int next = 0; next < page.size(); next++) {
+        if (!reader.test(page.get(next))) {
+          if (next > 0) {
+            pages.put(slot, List.copyOf(page.subList(next, page.size())));
+          }
+          return;
+        }
+      }
+      pages.put(slot, null);
+      set(from, new Range(slot.page + 1, range(from).end));
+    }
+  }
+
+  private Range range(int peer) {
+    return ranges.get().getOrDefault(peer, new Range(0, 0));
+  }
+
+  private void set(int peer, Range range) {
+    ranges.get().put(peer, range);
+    ranges.set(ranges.get());
+  }
+}

@@ -1,0 +1,213 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.outbox.NettingMessage.End;
+import dev.unpick.core.outbox.NettingMessage.Handover;
+import dev.unpick.core.outbox.NettingMessage.Match;
+import dev.unpick.core.outbox.NettingMessage.Offer;
+import dev.unpick.core.outbox.Rounds.Round;
+import dev.unpick.core.outbox.Rounds.Step;
+import dev.unpick.core.state.Growth;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Run;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the effects that a repair has only moved to another action, so that their receivers hear
+ * nothing of it. Once an epoch is done, the partitions of a service that changed effects in it go
+ * through a round together. Each offers its surpluses and needs to the partition that matches that
+ * reference, and for each match the surplus is handed over. A step ends when every peer has said
+ * so.
+ */
+final class Netting {
+  /** Offers and messages in one pump, which keeps it to about a millisecond. */
+  private static final int MAX_PER_PUMP = 1024;
+
+  private static final int PAGE = 128;
+
+  private final Deployment service;
+  private final Book book;
+  private final Listings listings;
+  private final Rounds rounds;
+  private final Mailboxes mailboxes;
+  private final Matcher matcher;
+  private final Handovers handovers;
+  private final Growth growth = new Growth();
+  private int budget;
+
+  Netting(
+      Deployment service,
+      Book book,
+      Listings listings,
+      Rounds rounds,
+      Mailboxes mailboxes,
+      Matcher matcher,
+      Handovers handovers) {
+    this.service = service;
+    this.book = book;
+    this.listings = listings;
+    this.rounds = rounds;
+    this.mailboxes = mailboxes;
+    this.matcher = matcher;
+    this.handovers = handovers;
+  }
+
+  /** Does a bounded amount of work, and returns whether a round has ended. */
+  boolean pump(long now) {
+    mailboxes.collect();
+    budget = MAX_PER_PUMP;
+    growth.drained();
+    boolean ended = false;
+    for (Round round; (round = rounds.due()) != null && mayGoOn() && advance(round, now); ) {
+      mailboxes.seal();
+      ended |= rounds.due() != round;
+    }
+    mailboxes.seal();
+    return ended;
+  }
+
+  private boolean mayGoOn() {
+    return budget > 0 && !growth.isFull();
+  }
+
+  /** Returns false if the round has to wait. */
+  private boolean advance(Round round, long now) {
+    boolean moved =
+        switch (round.step) {
+          case OFFER_CHANGED, OFFER_PARKED -> offer(round);
+          case MATCH, GIVE, TAKE -> read(round, now);
+        };
+    if (moved) {
+      rounds.save();
+    }
+    return moved;
+  }
+
+  private boolean offer(Round round) {
+    boolean parked = round.step == Step.OFFER_PARKED;
+    List<EffectId> page =
+        parked
+            ? book.page(Stage.PARKED, 0, round.cursor, PAGE)
+            : listings.page(round.repair, round.cursor, PAGE);
+    for (EffectId id : page) {
+      Entry entry = Objects.requireNonNullElseGet(book.find(id), () -> Entry.delivered(id));
+      if (!parked || Handovers.isLeftOver(entry, round)) {
+        offer(round, entry, handovers.surplus(entry, round), true);
+        offer(round, entry, handovers.need(entry, round), false);
+      }
+      round.cursor = id;
+      budget--;
+      growth.add(entry.chars());
+      if (growth.isFull()) {
+        return true;
+      }
+    }
+    if (page.size() < PAGE) {
+      round.cursor = null;
+      if (parked) {
+        endStep(round, Step.MATCH);
+      } else {
+        round.step = Step.OFFER_PARKED;
+      }
+    }
+    return true;
+  }
+
+  private void offer(Round round, Entry entry, Run.@Nullable Effect effect, boolean isSurplus) {
+    if (effect == null) {
+      return;
+    }
+    long digest = Hashes.of(Hashes.of(0, effect.kind()), effect.reference());
+    // A reference is often its action's key, and then the offer stays where it is.
+    int home = service.partitionOf(effect.reference());
+    if (!round.peers.contains(home)) {
+      home = round.peers.get(Math.floorMod(digest, round.peers.size()));
+    }
+    digest = round.byPayload ? Hashes.of(digest, effect.payload()) : digest;
+    send(round, home, new Offer(digest, isSurplus, entry.id));
+  }
+
+  /** Reads one peer's messages of the step before. */
+  private boolean read(Round round, long now) {
+    int before = budget;
+    int peer = round.peersRead;
+    mailboxes.read(
+        round.peers.get(peer),
+        message -> {
+          boolean taken = round.peersRead == peer && mayGoOn() && take(round, message, now);
+          budget -= taken ? 1 : 0;
+          return taken;
+        });
+    if (round.peersRead == round.peers.size()) {
+      finishStep(round);
+    }
+    return budget < before;
+  }
+
+  /** Returns false if the message has to wait for an attempt that is in flight. */
+  private boolean take(Round round, NettingMessage message, long now) {
+    switch (message) {
+      case Offer offer -> {
+        round.hasStoredOffers = true;
+        Match match = matcher.add(round.pass(), offer);
+        if (match != null) {
+          send(round, match.giver().action().partition(), match);
+        }
+      }
+      case Match match -> {
+        if (handovers.isBusy(match.giver())) {
+          return false;
+        }
+        Entry holding = handovers.give(match, round, now);
+        if (holding != null) {
+          growth.add(holding.chars() + holding.answer.length());
+          send(round, match.taker().action().partition(), new Handover(match.taker(), holding));
+        }
+      }
+      case Handover handover -> {
+        if (handovers.isBusy(handover.taker())) {
+          return false;
+        }
+        growth.add(handover.holding().chars() + book.get(handover.taker()).chars());
+        handovers.take(handover, round, now);
+      }
+      case End end -> {
+        round.peersRead++;
+        round.peersSentAny |= end.sentAny();
+      }
+    }
+    return true;
+  }
+
+  /** Every peer has read the same ends, so all skip the same steps. */
+  private void finishStep(Round round) {
+    boolean isPassOver = round.step == Step.TAKE || !round.peersSentAny;
+    round.peersRead = 0;
+    round.peersSentAny = false;
+    if (!isPassOver) {
+      endStep(round, round.step == Step.MATCH ? Step.GIVE : Step.TAKE);
+    } else if (round.byPayload) {
+      round.byPayload = false;
+      round.step = Step.OFFER_CHANGED;
+    } else {
+      if (round.hasStoredOffers) {
+        matcher.forgetBefore(round.pass() + 1);
+      }
+      rounds.close(round);
+    }
+  }
+
+  private void send(Round round, int to, NettingMessage message) {
+    round.sentAny = true;
+    mailboxes.send(to, message);
+  }
+
+  private void endStep(Round round, Step next) {
+    round.peers.forEach(peer -> mailboxes.send(peer, new End(round.sentAny)));
+    round.sentAny = false;
+    round.step = next;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+
+/** What the outboxes of one service tell each other during {@link Netting}. */
+sealed interface NettingMessage {
+  Codec<NettingMessage> CODEC = new Codec<>(NettingMessage::write, NettingMessage::read);
+
+  /**
+   * An effect has something that it should not have, or else lacks something.
+   *
+   * @param digest of that thing. A collision only hands over something that is then taken back
+   */
+  record Offer(long digest, boolean isSurplus, EffectId effect) implements NettingMessage {}
+
+  /** One effect is to hand what it has over to another. */
+  record Match(EffectId giver, EffectId taker) implements NettingMessage {}
+
+  /** The holding is an entry under its giver's id, with only what the receiver has or may have. */
+  record Handover(EffectId taker, Entry holding) implements NettingMessage {}
+
+  /** Its sender has finished a step, in which it may have sent something to someone. */
+  record End(boolean sentAny) implements NettingMessage {}
+
+  private static void write(Encoder out, NettingMessage message) {
+    var id = EntryCodec.ID.writer();
+    switch (message) {
+      case Offer offer ->
+          id.accept(out.number(0).fixed(offer.digest).flag(offer.isSurplus), offer.effect);
+      case Match match -> {
+        id.accept(out.number(1), match.giver);
+        id.accept(out, match.taker);
+      }
+      case Handover handover -> {
+        id.accept(out.number(2), handover.taker);
+        EntryCodec.ENTRY.writer().accept(out, handover.holding);
+      }
+      case End end -> out.number(3).flag(end.sentAny);
+    }
+  }
+
+  private static NettingMessage read(Decoder in) {
+    var id = EntryCodec.ID.reader();
+    int tag = in.count();
+    return switch (tag) {
+      case 0 -> new Offer(in.fixed(), in.flag(), id.apply(in));
+      case 1 -> new Match(id.apply(in), id.apply(in));
+      case 2 -> new Handover(id.apply(in), EntryCodec.ENTRY.reader().apply(in));
+      case 3 -> new End(in.flag());
+      default -> throw Decoder.unknown("netting message", tag);
+    };
+  }
+}

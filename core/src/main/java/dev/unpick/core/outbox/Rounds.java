@@ -1,0 +1,128 @@
+package dev.unpick.core.outbox;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.codec.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The epochs whose changed effects are still to be netted, oldest first, and how far each is. */
+final class Rounds {
+  /** The steps of one pass. Each of the last three reads what the one before it has sent. */
+  enum Step {
+    OFFER_CHANGED,
+    OFFER_PARKED,
+    MATCH,
+    GIVE,
+    TAKE
+  }
+
+  /** One epoch. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class Round {
+    long epoch;
+
+    /** 0 if nothing has changed in this partition. */
+    long repair;
+
+    /** The partitions that take part, in the same order in each of them. */
+    List<Integer> peers = List.of();
+
+    /** The first pass pairs equal payloads, and the second what is left of each reference. */
+    boolean byPayload = true;
+
+    Step step = Step.OFFER_CHANGED;
+
+    /** The last effect that has been offered. */
+    @Nullable EffectId cursor;
+
+    int peersRead;
+    boolean sentAny;
+    boolean peersSentAny;
+    boolean hasStoredOffers;
+
+    long pass() {
+      return 2 * epoch + (byPayload ? 0 : 1);
+    }
+  }
+
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  private static final class State {
+    long lastDone;
+    List<Round> open = new ArrayList<>();
+  }
+
+  private final int self;
+  private final Register<State> state;
+
+  Rounds(Staging staging, int self) {
+    this.self = self;
+    state = staging.register(Book.NETTING, 's', Codec.json(State.class), new State());
+  }
+
+  /** Notes that a repair has changed an effect here. */
+  void changed(long epoch, long repair) {
+    Round round = open(epoch);
+    if (round.repair != repair) {
+      round.repair = repair;
+      save();
+    }
+  }
+
+  /** Notes who takes part in the round of an epoch that is done. It may be said again. */
+  void shared(long epoch, List<Integer> peers) {
+    if (epoch > state.get().lastDone) {
+      open(epoch).peers = peers;
+      save();
+    }
+  }
+
+  void done(long epoch) {
+    if (epoch > state.get().lastDone) {
+      state.get().lastDone = epoch;
+      save();
+    }
+  }
+
+  private Round open(long epoch) {
+    List<Round> open = state.get().open;
+    int index = open.size();
+    while (index > 0 && open.get(index - 1).epoch >= epoch) {
+      index--;
+    }
+    if (index == open.size() || open.get(index).epoch != epoch) {
+      var round = new Round();
+      round.epoch = epoch;
+      round.peers = List.of(self);
+      open.add(index, round);
+    }
+    return open.get(index);
+  }
+
+  boolean isEmpty() {
+    return state.get().open.isEmpty();
+  }
+
+  /** Whether a change in an epoch may still turn out to have a twin. */
+  boolean isOpen(long epoch) {
+    return !isEmpty() && epoch >= state.get().open.getFirst().epoch;
+  }
+
+  /** The oldest round, once its epoch is done. Call {@link #save} after changing it. */
+  @Nullable Round due() {
+    Round first = isEmpty() ? null : state.get().open.getFirst();
+    return first != null && first.epoch <= state.get().lastDone ? first : null;
+  }
+
+  void close(Round round) {
+    state.get().open.remove(round);
+    save();
+  }
+
+  void save() {
+    state.set(state.get());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.api.EffectId;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over a queue, a page at a time, after what its effects wait for may have come. */
+final class Sweep {
+  private final Book book;
+  private final Stage stage;
+  private @Nullable EffectId cursor;
+
+  /** A new leader cannot know whether the last one got to the end. */
+  private boolean isDue = true;
+
+  Sweep(Book book, Stage stage) {
+    this.book = book;
+    this.stage = stage;
+  }
+
+  void restart() {
+    cursor = null;
+    isDue = true;
+  }
+
+  boolean isDue() {
+    return isDue;
+  }
+
+  /** Visits a page, for as long as the visitor returns true. */
+  void advance(int limit, Predicate<EffectId> visitor) {
+    if (!isDue) {
+      return;
+    }
+    List<EffectId> page = book.page(stage, 0, cursor, limit);
+    for (EffectId id : page) {
+      cursor = id;
+      if (!visitor.test(id)) {
+        return;
+      }
+    }
+    isDue = page.size() == limit;
+  }
+}

@@ -1,0 +1,247 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a provider sees when a repair moves a booking from one action to another. */
+final class MovedEffectsTest {
+  private static final Table LIMITS = Table.of("rules", "limits");
+  private static final Field<Long> X = LIMITS.integer("x");
+  private static final Table DESKS = Table.of("travel", "desks");
+  private static final Field<String> TICKET = DESKS.text("ticket");
+  private static final Table SLOTS = Table.of("travel", "slots");
+
+  /** Books the slot, if x is as it says. */
+  record Request(String desk, long ifX, String slot, long seats) {}
+
+  record Seats(long seats) {}
+
+  record Booked(String desk, String ticket) {}
+
+  /** Where the second request is made, as seen from the first. */
+  enum Twin {
+    SAME_KEY,
+    OTHER_KEY,
+    OTHER_PARTITION
+  }
+
+  private static final Endpoint<Request> REQUEST =
+      new Endpoint<>("travel", "request", Request.class, "desk");
+  private static final Endpoint<Request> ONCE =
+      new Endpoint<>("travel", "once", Request.class, "desk");
+  private static final Endpoint<Booked> BOOKED =
+      new Endpoint<>("travel", "booked", Booked.class, "desk");
+  private static final EffectKind<Seats> BOOKING =
+      EffectKind.through("provider", "booking", Seats.class)
+          .voidable()
+          .deduplicatedFor(Duration.ofDays(1))
+          .searchable()
+          .onResult(BOOKED);
+
+  private final TestCluster unpick =
+      TestCluster.of(
+          new Catalog()
+              .add(Service.named("rules").tables(LIMITS).build(), 1)
+              .add(
+                  Service.named("travel")
+                      .tables(DESKS, SLOTS)
+                      .effect(BOOKING)
+                      .handler(Handler.of(REQUEST, 1, MovedEffectsTest::request))
+                      .handler(Handler.of(ONCE, 1, MovedEffectsTest::once))
+                      .handler(Handler.of(BOOKED, 1, MovedEffectsTest::booked).internal())
+                      .build(),
+                  3),
+          Settings.defaults("test"));
+  private final Actor agent = unpick.as("agent");
+  private final Actor ann = unpick.as("ann");
+  private int tickets;
+
+  private static void request(Context context, Request in) {
+    if (context.lookUp(LIMITS, "x").get(X) == in.ifX) {
+      context.effect("seats", BOOKING, in.slot, new Seats(in.seats));
+    }
+  }
+
+  private static void once(Context context, Request in) {
+    var slot = context.row(SLOTS, in.desk + "/" + in.slot);
+    if (context.lookUp(LIMITS, "x").get(X) == in.ifX && !slot.exists()) {
+      slot.insert();
+      context.effect("seats", BOOKING, in.slot, new Seats(in.seats));
+    }
+  }
+
+  private static void booked(Context context, Booked in) {
+    context.row(DESKS, in.desk).insert().set(TICKET, in.ticket);
+  }
+
+  @BeforeEach
+  void open() {
+    ann.insert(LIMITS, "x", Map.of("x", 10));
+    unpick.receivers().behave(BOOKING, this::provider);
+  }
+
+  private Outcome provider(Attempt attempt) {
+    return Outcome.done(
+        attempt.verb() == Attempt.Verb.SEND ? "{\"ticket\":\"T" + ++tickets + "\"}" : "");
+  }
+
+  private String desk(Twin twin) {
+    Group home = unpick.cluster().partitionOf("travel", "first");
+    return twin == Twin.SAME_KEY
+        ? "first"
+        : IntStream.range(0, 99)
+            .mapToObj(n -> "desk" + n)
+            .filter(
+                key ->
+                    unpick.cluster().partitionOf("travel", key).equals(home)
+                        == (twin == Twin.OTHER_KEY))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  /** The first request is declined and the second books. Without the agent it is the other way. */
+  private void mislead(Twin twin, long rightSeats, long wrongSeats) {
+    agent.set(X, "x", 5L);
+    ann.call(REQUEST, new Request("first", 10, "B", rightSeats));
+    ann.call(REQUEST, new Request(desk(twin), 5, "B", wrongSeats));
+  }
+
+  private List<String> seen() {
+    return unpick.receivers().log().stream()
+        .map(one -> one.verb() + " " + Json.read(one.payload(), Seats.class).seats())
+        .toList();
+  }
+
+  private long questions() {
+    return unpick.cluster().partitions().stream()
+        .map(group -> Outbox.reading(group.store(), unpick.cluster().catalog(), group.number()))
+        .mapToLong(Outbox::awaitingDecisionCount)
+        .sum();
+  }
+
+  @Test
+  void aSecondRequestThatIsNoLongerNeededLeavesItsBookingToTheFirst() {
+    agent.set(X, "x", 5L);
+    ann.call(ONCE, new Request("first", 10, "B", 2));
+    agent.set(X, "x", 10L);
+    ann.call(ONCE, new Request("first", 10, "B", 2));
+    unpick.advance(Duration.ofHours(6));
+
+    unpick.revoke("agent");
+
+    assertThat(seen()).containsExactly("SEND 2");
+    assertThat(questions()).isZero();
+    assertThat(unpick.get(TICKET, "first")).isEqualTo("T1");
+    assertThat(unpick.repairs()).as("the result stands, with no follow-up").hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theSurvivorInheritsTheKeyAndTheResult(Twin twin) {
+    mislead(twin, 2, 2);
+    String key = unpick.receivers().log().getFirst().key();
+
+    RepairView repair = unpick.revoke("agent");
+    assertThat(unpick.show(repair).settled()).isTrue();
+    assertThat(seen()).containsExactly("SEND 2");
+    assertThat(unpick.get(TICKET, "first")).isEqualTo("T1");
+    assertThat(unpick.get(TICKET, desk(twin))).isEqualTo(twin == Twin.SAME_KEY ? "T1" : null);
+
+    unpick.reinstate("agent");
+    assertThat(seen()).containsExactly("SEND 2");
+    assertThat(unpick.get(TICKET, desk(twin))).isEqualTo("T1");
+
+    unpick.revoke("agent");
+    unpick.revoke("ann");
+    assertThat(seen()).containsExactly("SEND 2", "VOID 2");
+    assertThat(unpick.receivers().log().getLast().amends()).containsExactly(key);
+    assertThat(unpick.get(TICKET, "first")).isNull();
+    assertThat(unpick.get(TICKET, desk(twin))).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anotherPayloadWaitsUntilTheOldOneIsTakenBack(Twin twin) {
+    mislead(twin, 3, 2);
+
+    unpick.revoke("agent");
+
+    assertThat(seen()).containsExactly("SEND 2", "VOID 2", "SEND 3");
+    assertThat(unpick.get(TICKET, "first")).isEqualTo("T2");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRefusedVoidLeavesItBookedOnce(Twin twin) {
+    mislead(twin, 3, 2);
+    unpick
+        .receivers()
+        .behave(
+            BOOKING,
+            one -> one.verb() == Attempt.Verb.VOID ? Outcome.refused("Too late") : provider(one));
+
+    unpick.revoke("agent");
+
+    assertThat(seen()).containsExactly("SEND 2");
+    assertThat(questions()).isOne();
+    assertThat(unpick.get(TICKET, "first")).isEqualTo("T1");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void effectsAreNettedOneForOne(Twin twin) {
+    mislead(twin, 2, 2);
+    ann.call(REQUEST, new Request(desk(twin), 5, "B", 2));
+    ann.call(REQUEST, new Request("first", 10, "C", 2));
+
+    unpick.revoke("agent");
+
+    assertThat(unpick.receivers().log())
+        .map(one -> one.verb() + " " + one.reference())
+        .containsExactlyInAnyOrder("SEND B", "SEND B", "VOID B", "SEND C");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBookingInDoubtIsSettledUnderItsOwnKeyByTheSurvivor(Twin twin) {
+    unpick.settleAfterEachWrite(false);
+    unpick
+        .cluster()
+        .setReceiver(
+            attempt -> {
+              unpick.receivers().attempt(attempt);
+              return Outcome.unknown("The answer was lost");
+            });
+    mislead(twin, 2, 2);
+    unpick.startRevoking("agent");
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+
+    unpick.cluster().setReceiver(unpick.receivers());
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+
+    assertThat(seen()).containsExactly("SEND 2");
+    assertThat(unpick.get(TICKET, "first")).isEqualTo("T1");
+  }
+}
