@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Context;
@@ -104,6 +105,48 @@ final class SerialTest {
   private List<Store.Entry> claims() {
     Store store = unpick.cluster().partitionOf("hall", "a").store();
     return store.scan(Spaces.SERIALS, new byte[] {'r'}, new byte[] {'s'}, 100);
+  }
+
+  @Test
+  void aDiscardedPlanLeavesNoGap() {
+    ann.call(offer, new Entry("a", "early"));
+    ann.set(seats, "a", 100L);
+
+    RepairView plan = unpick.plan("bot");
+    ann.call(issue, new Entry("a", "meanwhile"));
+    unpick.discard(plan);
+    ann.call(issue, new Entry("a", "late"));
+
+    assertThat(unpick.get(number, "a/meanwhile")).isBetween(1L, 2L);
+    assertThat(unpick.get(number, "a/late")).isBetween(3L, 4L);
+    assertThat(claims()).isEmpty();
+  }
+
+  /** With a number that only stands in, the plan takes the show for sold out. */
+  @Test
+  void aPlanTakesItsNumbersWhenItIsApplied() {
+    ann.set(seats, "a", 100L);
+    unpick.as("late-bot").set(seats, "a", 0L);
+    ann.call(offer, new Entry("a", "early"));
+    ann.set(seats, "a", 100L);
+
+    RepairView plan = unpick.plan("late-bot");
+    ann.call(issue, new Entry("a", "meanwhile"));
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.apply(plan);
+
+    assertThat(unpick.get(number, "a/meanwhile")).isBetween(1L, 2L);
+    assertThat(unpick.get(number, "a/early")).isBetween(3L, 4L);
+    assertThat(unpick.decisions()).isEmpty();
+  }
+
+  @Test
+  void aRequestThatStaysRefusedTakesNoNumberInARepair() {
+    assertThatThrownBy(() -> ann.call(issue, new Entry("a", "early"))).hasMessageContaining("Sold");
+    unpick.revoke("bot");
+    ann.call(issue, new Entry("a", "late"));
+
+    assertThat(unpick.get(number, "a/late")).isBetween(1L, 2L);
   }
 
   @Test

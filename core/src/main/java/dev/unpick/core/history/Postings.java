@@ -53,6 +53,9 @@ final class Postings {
     for (Reads.Guard guard : action.run().reads().guards()) {
       postings.add(guard, rows.get(guard.row()).get(guard.cell()));
     }
+    for (Add add : Add.requested(action.origin(), action.run())) {
+      postings.add(Terms.requested(add), Terms.PRESENT);
+    }
     switch (action.origin()) {
       case Origin.Request request -> {
         postings.add(Terms.principal(request.principal()), Terms.PRESENT);

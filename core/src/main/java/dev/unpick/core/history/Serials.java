@@ -48,9 +48,7 @@ public final class Serials {
 
   public Serials(Staging staging, Deployment service, int partition, Clock clock) {
     this.clock = clock;
-    issued =
-        staging.shelf(
-            Spaces.SERIALS, 's', name -> new Encoder().text(name).toBytes(), Codec.NUMBER);
+    issued = staging.shelf(Spaces.SERIALS, 's', Serials::key, Codec.NUMBER);
     replayed = staging.shelf(Spaces.SERIALS, CLAIMS, Claim::key, GRANTED);
     shard = partition - service.firstPartition();
     shards = service.partitions();
@@ -59,7 +57,7 @@ public final class Serials {
   /**
    * The number that would be issued after skipping some. A live run that is dropped leaves no gap.
    */
-  public long peek(String sequence, int skipped) {
+  public long peek(String sequence, long skipped) {
     return (count(sequence) + skipped) * shards + shard + 1;
   }
 
@@ -69,7 +67,17 @@ public final class Serials {
     return number;
   }
 
-  /** The number that an action took under a name in any run, or else a new one. */
+  /** The number that an action took under a name in any run, or null if it has none. */
+  public @Nullable Long known(Action action, String sequence, String name) {
+    Run.Serial first = action.run().serial(sequence, name);
+    if (first != null) {
+      return first.number();
+    }
+    Granted granted = replayed.get(new Claim(action.random(""), sequence, name));
+    return granted == null ? null : granted.number;
+  }
+
+  /** The known number, or else a new one. It is only for a repair that is being applied. */
   public long forReplay(Action action, String sequence, String name) {
     Run.Serial first = action.run().serial(sequence, name);
     if (first != null) {
@@ -83,6 +91,29 @@ public final class Serials {
       replayed.put(claim, granted);
     }
     return granted.number;
+  }
+
+  /** The numbers that a plan would take. None is issued, and all go with the plan's space. */
+  public final class Preview {
+    private final Shelf<String, Long> drawn;
+    private final Shelf<Claim, Long> shown;
+
+    public Preview(Staging staging, int space) {
+      drawn = staging.shelf(space, 'X', Serials::key, Codec.NUMBER);
+      shown = staging.shelf(space, 'Y', Claim::key, Codec.NUMBER);
+    }
+
+    public long number(Action action, String sequence, String name) {
+      var claim = new Claim(action.random(""), sequence, name);
+      Long number = shown.get(claim);
+      if (number == null) {
+        long earlier = Objects.requireNonNullElse(drawn.get(sequence), 0L);
+        number = peek(sequence, earlier);
+        drawn.put(sequence, earlier + 1);
+        shown.put(claim, number);
+      }
+      return number;
+    }
   }
 
   /**
@@ -104,6 +135,10 @@ public final class Serials {
     return claims.size() < limit
         ? null
         : Arrays.copyOf(claims.getLast().key(), claims.getLast().key().length + 1);
+  }
+
+  private static byte[] key(String sequence) {
+    return new Encoder().text(sequence).toBytes();
   }
 
   private long count(String sequence) {

@@ -50,6 +50,11 @@ public final class Terms {
     return Hashes.of(parent.hash(), index);
   }
 
+  /** The requests whose first runs added one amount to one counter. */
+  public static long requested(Add add) {
+    return Hashes.of(Hashes.of(row(add.row()), Long.SIZE + add.cell()), add.amount());
+  }
+
   /** The guards on a counter. Their masks say how far each was from flipping. */
   public static long guards(RowRef row, int cell) {
     return Hashes.of(row(row), -cell);

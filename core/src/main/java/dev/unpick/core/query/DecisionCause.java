@@ -13,6 +13,7 @@ public enum DecisionCause {
   NOW_THROWS("Succeeded, but its handler fails with the right values"),
   HANDLER_MISSING("Cannot be replayed: its handler's version is not loaded, or was edited"),
   ROW_MISSING("Edits a row that no longer exists"),
+  FIXED_BY_HAND("Added to %s exactly what a revoked action had taken, or the reverse"),
   TOO_DEEP("Ends a chain of calls that a replay made too deep"),
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
@@ -26,10 +27,10 @@ public enum DecisionCause {
   private static final Option KEEP =
       new Option(
           "keep",
-          "Its recorded results stand. You are asked again if another repair changes what it"
-              + " read.");
+          "Its recorded results stand, and a missing row that it wrote to is created with those"
+              + " fields. You are asked again if another repair changes what it read.");
   private static final Option KEEP_WITHOUT_ROW =
-      new Option("keep", "The edit stays on record without effect. The row stays absent.");
+      new Option("keep", "The row is created again, with only the fields that this edit set.");
   private static final Option UNDO =
       new Option(
           "undo",
@@ -83,7 +84,7 @@ public enum DecisionCause {
 
   public List<Option> options() {
     return switch (this) {
-      case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, NOW_THROWS ->
+      case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, NOW_THROWS, FIXED_BY_HAND ->
           List.of(KEEP, UNDO, REPLACE);
       case HANDLER_MISSING -> List.of(KEEP, UNDO);
       case TOO_DEEP -> List.of(RUN, KEEP_UNRUN, UNDO);

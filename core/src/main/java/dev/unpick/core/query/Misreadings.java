@@ -5,11 +5,11 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.view.Change;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What an action saw, beside what is right. */
 final class Misreadings {
@@ -24,11 +24,9 @@ final class Misreadings {
   /** What two runs both read, checked or scanned, and found different. */
   List<Change> between(Reads saw, Reads right) {
     var changes = new LinkedHashSet<Change>();
-    var rows = new HashMap<RowRef, Reads.Local>();
-    right.rows().forEach(read -> rows.putIfAbsent(read.row(), read));
+    var rows = right.rows().stream().collect(Collectors.groupingBy(Reads.Local::row));
     for (Reads.Local one : saw.rows()) {
-      Reads.Local other = rows.get(one.row());
-      if (other != null) {
+      for (Reads.Local other : rows.getOrDefault(one.row(), List.of())) {
         differing(
             partition, one.row(), one.mask() & other.mask(), one.values(), other.values(), changes);
       }

@@ -2,11 +2,13 @@ package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.repair.KeptWrites;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.Paging;
@@ -195,13 +197,25 @@ final class OpenDecisions {
         touch.revision().repair(),
         evidence.words.label(touch.action()),
         doubt(touch).detail(),
-        new Misreadings(evidence).between(saw.reads(), now.reads()),
+        new Misreadings(evidence).between(seenBy(touch, saw), now.reads()),
         saw.isCancelled() ? List.of() : comparison.members(saw.input(), now.input()),
         now.input().isEmpty() ? null : evidence.parse(now.input()),
-        comparison.diff(touch, now, Run.CANCELLED),
+        comparison.diff(touch, KeptWrites.kept(now), Run.CANCELLED),
         null,
         groupOf(touch).cause().options(),
         Long.toHexString(open.fingerprint()));
+  }
+
+  /** A request that may be a fix by hand counts as having read the counters that it added to. */
+  private static Reads seenBy(Touch touch, Run saw) {
+    if (doubt(touch).cause() != Doubt.Cause.FIXED_BY_HAND) {
+      return saw.reads();
+    }
+    List<Reads.Local> counters =
+        touch.action().run().writes().stream()
+            .map(write -> new Reads.Local(write.row(), write.addMask(), write.before()))
+            .toList();
+    return saw.reads().plus(new Reads(counters, List.of(), List.of(), List.of()));
   }
 
   private Decision describe(EffectView view) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +35,22 @@ final class DraftSource implements Source {
 
   private final Desk desk;
   private final Action action;
+  private final ToLongBiFunction<String, String> serials;
   private final Position position;
   private final Reads published;
   private final List<Write> publishedWrites;
   private final Map<RowRef, Write> writesByRow = new HashMap<>();
   private int replacedCells;
 
+  /** For a run that is thrown away, and so takes no serial number. */
   DraftSource(Desk desk, Revised stored) {
+    this(desk, stored, (sequence, _) -> desk.parts().serials().peek(sequence, 0));
+  }
+
+  /** The function gives a serial number by its sequence and name. */
+  DraftSource(Desk desk, Revised stored, ToLongBiFunction<String, String> serials) {
     this.desk = desk;
+    this.serials = serials;
     action = stored.action();
     position = action.position();
     published = stored.current().reads();
@@ -122,7 +131,7 @@ final class DraftSource implements Source {
 
   @Override
   public long serial(String sequence, String name) {
-    return desk.parts().serials().forReplay(action, sequence, name);
+    return serials.applyAsLong(sequence, name);
   }
 
   /** The first of some reads that would now come out differently, or null if they all hold. */

@@ -29,11 +29,22 @@ final class Drafter {
   private final Outbox outbox;
   private final GuardWatch guards;
   private final Notices notices;
+  private final HandFixes handFixes;
+  private final ProvisionalSerials serials;
 
   /** The action that is being visited has asked another partition for a cell. */
   private boolean asked;
 
-  Drafter(Desk desk, Outbox outbox, Notices notices, Scouting scouting, GuardWatch guards) {
+  Drafter(
+      Desk desk,
+      Outbox outbox,
+      Notices notices,
+      Scouting scouting,
+      GuardWatch guards,
+      HandFixes handFixes,
+      ProvisionalSerials serials) {
+    this.handFixes = handFixes;
+    this.serials = serials;
     this.guards = guards;
     this.scouting = scouting;
     this.desk = desk;
@@ -85,6 +96,9 @@ final class Drafter {
       if (desk.values().liftLimit()) {
         return false;
       }
+      if (!asked && serials.outdates(position)) {
+        serials.redrafted(position);
+      }
       if (!Objects.equals(judged, old)) {
         replace(stored, old, judged);
       }
@@ -100,9 +114,15 @@ final class Drafter {
    */
   private @Nullable Draft judge(Revised stored, Draft before, int steps, long now) {
     desk.values().allow(steps);
+    Action action = stored.action();
+    boolean outdated = serials.outdates(action.position());
+    var source =
+        new DraftSource(desk, stored, (sequence, name) -> serials.draw(action, sequence, name));
     Revision revision;
     try {
-      revision = new Judge(desk, stored, before.offered()).judge(before.revision());
+      revision =
+          new Judge(desk, stored, before.offered(), source)
+              .judge(outdated ? null : before.revision(), handFixes.pair(action));
     } catch (Suspended e) {
       asked = true;
       return before;
@@ -153,6 +173,7 @@ final class Drafter {
             action,
             after,
             guard -> desk.values().before(guard.row(), guard.cell(), action.position()));
+    handFixes.redrafted(stored, old, draft);
     spreadWrites(action.position(), published, before, after);
     amendCalls(action, before, after);
     notices.answerChanged(action, before, after);

@@ -2,9 +2,12 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Reproduction;
+import dev.unpick.core.exec.Source;
+import dev.unpick.core.history.Add;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Limits;
+import dev.unpick.model.Value;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.RunCodec;
 import dev.unpick.model.history.Action;
@@ -20,6 +23,7 @@ import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +44,9 @@ final class Judge {
   private Trigger.@Nullable Read blamed;
 
   /** The offered input is null if the action is a call that its parent has withdrawn. */
-  Judge(Desk desk, Revised stored, @Nullable String offered) {
+  Judge(Desk desk, Revised stored, @Nullable String offered, DraftSource source) {
     this.desk = desk;
+    this.source = source;
     this.stored = stored;
     this.offered = offered;
     action = stored.action();
@@ -52,11 +57,63 @@ final class Judge {
                 new Revision(
                     0, stored.offered(), null, action.run(), null, false, new Trigger.Ruled()));
     verdict = desk.rulings().verdict(action.position(), published.verdict());
-    source = new DraftSource(desk, stored);
   }
 
-  /** Null if the action stands as published. The earlier draft is returned if it still holds. */
-  @Nullable Revision judge(@Nullable Revision drafted) {
+  /**
+   * Null if the action stands as published. The earlier draft is returned if it still holds.
+   *
+   * @param takenBack an add that this repair takes back, of which the action added the opposite
+   */
+  @Nullable Revision judge(@Nullable Revision drafted, Trigger.@Nullable Read takenBack) {
+    // A pairing is not among a draft's reads, so they cannot tell whether it still holds.
+    Revision replayed = reconsider(isHandFix(drafted) ? null : drafted);
+    trigger =
+        replayed != null ? replayed.trigger() : Objects.requireNonNullElse(takenBack, trigger);
+    return takenBack != null || isHandFix(published) ? unlessFixedByHand(replayed) : replayed;
+  }
+
+  private static boolean isHandFix(@Nullable Revision revision) {
+    Doubt doubt = revision == null ? null : revision.doubt();
+    return doubt != null && doubt.cause() == Doubt.Cause.FIXED_BY_HAND;
+  }
+
+  /**
+   * Asks if the action would add the same again, to a counter that is not as its author found it.
+   */
+  private @Nullable Revision unlessFixedByHand(@Nullable Revision replayed) {
+    Revision outcome = Objects.requireNonNullElse(replayed, published);
+    if (outcome.doubt() != null || isReplaced()) {
+      return replayed;
+    }
+    var repeated = new HashSet<>(Add.of(outcome.run()));
+    for (Write write : action.run().writes()) {
+      for (Add add : Add.of(write)) {
+        if (!repeated.contains(add)) {
+          continue;
+        }
+        Value right = source.cell(add.row(), add.cell());
+        Value found = write.before().get(add.cell());
+        if (!right.equals(found)) {
+          blamed = new Trigger.Read(desk.parts().id(), add.row(), add.cell(), action.position());
+          var counter = List.of(add.read(Cells.EMPTY.with(add.cell(), right)));
+          return doubt(
+              Doubt.Cause.FIXED_BY_HAND,
+              ("It added %d to %s, which may have been to make up for an add that is now taken"
+                      + " back. If so, undo it, or the correction counts twice")
+                  .formatted(add.amount(), subject()),
+              outcome.run().input(),
+              outcome.run().reads().plus(new Reads(counter, List.of(), List.of(), List.of())));
+        }
+      }
+    }
+    return replayed;
+  }
+
+  private boolean isReplaced() {
+    return verdict != null && !verdict.input().isEmpty();
+  }
+
+  private @Nullable Revision reconsider(@Nullable Revision drafted) {
     if (!Objects.equals(offered, published.offered())) {
       trigger = new Trigger.Amended();
     }
@@ -83,7 +140,7 @@ final class Judge {
           ? revision(drafted.run(), drafted.doubt(), drafted.wouldSucceed())
           : drafted;
     }
-    boolean replaced = verdict != null && !verdict.input().isEmpty();
+    boolean replaced = isReplaced();
     String input = verdict != null && replaced ? verdict.input() : offered;
     Revision kept = keptAsShown(input);
     return kept != null ? kept : replay(input, replaced);
@@ -101,7 +158,7 @@ final class Judge {
       return null;
     }
     return revision(
-        published.run(),
+        KeptWrites.kept(published.run()),
         new Doubt(shown.cause(), shown.subject(), shown.detail(), shown.seen(), true),
         false);
   }
@@ -168,7 +225,7 @@ final class Judge {
           input,
           Reads.NONE);
     }
-    Run run = execute(program, input);
+    Run run = execute(program, input, source);
     if (run.status() == Run.Status.FAILED && (last.isDone() || last.isCancelled())) {
       return doubt(Doubt.Cause.NOW_THROWS, run.answer(), input, run.reads());
     }
@@ -203,13 +260,14 @@ final class Judge {
     Run first = action.run();
     Program program =
         desk.parts().executor().load(action.handler(), action.version(), first.input());
-    Run run = program == null ? null : execute(program, first.input());
+    Run run =
+        program == null ? null : execute(program, first.input(), new DraftSource(desk, stored));
     Reads reads = run == null ? source.refresh(first.reads()) : run.reads();
     return revision(first.withReads(first.input(), reads), null, run != null && run.isDone());
   }
 
-  private Run execute(Program program, String input) {
-    Run run = desk.parts().executor().run(action, input, program, source);
+  private Run execute(Program program, String input, Source from) {
+    Run run = desk.parts().executor().run(action, input, program, from);
     desk.tallies().countExecutions(1);
     return run;
   }
@@ -223,15 +281,15 @@ final class Judge {
     var writes = new ArrayList<Write>();
     var existence = new ArrayList<Reads.Local>();
     for (Write write : last.writes()) {
-      boolean dormant = false;
-      if (!write.isWholeRow()) {
-        Cells cells = Cells.of(source.cell(write.row(), 0));
+      Cells cells = Cells.EMPTY;
+      if (KeptWrites.dependsOnExistence(write)) {
+        cells = Cells.of(source.cell(write.row(), 0));
         existence.add(new Reads.Local(write.row(), Cells.EXISTENCE, cells));
-        dormant = !cells.exists();
       }
-      writes.add(
-          new Write(
-              write.row(), write.setMask(), write.addMask(), write.values(), Cells.EMPTY, dormant));
+      Write undecided = KeptWrites.undecided(write, cells.exists());
+      if (undecided != null) {
+        writes.add(undecided);
+      }
     }
     Reads reads =
         source
@@ -248,7 +306,8 @@ final class Judge {
       results = results.withReads(input, reads);
     }
     Run run = last.isCancelled() ? Run.refused(Run.Status.FAILED, input, detail, reads) : results;
-    return revision(run, new Doubt(cause, subject(), detail, seen, kept), false);
+    return revision(
+        kept ? KeptWrites.kept(run) : run, new Doubt(cause, subject(), detail, seen, kept), false);
   }
 
   /** The results count too: a keep must not cover others than those that the decider saw. */
@@ -280,9 +339,7 @@ final class Judge {
 
   /** Whoever replaces an input vouches for it, so nothing is cited any more. */
   private List<Reads.Remote> citations() {
-    return verdict != null && !verdict.input().isEmpty()
-        ? List.of()
-        : action.run().reads().citations();
+    return isReplaced() ? List.of() : action.run().reads().citations();
   }
 
   private static Reads withCitations(Reads reads, List<Reads.Remote> citations) {

@@ -198,7 +198,7 @@ public final class Repairs {
     }
     var taints = new ArrayList<Taint>(1);
     for (Workspace workspace : open.values()) {
-      Taint taint = workspace.inspect(run.reads(), told);
+      Taint taint = workspace.inspect(origin, run, told);
       boolean awaited =
           taint.isAwaited() || (taint.isBesieged() && origin instanceof Origin.Request);
       if (workspace.isApplying() && (taint.isWrong() || awaited || amended)) {
@@ -211,7 +211,7 @@ public final class Repairs {
           return new Admission(Problem.UNDER_REPAIR, List.of());
         }
       }
-      if (taint.isWrong()) {
+      if (taint.joins()) {
         taints.add(taint);
       }
     }

@@ -9,11 +9,14 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** How the reads of a live action stand against one epoch. */
 final class Taint {
   private final Desk desk;
+  private final HandFixes handFixes;
+  private final boolean paired;
 
   /** The reads whose sources said that they are under repair, narrowed to those cells. */
   private final List<Reads.Remote> doubted = new ArrayList<>(0);
@@ -24,8 +27,16 @@ final class Taint {
   private boolean staleReceipt;
 
   /** The function gives what the source of each remote read said against it. */
-  Taint(Desk desk, Reads reads, Function<Reads.Remote, List<Frame.Suspicion>> told) {
+  Taint(
+      Desk desk,
+      Reads reads,
+      HandFixes handFixes,
+      List<Reads.Local> implied,
+      Function<Reads.Remote, List<Frame.Suspicion>> told) {
     this.desk = desk;
+    this.handFixes = handFixes;
+    paired = !implied.isEmpty();
+    implied.forEach(read -> inspect(read.row(), read.mask()));
     for (Reads.Local read : reads.rows()) {
       inspect(read.row(), read.mask());
     }
@@ -46,6 +57,11 @@ final class Taint {
   /** It saw a value that the draft has otherwise, so it must join the queue. */
   boolean isWrong() {
     return wrong;
+  }
+
+  /** Whether the epoch must hear that it was committed. */
+  boolean joins() {
+    return wrong || paired;
   }
 
   /** It read a cell that queued actions still have to reread. */
@@ -97,6 +113,10 @@ final class Taint {
 
   /** Takes the action into the epoch, now that it has been committed at a position. */
   void join(Position position) {
+    if (!wrong) {
+      handFixes.pair(Objects.requireNonNull(desk.parts().history().get(position)).action());
+      return;
+    }
     for (Reads.Remote read : doubted) {
       for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
         desk.remote()

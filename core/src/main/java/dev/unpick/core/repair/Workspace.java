@@ -15,7 +15,9 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
 import java.util.List;
 import java.util.function.Function;
@@ -36,6 +38,8 @@ public final class Workspace {
   private final Amendments amendments;
   private final Drafter drafter;
   private final Publisher publisher;
+  private final HandFixes handFixes;
+  private final ProvisionalSerials serials;
   private final Register<Boolean> applying;
   private final Register<Position> frontier;
 
@@ -53,10 +57,12 @@ public final class Workspace {
     amendments = new Amendments(desk, space, guesses);
     scouting = new Scouting(desk, guesses, new Surveyor(desk, amendments));
     var guards = new GuardWatch(desk, space);
-    drafter = new Drafter(desk, outbox, notices, scouting, guards);
     publisher = new Publisher(desk, outbox, guards);
     applying =
         parts.staging().register(space, 'y', new Codec<>(Encoder::flag, Decoder::flag), false);
+    handFixes = new HandFixes(desk, space);
+    serials = new ProvisionalSerials(desk, space, applying);
+    drafter = new Drafter(desk, outbox, notices, scouting, guards, handFixes, serials);
     frontier = desk.frontier();
     latestNotice = parts.staging().register(space, 'N', Codec.POSITION, Position.START);
   }
@@ -91,6 +97,7 @@ public final class Workspace {
     return desk.rulings().count() == 0
         || !desk.queue().isEmpty()
         || !amendments.isEmpty()
+        || !serials.lowMark().equals(Position.END)
         || !scouting.lowMark().equals(Position.END)
         || !latestNotice.get().equals(Position.START)
         || !desk.drafts().firstUnpublished().equals(Position.END);
@@ -181,6 +188,7 @@ public final class Workspace {
       links.loopBack(parts.id(), now);
       growth.add(parts.staging().heldBytes() - held);
     }
+    serials.queueSome(steps);
     if (!links.hasArrivals()) {
       drafter.work(steps, frontier.get(), now);
     }
@@ -195,6 +203,7 @@ public final class Workspace {
     boolean drafting = !desk.queue().isEmpty() && scouting.admits(desk.queue().firstPosition());
     return desk.rulings().count() > 0
         && (drafting
+            || !serials.lowMark().equals(Position.END)
             || scouting.hasWork()
             || desk.messenger().links().hasArrivals()
             || isFinal(desk.drafts().firstUnpublished()));
@@ -223,8 +232,8 @@ public final class Workspace {
     return (wrong | awaited) == 0 ? null : new Frame.Suspicion(desk.epoch(), wrong, awaited);
   }
 
-  Taint inspect(Reads reads, Function<Reads.Remote, List<Frame.Suspicion>> told) {
-    return new Taint(desk, reads, told);
+  Taint inspect(Origin origin, Run run, Function<Reads.Remote, List<Frame.Suspicion>> told) {
+    return new Taint(desk, run.reads(), handFixes, handFixes.impliedReads(origin, run), told);
   }
 
   /** Returns whether the coordinator should hear of this epoch soon. */
@@ -243,6 +252,7 @@ public final class Workspace {
     Position lowMark =
         Position.min(
             desk.queue().firstPosition(), Position.min(amendments.lowMark(), scouting.lowMark()));
+    lowMark = Position.min(lowMark, serials.lowMark());
     if (applying.get() && isActive()) {
       lowMark = Position.min(lowMark, Position.before(parts.clock().advance(now) + 1));
     }

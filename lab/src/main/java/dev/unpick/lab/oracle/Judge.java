@@ -4,6 +4,7 @@ import dev.unpick.lab.oracle.Oracle.Presence;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
+import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Doubt.Cause;
@@ -27,6 +28,7 @@ final class Judge {
   private final Rulings rulings;
   private final BiFunction<Handler<?>, Long, Presence> presence;
   private final boolean thorough;
+  private final HandFixes handFixes;
 
   Judge(
       World world,
@@ -37,9 +39,24 @@ final class Judge {
     this.rulings = rulings;
     this.presence = presence;
     this.thorough = thorough;
+    handFixes = new HandFixes(world, rulings);
   }
 
+  /** Call it once for each action, in the order of its partition. */
   Judgement judge(Subject subject) {
+    boolean suspected = handFixes.isSuspected(subject);
+    Judgement replayed = replay(subject);
+    Ruling.Verdict verdict = rulings.verdict(subject.id());
+    if (suspected
+        && replayed.cause() == null
+        && (verdict == null || verdict.input().isEmpty())
+        && handFixes.addsToChangedCounter(subject, replayed.run())) {
+      return doubt(subject, Cause.FIXED_BY_HAND, replayed.run().input());
+    }
+    return replayed;
+  }
+
+  private Judgement replay(Subject subject) {
     Action action = subject.action();
     Ruling.Verdict verdict = rulings.verdict(subject.id());
     if (subject.offered() == null || rulings.isRevoked(action) || chose(verdict, Choice.UNDO)) {
@@ -55,7 +72,7 @@ final class Judge {
     Revision previous = subject.earlier().latest();
     if (previous != null && previous.doubt() != null && isKept(subject, previous, input)) {
       return new Judgement(
-          keep(subject, last, input), previous.doubt().cause(), true, false, false);
+          withRows(keep(subject, last, input)), previous.doubt().cause(), true, false, false);
     }
     boolean citationsHold = replaced || world.stillShows(first.reads().citations());
     // A refusal may have been upheld only because the input had not been replaced.
@@ -72,8 +89,13 @@ final class Judge {
         return Judgement.of(run);
       }
     }
-    Run results = keep(subject, last, input);
-    return new Judgement(results, cause, isKeptAgain(subject, cause, results), false, false);
+    return doubt(subject, cause, input);
+  }
+
+  private Judgement doubt(Subject subject, Cause cause, String input) {
+    Run results = keep(subject, subject.earlier().lastExecuted(), input);
+    boolean kept = isKeptAgain(subject, cause, results);
+    return new Judgement(kept ? withRows(results) : results, cause, kept, false, false);
   }
 
   private static boolean chose(Ruling.@Nullable Verdict verdict, Choice choice) {
@@ -148,7 +170,10 @@ final class Judge {
     return threwAnew ? Cause.NOW_THROWS : null;
   }
 
-  /** The last real run's results, with its writes to rows that are not there made dormant. */
+  /**
+   * The last real run's results. Its writes to rows that are not there are dormant, and where it
+   * created a row that is now there, it sets only the fields that it filled in.
+   */
   private Run keep(Subject subject, Run last, String input) {
     if (last.isCancelled()) {
       return Run.refused(Run.Status.FAILED, input, "", Reads.NONE);
@@ -156,12 +181,33 @@ final class Judge {
     Rows rows = world.rows(subject.partition());
     var writes = new ArrayList<Write>();
     for (Write write : last.writes()) {
-      boolean dormant = write.setMask() != Cells.ALL && !rows.get(write.row()).exists();
+      boolean exists = rows.get(write.row()).exists();
+      if (exists && write.values().exists() && !write.before().exists()) {
+        Cells fields = write.values().with(0, Value.Missing.ABSENT);
+        if (fields.width() > 0) {
+          writes.add(
+              new Write(
+                  write.row(), fields.differences(Cells.EMPTY), 0, fields, Cells.EMPTY, false));
+        }
+        continue;
+      }
+      boolean dormant = write.setMask() != Cells.ALL && !exists;
       writes.add(
           new Write(
               write.row(), write.setMask(), write.addMask(), write.values(), Cells.EMPTY, dormant));
     }
     return last.withWrites(writes).withReads(input, Reads.NONE);
+  }
+
+  /** The results once they are kept: each dormant write makes a row of what it wrote. */
+  private static Run withRows(Run results) {
+    var writes = new ArrayList<Write>();
+    for (Write write : results.writes()) {
+      Cells row = write.values().with(0, Value.Flag.TRUE);
+      writes.add(
+          write.dormant() ? new Write(write.row(), Cells.ALL, 0, row, Cells.EMPTY, false) : write);
+    }
+    return results.withWrites(writes);
   }
 
   /** The hash only finds what the decider was shown. Whether that is still so is checked here. */
@@ -186,7 +232,7 @@ final class Judge {
             shown ->
                 shown.doubt() != null
                     && shown.doubt().cause() == cause
-                    && Runs.sameResults(shown.run(), results)
+                    && Runs.sameResults(withRows(shown.run()), withRows(results))
                     && isKept(subject, shown, results.input()));
   }
 

@@ -25,6 +25,7 @@ final class Rulings {
   private final List<Revocation> revocations = new ArrayList<>();
   private final Map<ActionId, Ruling.Verdict> verdicts = new HashMap<>();
   private final Map<Long, Long> orders = new HashMap<>();
+  private long last;
 
   Rulings(List<RepairView> repairs) {
     repairs.stream()
@@ -33,6 +34,7 @@ final class Rulings {
         .forEach(
             repair -> {
               orders.put(repair.id(), repair.order());
+              last = repair.id();
               add(repair);
             });
   }
@@ -98,6 +100,11 @@ final class Rulings {
   /** Whether this very repair gave the action a new input. */
   boolean replaces(long repair, ActionId action) {
     return replacements.contains(new Replacement(repair, action));
+  }
+
+  /** Whether a repair is the last that is done. */
+  boolean isLast(long repair) {
+    return order(repair) > 0 && repair == last;
   }
 
   /** A repair's place among those that are done, from 1, or 0 if it is not done. */

@@ -185,10 +185,11 @@ final class BlockAndDraftTest extends ThreeDepots {
   @Test
   void manyBadAddsCostOnePassOverTheGuards() {
     unpick.settleAfterEachWrite(false);
-    ann.call(north.restock, amount(150));
+    ann.call(north.restock, amount(300));
     for (int i = 0; i < 200; i++) {
       bot.call(north.restock, amount(1));
-      ann.call(north.take, amount(1));
+      bot.call(north.restock, amount(1));
+      ann.call(north.take, amount(2));
     }
 
     RepairView repair = unpick.revoke("bot");

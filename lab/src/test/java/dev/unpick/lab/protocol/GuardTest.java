@@ -28,12 +28,13 @@ class GuardTest extends ThreeDepots {
 
   @Test
   void smallChangesInSeparateRepairsAddUp() {
+    ann.call(north.restock, amount(1));
     List<String> agents = new ArrayList<>();
     for (int agent = 0; agent < 9; agent++) {
       agents.add("bot" + agent);
       unpick.as(agents.getLast()).call(north.restock, amount(1));
     }
-    Reply.Done taken = ann.call(north.take, amount(1));
+    Reply.Done taken = ann.call(north.take, amount(2));
 
     agents.subList(0, 8).forEach(unpick::revoke);
     assertThat(revisions(taken)).isEmpty();

@@ -24,6 +24,8 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
     /** It succeeded and would now be rejected. */
     NOW_REJECTED,
     /** It would now throw. */
-    NOW_THROWS
+    NOW_THROWS,
+    /** It added the exact opposite of an add that was taken back, and the counter has changed. */
+    FIXED_BY_HAND
   }
 }

@@ -1,0 +1,48 @@
+package dev.unpick.core.history;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An amount that a run added to a counter. */
+public record Add(RowRef row, int cell, long amount) {
+  public static List<Add> of(Run run) {
+    var adds = new ArrayList<Add>(0);
+    for (Write write : run.writes()) {
+      adds.addAll(of(write));
+    }
+    return adds;
+  }
+
+  public static List<Add> of(Write write) {
+    var adds = new ArrayList<Add>(0);
+    for (long rest = write.dormant() ? 0 : write.addMask(); rest != 0; rest &= rest - 1) {
+      int cell = Cells.first(rest);
+      adds.add(new Add(write.row(), cell, write.values().get(cell).count()));
+    }
+    return adds;
+  }
+
+  /** The adds of a run that a person or an agent asked for, and so may have meant as a fix. */
+  public static List<Add> requested(Origin origin, Run run) {
+    return origin instanceof Origin.Request request
+            && !request.principal().equals(Caller.EFFECTS.principal())
+        ? of(run)
+        : List.of();
+  }
+
+  public Add opposite() {
+    return new Add(row, cell, -amount);
+  }
+
+  /** A read of its counter, among cells of its row. */
+  public Reads.Local read(Cells cells) {
+    return new Reads.Local(row, Cells.bit(cell), cells.only(Cells.bit(cell)));
+  }
+}

@@ -1,0 +1,122 @@
+package dev.unpick.lab.scenario;
+
+import static dev.unpick.lab.scenario.Shop.STOCK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.lab.scenario.Shop.Amount;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.testkit.Actor;
+import dev.unpick.testkit.Decision;
+import dev.unpick.testkit.Group;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The agent takes from a stock of 100, and a person adds the same again without citing a read. */
+class HandFixTest extends Scenario {
+  private ActionId add(Actor actor, long amount) {
+    return actor.call(Shop.TAKE, new Amount("tea", -amount)).action();
+  }
+
+  private List<ActionId> asked() {
+    return unpick.decisions().stream().map(Decision::action).toList();
+  }
+
+  @Test
+  void theFixIsAskedAboutAndUndoingItLeavesTheRightStock() {
+    add(a, -30);
+    add(b, -5);
+    ActionId fix = add(h, 30);
+
+    unpick.revoke("A");
+
+    assertThat(asked()).containsExactly(fix);
+    Decision decision = unpick.decisions().getFirst();
+    assertThat(decision.doubt().subject()).isEqualTo("shop.products.stock");
+    assertThat(decision.doubt().detail()).contains("added 30");
+    unpick.decide(decision.undo());
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+    assertThat(asked()).isEmpty();
+  }
+
+  @Test
+  void aDeliveryOfTheSameSizeCanBeKept() {
+    add(a, -30);
+    add(h, 30);
+    unpick.revoke("A");
+
+    unpick.decide(unpick.decisions().getFirst().keep());
+
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(130);
+    assertThat(asked()).isEmpty();
+  }
+
+  @Test
+  void eachRevokedAddIsPairedWithOneLaterRequest() {
+    add(h, 30);
+    add(a, -30);
+    add(a, -30);
+    add(h, 29);
+    List<ActionId> fixes = List.of(add(h, 30), add(b, 30));
+    add(h, 30);
+
+    unpick.revoke("A");
+
+    assertThat(asked()).isEqualTo(fixes);
+  }
+
+  @Test
+  void aFixWhileThePlanIsOpenIsAskedAboutToo() {
+    add(a, -30);
+    RepairView plan = unpick.plan("A");
+    ActionId fix = add(h, 30);
+
+    unpick.apply(plan);
+
+    assertThat(asked()).containsExactly(fix);
+  }
+
+  @Test
+  void nothingIsAskedWhereThePersonSawTheRightStock() {
+    add(a, -30);
+    h.set(STOCK, "tea", 100L);
+    add(h, 30);
+    add(a, -7);
+    unpick.revoke("A");
+    add(h, 7);
+
+    assertThat(asked()).isEmpty();
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(137);
+  }
+
+  @Test
+  void reinstatingTheAgentEndsTheQuestion() {
+    add(a, -30);
+    add(h, 30);
+    unpick.revoke("A");
+    assertThat(asked()).hasSize(1);
+
+    unpick.reinstate("A");
+
+    assertThat(asked()).isEmpty();
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(100);
+  }
+
+  @Test
+  void aHotCountersOtherAddsAreNotRead() {
+    unpick.settleAfterEachWrite(false);
+    add(a, -30);
+    ActionId fix = add(h, 30);
+    for (int other = 0; other < 3000; other++) {
+      add(h, other % 2 == 0 ? 30 : -1);
+    }
+    Group shop = cluster.partitionOf("shop", "tea");
+    shop.restart();
+    long before = shop.storeReads();
+
+    unpick.revoke("A");
+
+    assertThat(shop.storeReads() - before).isLessThan(500);
+    assertThat(asked()).containsExactly(fix);
+  }
+}
