@@ -8,16 +8,21 @@ import dev.unpick.testkit.Receiver;
 import dev.unpick.testkit.Timeline;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Receivers that are busy now and then, and whose answers get lost. */
+/**
+ * Receivers that are busy now and then, whose answers get lost, and who may then refuse a key that
+ * they have carried out.
+ */
 final class FlakyReceivers implements Receiver {
   private static final Duration AGE = Duration.ofMinutes(2);
   private static final Duration WATCHED = Duration.ofSeconds(10);
 
   private final Map<String, Integer> attempts = new HashMap<>();
+  private final Set<String> unanswered = new HashSet<>();
   private final Dice dice;
   private final FakeReceivers receivers;
   private int troublePercent;
@@ -53,6 +58,9 @@ final class FlakyReceivers implements Receiver {
   @Override
   public Outcome attempt(Attempt attempt) {
     attempts.merge(attempt.key(), 1, Integer::sum);
+    if (unanswered.contains(attempt.key()) && dice.percent(troublePercent)) {
+      return Outcome.refused("this key has been used");
+    }
     if (!dice.percent(troublePercent)) {
       return receivers.attempt(attempt);
     }
@@ -61,6 +69,9 @@ final class FlakyReceivers implements Receiver {
     }
     if (dice.percent(50)) {
       receivers.attempt(attempt);
+      if (attempt.verb() != Attempt.Verb.LOOK_UP) {
+        unanswered.add(attempt.key());
+      }
     }
     return Outcome.unknown("no answer");
   }

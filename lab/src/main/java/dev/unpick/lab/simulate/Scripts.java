@@ -268,9 +268,12 @@ final class Scripts {
     EffectKind<Note> kind = dice.pick(own.kinds);
     Function<Frame, Integer> reference = choice(3);
     String name = name();
-    return frame ->
-        frame.context.effect(
-            name, kind, "r" + reference.apply(frame), new Note(frame.job.key(), frame.number + 1));
+    return frame -> {
+      int number = reference.apply(frame);
+      // The first reference's payloads do not name their keys, so they have twins under others.
+      String key = number == 0 ? Blueprint.key(0) : frame.job.key();
+      frame.context.effect(name, kind, "r" + number, new Note(key, frame.number + 1));
+    };
   }
 
   /** Takes a value that a replay must get again. */
