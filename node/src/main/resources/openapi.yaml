@@ -248,6 +248,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/stop:
+    post:
+      operationId: stop
+      summary: Stop an approved repair, and take back what it has published
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Discard"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/repairs/{id}/reopen:
     post:
       operationId: reopen

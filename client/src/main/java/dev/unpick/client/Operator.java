@@ -37,6 +37,11 @@ public final class Operator {
     return post("/v1/repairs/" + repair + "/discard", new Orders.Discard(reason));
   }
 
+  /** Withholds an approved repair's outside effects, and takes back what it has published. */
+  public CompletableFuture<RepairView> stop(long repair, String reason) {
+    return post("/v1/repairs/" + repair + "/stop", new Orders.Discard(reason));
+  }
+
   public CompletableFuture<RepairView> show(long repair) {
     return client.call(token, "GET", "/v1/repairs/" + repair, null, RepairView.class);
   }

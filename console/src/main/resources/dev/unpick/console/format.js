@@ -38,6 +38,7 @@ export function duration(micros) {
 }
 
 export const isAutomatic = (repair) => repair.orders[0].principal.startsWith("$");
+export const isTakeBack = (repair) => repair.orders[0].command === "take-back";
 
 /** What a repair is about. */
 export function repairTitle(repair) {
@@ -46,6 +47,7 @@ export function repairTitle(repair) {
       repair.rulings.filter((each) => each["@type"] === type).map((each) => each.principal),
     ),
   ];
+  if (isTakeBack(repair)) return "Take a stopped repair back";
   if (named("Revoke").length > 0) return `Revoke ${named("Revoke").join(", ")}`;
   if (named("Reinstate").length > 0) return `Reinstate ${named("Reinstate").join(", ")}`;
   return isAutomatic(repair) ? "Follow-up to outside effects" : "Decisions";

@@ -9,6 +9,7 @@ import {
   count,
   duration,
   isAutomatic,
+  isTakeBack,
   link,
   moment,
   plural,
@@ -21,6 +22,7 @@ import { liveTraffic } from "./live.js";
 
 const MOST_HOLDERS = 4;
 
+const isApproval = ({ command }) => command === "apply" || command === "take-back";
 const revocations = (repair) => repair.rulings.filter((ruling) => ruling["@type"] === "Revoke");
 
 function apply({ repair, actions, outsideCount }) {
@@ -38,7 +40,7 @@ function apply({ repair, actions, outsideCount }) {
       {},
       `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
     ),
-    field("Most outside effects", limit, "If the repair outgrows this, it pauses and asks again."),
+    field("Most outside effects", limit, "If the repair outgrows this, its effects wait and it asks again."),
   ];
   confirmWithReason(
     { title: `Apply plan ${repair.id}`, body, verb: "Apply", reason: repair.orders[0].reason },
@@ -55,6 +57,17 @@ function discard(repair) {
   );
   confirmWithReason({ title: `Discard plan ${repair.id}`, body, verb: "Discard" }, (reason, key) =>
     post(`repairs/${repair.id}/discard`, { reason }, key),
+  );
+}
+
+function stop(repair) {
+  const body = h(
+    "p",
+    {},
+    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Replaced inputs stand, and the agent stays blocked until you reinstate it.",
+  );
+  confirmWithReason({ title: `Stop repair ${repair.id}`, body, verb: "Stop" }, (reason, key) =>
+    post(`repairs/${repair.id}/stop`, { reason }, key),
   );
 }
 
@@ -90,12 +103,17 @@ function reopen({ repair }) {
   );
 }
 
-function commands(state, principals, verdicts, latest) {
+function commands(state, approved, principals, verdicts, latest) {
   const button = (tag, label, onclick, disabled) => h(tag, { onclick, disabled }, label);
-  if (!session.mayOperate || state === "applying") return null;
-  if (state === "needs-approval")
-    return button("button.primary", "Raise the limit…", () => apply(latest()));
-  if (state === "done" || state === "discarded")
+  if (!session.mayOperate || state === "stopping") return null;
+  const { repair } = latest();
+  if (state === "applying" || state === "needs-approval" || (state === "waiting" && approved))
+    return [
+      !isAutomatic(repair) && !isTakeBack(repair) && button("button", "Stop…", () => stop(repair)),
+      state === "needs-approval" &&
+        button("button.primary", "Raise the limit…", () => apply(latest())),
+    ];
+  if (state === "done" || state === "discarded" || state === "stopped")
     return [
       state === "done" &&
         verdicts > 0 &&
@@ -123,7 +141,11 @@ function story({ repair, actions, outsideCount }) {
     case "applying":
       return "Applying. Everything behind the frontier is final.";
     case "needs-approval":
-      return `Paused: it needs ${plural(outsideCount, "outside effect")}, and ${count(repair.outsideLimit)} were approved. What is published stands.`;
+      return `It needs ${plural(outsideCount, "outside effect")}, and ${count(repair.outsideLimit)} were approved. Its values are published, and its effects wait. Raise the limit, or stop it.`;
+    case "stopping":
+      return "Stopping. Its outside effects wait, while its changes are being taken back.";
+    case "stopped":
+      return "Stopped. A later repair has taken its changes back.";
     case "done":
       return `Every stored value was right ${duration(repair.doneMicros - approval.atMicros)} after approval. ${repair.settled ? "Every compensation has been answered." : "Compensations are still going out."}`;
     default:
@@ -166,7 +188,7 @@ function tiles({ actions, outsideCount, wouldSucceed, services }, open) {
 }
 
 function progress(repair, began) {
-  const done = repair.state === "done";
+  const done = repair.doneMicros > 0;
   const end = done ? repair.doneMicros : Math.max(Date.now() * 1000, repair.createdMicros);
   const frontier = done ? end : Math.min(Math.max(repair.frontierMicros, began), end);
   const reached = `${repair.state === "drafting" ? "Drafted" : "Final"} up to ${moment(frontier)}`;
@@ -303,7 +325,8 @@ function overview(page, latest, open) {
       .filter((each) => principals.includes(each.principal))
       .map((each) => each.service);
     state.show(repair.state);
-    buttons.show(repair.state, principals, summary.verdicts);
+    const approved = repair.rulings.length === 0 || repair.orders.some(isApproval);
+    buttons.show(repair.state, approved, principals, summary.verdicts);
     put(lead, story(summary));
     put(warned, warnings(repair));
     numbers.show({ ...summary, repair: null });

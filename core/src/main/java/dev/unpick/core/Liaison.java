@@ -17,6 +17,8 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
@@ -49,6 +51,7 @@ final class Liaison {
   private final Shelf<Long, Ruling.Verdict> followUps;
   private final Register<Long> followUpsMade;
   private final Register<Long> followUpsTaken;
+  private final Register<List<Long>> withheld;
   private long reports;
   private long reportedAt;
   private boolean news = true;
@@ -67,6 +70,14 @@ final class Liaison {
             Spaces.META, 'u', number -> Keys.of(number.longValue()), HistoryCodec.VERDICT);
     followUpsMade = staging.register(Spaces.META, 'm', Codec.NUMBER, 0L);
     followUpsTaken = staging.register(Spaces.META, 't', Codec.NUMBER, 0L);
+    withheld =
+        staging.register(
+            Spaces.META,
+            'W',
+            new Codec<>(
+                (out, ids) -> out.list(ids, Encoder::number), in -> in.list(Decoder::number)),
+            List.of());
+    outbox.withhold(withheld.get());
     outbox.releaseCorrections(repairs.standing().released());
   }
 
@@ -123,6 +134,11 @@ final class Liaison {
       obeyed.setLazily(directive.version());
     } else {
       obeyed.set(directive.version());
+    }
+    if (!directive.withheld().equals(withheld.get())) {
+      withheld.set(directive.withheld());
+      outbox.withhold(directive.withheld());
+      news = true;
     }
     repairs.follow(directive, now);
     directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
@@ -184,7 +200,8 @@ final class Liaison {
             outbox.unanswered(),
             followUpsTaken.get(),
             verdicts,
-            drafts);
+            drafts,
+            withheld.get());
     parts.post().send(Catalog.COORDINATOR, new Frame.Control(ControlCodec.REPORT.encode(report)));
     reportedAt = now;
     news = false;

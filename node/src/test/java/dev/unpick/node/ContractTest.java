@@ -223,6 +223,12 @@ class ContractTest {
         "discard",
         call(operator, "reinstate", "", "{'principal':'rogue','reason':'r'}").path("id").asText(),
         "{'reason':'r'}");
+    String again = "{'principal':'rogue','reason':'r'}";
+    call(
+        operator,
+        "stop",
+        call(operator, "reinstate", "", again).path("id").asText(),
+        "{'reason':'r'}");
     call(operator, "noteToken", "", "{'token':'%s','reason':'r'}".formatted(rogue));
     call(operator, "move", "1", "{'reason':'r'}");
 

@@ -56,9 +56,10 @@ public final class RepairText {
       // A new coordinator has no counts until the partitions report again.
       case APPLYING ->
           repair.partitions().isEmpty() ? "applying" : "applying: " + published + " of " + actions;
-      case NEEDS_APPROVAL -> "waiting for approval after " + published + " of " + actions;
+      case NEEDS_APPROVAL ->
+          "published " + published + " of " + actions + ", outside effects wait for approval";
       case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
-      case DISCARDED -> "discarded";
+      case DISCARDED, STOPPING, STOPPED -> repair.state().toString();
     };
   }
 
@@ -82,6 +83,7 @@ public final class RepairText {
         repair.rulings().stream()
             .filter(ruling -> !(ruling instanceof Ruling.Verdict))
             .map(RepairText::ruling)
+            .distinct()
             .toList();
     return rulings.isEmpty() ? "decisions" : Words.some(rulings);
   }
@@ -97,13 +99,15 @@ public final class RepairText {
       case PLANNED -> "planned. Nothing has been changed";
       case APPLYING -> "applying";
       case NEEDS_APPROVAL ->
-          "paused, having outgrown its limit of %s outside effects"
+          "over its limit of %s outside effects. It publishes its values, and those effects wait"
               .formatted(repair.outsideLimit());
       case DONE ->
           "done at "
               + Words.time(repair.doneMicros())
               + (repair.settled() ? "" : ", with compensations or follow-ups still open");
       case DISCARDED -> "discarded";
+      case STOPPING -> "stopping. Its outside effects wait, while its changes are being taken back";
+      case STOPPED -> "stopped. A later repair has taken its changes back";
     };
   }
 
@@ -117,6 +121,7 @@ public final class RepairText {
                   ? " until " + Words.exactTime(revoke.untilMicros())
                   : "");
       case Ruling.Reinstate reinstate -> "reinstate " + reinstate.principal();
+      case Ruling.Retract stop -> "take back repair " + stop.repair();
       case Ruling.Verdict verdict -> "decide " + verdict.action();
     };
   }

@@ -20,7 +20,11 @@ public final class RepairWatch {
 
   /** Whether its stored values will go no further without an operator. */
   public static boolean isAtRest(RepairView repair) {
-    return isDrafted(repair) && repair.state() != RepairView.State.APPLYING;
+    return switch (repair.state()) {
+      case WAITING, DRAFTING, APPLYING, STOPPING -> false;
+      case NEEDS_APPROVAL -> repair.doneMicros() != 0;
+      case PLANNED, DONE, DISCARDED, STOPPED -> true;
+    };
   }
 
   /** Polls until the goal holds, and returns the repair as it then is. */

@@ -168,6 +168,15 @@ public final class TestCluster {
     return discarded;
   }
 
+  /** Stops an approved repair, and runs until whatever it had published is taken back. */
+  public RepairView stop(RepairView repair) {
+    if (order(new Control.Stop(author(), repair.id())).state() == RepairView.State.STOPPING) {
+      await(repair, RepairView.State.STOPPED);
+    }
+    settle();
+    return show(repair);
+  }
+
   public RepairView reinstate(String principal) {
     return finish(order(new Control.Reinstate(author(), principal, true)));
   }

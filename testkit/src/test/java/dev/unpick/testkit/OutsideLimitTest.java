@@ -84,6 +84,31 @@ final class OutsideLimitTest {
     assertThat(withdrawals()).isEqualTo(ORDERS);
   }
 
+  @Test
+  void aRepairThatIsOverItsLimitHoldsUpNoOther() {
+    unpick.as("ann").insert(product, "coffee", Map.of("price", 500));
+    unpick.as("other").set(price, "coffee", 2L);
+    RepairView repair = outgrow();
+
+    RepairView later = unpick.revoke("other");
+
+    assertThat(later.settled()).isTrue();
+    assertThat(unpick.get(price, "coffee")).isEqualTo(500);
+    assertThat(unpick.get(price, "tea")).isEqualTo(400);
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+    assertThat(withdrawals()).isZero();
+
+    assertThat(unpick.apply(repair).settled()).isTrue();
+    assertThat(withdrawals()).isEqualTo(ORDERS);
+  }
+
+  private RepairView outgrow() {
+    Network.Hold silence = unpick.cluster().network().hold((_, _) -> true);
+    RepairView repair = approve(unpick.startRevoking("pricer"), ORDERS - 1);
+    silence.release();
+    return unpick.await(repair, RepairView.State.NEEDS_APPROVAL);
+  }
+
   private RepairView approve(RepairView repair, long limit) {
     return unpick.order(new Control.Apply(unpick.author(), repair.id(), limit));
   }

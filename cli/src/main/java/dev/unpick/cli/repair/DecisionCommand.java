@@ -214,7 +214,9 @@ public final class DecisionCommand {
       follow(terminal, connection, reopened);
       if (reopened.remaining() > 0) {
         terminal.say(
-            "It leaves " + Words.count(reopened.remaining(), "replacement") + " standing.");
+            "It leaves "
+                + Words.count(reopened.remaining(), "decision")
+                + " standing: replacements, and any that were overruled or have expired.");
       }
       return reopened;
     }

@@ -62,7 +62,7 @@ record Following(Terminal terminal, Connection connection, long id) {
         "unpick repair apply %d --limit %d".formatted(id, limitFor(summary.outsideCount()));
     var steps = new ArrayList<String>();
     switch (repair.state()) {
-      case WAITING, DRAFTING, APPLYING -> steps.add("unpick repair watch " + id);
+      case WAITING, DRAFTING, APPLYING, STOPPING -> steps.add("unpick repair watch " + id);
       case PLANNED -> {
         steps.add("unpick repair effects " + id);
         if (asks) {
@@ -71,7 +71,10 @@ record Following(Terminal terminal, Connection connection, long id) {
         steps.add(apply);
         steps.add("unpick repair discard " + id + " --reason TEXT");
       }
-      case NEEDS_APPROVAL -> steps.add(apply);
+      case NEEDS_APPROVAL -> {
+        steps.add(apply);
+        steps.add("unpick repair stop " + id + " --reason TEXT");
+      }
       case DONE -> {
         if (asks) {
           steps.add("unpick decision list");
@@ -80,7 +83,7 @@ record Following(Terminal terminal, Connection connection, long id) {
           steps.add("unpick repair watch " + id + " --settled");
         }
       }
-      case DISCARDED -> {}
+      case DISCARDED, STOPPED -> {}
     }
     return steps;
   }

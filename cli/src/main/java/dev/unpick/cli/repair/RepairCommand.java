@@ -29,13 +29,14 @@ import picocli.CommandLine.Parameters;
 /** {@code unpick repair}. */
 @Command(
     name = "repair",
-    description = "Read, apply, follow and discard plans and repairs.",
+    description = "Read, apply, follow, stop and discard plans and repairs.",
     subcommands = {
       RepairCommand.Listing.class,
       RepairCommand.Show.class,
       RepairCommand.Effects.class,
       RepairCommand.Apply.class,
       RepairCommand.Watch.class,
+      RepairCommand.Stop.class,
       RepairCommand.Discard.class
     })
 public final class RepairCommand {
@@ -138,8 +139,8 @@ public final class RepairCommand {
         names = "--limit",
         paramLabel = "N",
         description =
-            "Pause and ask again past N outside effects. Default: a little more than the plan has"
-                + " now.")
+            "Withhold them and ask again past N outside effects. Default: a little more than the"
+                + " plan has now.")
     private @Nullable Long limit;
 
     @Option(names = "--no-limit", description = "Allow any number of outside effects.")
@@ -180,6 +181,21 @@ public final class RepairCommand {
                   ? repair.settled()
                   : RepairWatch.isAtRest(repair));
       return following.report();
+    }
+  }
+
+  @Command(
+      name = "stop",
+      description =
+          "Stop an approved repair: withhold its outside effects, and take back what it has"
+              + " published. Its agents stay blocked.")
+  static final class Stop extends OneRepair {
+    @Mixin private ReasonOption reason = new ReasonOption();
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+      await(connection.operator().stop(id, reason.text()));
+      return new Following(terminal, connection, id).finish();
     }
   }
 

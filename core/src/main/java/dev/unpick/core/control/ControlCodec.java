@@ -6,6 +6,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
+import java.util.List;
 
 /** The binary forms of reports and directives, which cross the cluster every few milliseconds. */
 public final class ControlCodec {
@@ -38,7 +39,8 @@ public final class ControlCodec {
         .number(report.unanswered())
         .number(report.firstFollowUp())
         .list(report.followUps(), HistoryCodec.VERDICT.writer())
-        .list(report.drafts(), ControlCodec::writeProgress);
+        .list(report.drafts(), ControlCodec::writeProgress)
+        .list(report.withheld(), Encoder::number);
   }
 
   private static Report readReport(Decoder in) {
@@ -54,7 +56,9 @@ public final class ControlCodec {
         in.number(),
         in.number(),
         in.list(HistoryCodec.VERDICT.reader()),
-        in.list(ControlCodec::readProgress));
+        in.list(ControlCodec::readProgress),
+        // A report that was stored in format 1 ends here.
+        in.hasMore() ? in.list(Decoder::number) : List.of());
   }
 
   private static void writeProgress(Encoder out, Report.Progress progress) {
@@ -126,6 +130,7 @@ public final class ControlCodec {
     out.list(directive.revocations(), RevocationLog.Change.CODEC.writer())
         .number(directive.followUpsTaken())
         .map(directive.changedEffects(), Encoder::number, (o, all) -> o.list(all, Encoder::count))
+        .list(directive.withheld(), Encoder::number)
         .list(directive.drafts(), ControlCodec::writeDrive);
   }
 
@@ -137,6 +142,7 @@ public final class ControlCodec {
         in.list(RevocationLog.Change.CODEC.reader()),
         in.number(),
         in.map(Decoder::number, i -> i.list(Decoder::count)),
+        in.list(Decoder::number),
         in.list(ControlCodec::readDrive));
   }
 

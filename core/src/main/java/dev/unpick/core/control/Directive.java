@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param followUpsTaken how many of the partition's verdicts are in a repair
  * @param changedEffects by epoch that has lately been done, the partitions in which it changed
  *     outside effects, if they are several
+ * @param withheld the repairs whose outside effects must wait
  * @param drafts the open epochs
  */
 public record Directive(
@@ -25,6 +26,7 @@ public record Directive(
     List<RevocationLog.Change> revocations,
     long followUpsTaken,
     Map<Long, List<Integer>> changedEffects,
+    List<Long> withheld,
     List<Drive> drafts) {
   /**
    * What holds for the whole cluster.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param released the last epoch whose corrections it lets leave
  * @param firstClock of its first action ever
  * @param pinClock history from here on is needed by a decision or a compensation
+ * @param withheld the repairs whose effects wait here, and are left out of the counts
  * @param followUps verdicts on results, numbered from {@code firstFollowUp}
  */
 public record Report(
@@ -29,7 +30,8 @@ public record Report(
     long unanswered,
     long firstFollowUp,
     List<Ruling.Verdict> followUps,
-    List<Progress> drafts) {
+    List<Progress> drafts,
+    List<Long> withheld) {
 
   /**
    * Where one epoch stands.

@@ -23,6 +23,12 @@ final class Books {
   /** The approved ones among them. The first is being applied, or is next. */
   List<Long> approved = new ArrayList<>();
 
+  /** The repairs whose outside effects wait, for a higher limit or to be taken back. */
+  List<Long> withheld = new ArrayList<>();
+
+  /** Finished repairs whose effects were withheld, and have not all been answered since. */
+  List<Long> resumed = new ArrayList<>();
+
   TreeMap<Integer, Long> followUpsTaken = new TreeMap<>();
 
   /** See {@link Directive#changedEffects}. An epoch is kept until every partition knows it done. */

@@ -42,6 +42,7 @@ public final class Coordinator implements Machine {
   private final Register<Long> besiegedEpoch;
   private final Reports reports;
   private final Orders orders;
+  private final Reversals reversals;
   private final Upkeep upkeep;
   private final Director director;
   private final AuditTrail trail;
@@ -59,13 +60,10 @@ public final class Coordinator implements Machine {
     besiegedEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
+    reversals = new Reversals(docket, new VerdictIndex(staging));
     orders =
         new Orders(
-            staging,
-            docket,
-            catalog,
-            repair ->
-                courses.containsKey(repair.epoch) ? courses.get(repair.epoch).outsideCount() : 0);
+            staging, docket, reversals, catalog, repair -> Course.outsideCount(sharesOf(repair)));
     upkeep = new Upkeep(staging, docket, reports, settings.retention(), now);
     director = new Director(post, reports, term);
     schedule();
@@ -97,6 +95,8 @@ public final class Coordinator implements Machine {
           case Control.Apply c -> List.of(orders.once(c, c.author(), () -> orders.apply(c, now)));
           case Control.Discard c ->
               List.of(orders.once(c, c.author(), () -> orders.discard(c, now)));
+          case Control.Stop c -> List.of(orders.once(c, c.author(), () -> orders.stop(c, now)));
+          case Control.Reopen c -> List.of(orders.once(c, c.author(), () -> orders.reopen(c, now)));
           case Control.Decide c -> List.of(orders.once(c, c.author(), () -> orders.decide(c, now)));
           case Control.Show c -> List.of(orders.findOrThrow(c.repair()));
           case Control.ListRepairs c ->
@@ -118,8 +118,14 @@ public final class Coordinator implements Machine {
   }
 
   private RepairView.State stateOf(Repair repair) {
+    if (repair.discarded) {
+      return RepairView.State.DISCARDED;
+    }
+    if (repair.stopped) {
+      return docket.isWithheld(repair) ? RepairView.State.STOPPING : RepairView.State.STOPPED;
+    }
     if (!docket.isOpen(repair)) {
-      return repair.discarded ? RepairView.State.DISCARDED : RepairView.State.DONE;
+      return docket.isWithheld(repair) ? RepairView.State.NEEDS_APPROVAL : RepairView.State.DONE;
     }
     Course course = courses.get(repair.epoch);
     return course == null || (repair.order == 0 && docket.isApproved(repair))
@@ -129,7 +135,6 @@ public final class Coordinator implements Machine {
 
   private RepairView view(Repair repair, boolean withVerdicts, long now) {
     Course course = courses.get(repair.epoch);
-    RepairView.State state = stateOf(repair);
     var holdups = new ArrayList<RepairView.Holdup>();
     if (course != null) {
       course
@@ -140,7 +145,7 @@ public final class Coordinator implements Machine {
     }
     return new RepairView(
         repair.id,
-        state,
+        stateOf(repair),
         repair.rulings.stream()
             .filter(ruling -> withVerdicts || !(ruling instanceof Ruling.Verdict))
             .toList(),
@@ -155,8 +160,21 @@ public final class Coordinator implements Machine {
         notBlocked(repair).stream().map(catalog::groupName).toList(),
         holdups,
         repair.fences,
-        state == RepairView.State.DONE && repair.epoch <= docket.books().settled,
-        course == null ? List.copyOf(repair.shares) : course.shares());
+        isSettled(repair),
+        sharesOf(repair));
+  }
+
+  private boolean isSettled(Repair repair) {
+    Books books = docket.books();
+    return repair.doneMicros != 0
+        && repair.epoch <= books.settled
+        && !docket.isWithheld(repair)
+        && !books.resumed.contains(repair.id);
+  }
+
+  private List<RepairView.Share> sharesOf(Repair repair) {
+    Course course = courses.get(repair.epoch);
+    return course == null ? List.copyOf(repair.shares) : course.shares();
   }
 
   private List<Integer> notBlocked(Repair repair) {
@@ -210,16 +228,48 @@ public final class Coordinator implements Machine {
         docket.save(repair);
       }
       Course course = courses.get(repair.epoch);
-      if (course != null && course.advance(now)) {
-        docket.finish(repair, course.shares(), now);
+      if (course != null) {
+        advance(repair, course, now);
       }
     }
+    settleResumed();
     docket.timePlans(plan -> stateOf(plan) == RepairView.State.PLANNED, now);
     upkeep.run(now);
     schedule();
     reports.save(now);
     reports.enlist();
     director.direct(docket.books(), docket.revocations(), courses.values(), now);
+  }
+
+  private void advance(Repair repair, Course course, long now) {
+    boolean published = course.advance(now);
+    if (repair.unpublished && course.hasIssuedFrontier()) {
+      repair.unpublished = false;
+      docket.save(repair);
+    }
+    if (course.isOverLimit()) {
+      docket.withhold(repair);
+    } else if (published && !repair.stopped) {
+      // Only now is the count whole: a new leader's starts from nothing.
+      docket.release(repair);
+    }
+    if (published) {
+      reversals.finish(repair, course.shares(), now);
+    }
+  }
+
+  private void settleResumed() {
+    Books books = docket.books();
+    if (!books.resumed.isEmpty()
+        && docket.applying() == null
+        && reports.all(
+            report ->
+                report.lastDone() == books.lastDone
+                    && report.withheld().equals(books.withheld)
+                    && report.unanswered() == 0
+                    && report.followUps().isEmpty())) {
+      docket.amend().resumed.clear();
+    }
   }
 
   private void schedule() {

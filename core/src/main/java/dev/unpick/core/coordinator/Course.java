@@ -59,18 +59,17 @@ final class Course {
       caughtUpRulings = position.clock() > catchUpClock ? plannedRulings : caughtUpRulings;
       return false;
     }
-    // Every draft below the frontier is in these same reports, so nothing past the limit is
-    // published.
-    overLimit = repair.outsideLimit != null && outsideCount() > repair.outsideLimit;
+    // Every draft below the frontier is in these same reports, so the directive that lets an effect
+    // past the limit be published also withholds it.
+    overLimit = repair.outsideLimit != null && outsideCount(shares()) > repair.outsideLimit;
     if (position.equals(Position.END)) {
       return true;
     }
-    issued = overLimit ? issued : Position.max(issued, position);
+    issued = Position.max(issued, position);
 
     boolean futile =
-        overLimit
-            || computed.holders().keySet().stream()
-                .anyMatch(partition -> reports.isSilent(partition, now));
+        computed.holders().keySet().stream()
+            .anyMatch(partition -> reports.isSilent(partition, now));
     boolean old = position.clock() < repair.createdMicros;
     repair.fences += fence.consider(issued.clock(), futile, old, now) ? 1 : 0;
     if (fence.isSiege() != (besiegedEpoch.get() == repair.epoch)) {
@@ -79,8 +78,16 @@ final class Course {
     return false;
   }
 
-  long outsideCount() {
-    return shares().stream().mapToLong(share -> share.tally().outsideCount()).sum();
+  boolean isOverLimit() {
+    return overLimit;
+  }
+
+  boolean hasIssuedFrontier() {
+    return !issued.equals(Position.START);
+  }
+
+  static long outsideCount(List<RepairView.Share> shares) {
+    return shares.stream().mapToLong(share -> share.tally().outsideCount()).sum();
   }
 
   List<RepairView.Share> shares() {

@@ -44,6 +44,7 @@ final class Director {
               && blocks
               && report.lastDone() == books.lastDone
               && report.released() == books.released
+              && report.withheld().equals(books.withheld)
               && report.drafts().isEmpty();
       var directive =
           new Directive(
@@ -53,6 +54,7 @@ final class Director {
               report == null ? List.of() : revocations.after(report.blockVersion()),
               books.followUpsTaken.getOrDefault(partition, 0L),
               books.changedEffects,
+              List.copyOf(books.withheld),
               courses.stream()
                   .map(course -> course.drive(partition, revocations.current(), now))
                   .toList());
@@ -73,6 +75,7 @@ final class Director {
 
   private static boolean isNews(Directive directive, Directive last, @Nullable Report report) {
     if (!directive.standing().equals(last.standing())
+        || !directive.withheld().equals(last.withheld())
         || directive.leaderTerm() != last.leaderTerm()
         || lastChange(directive) > lastChange(last)
         || directive.drafts().size() != last.drafts().size()) {

@@ -111,8 +111,30 @@ final class Docket {
     }
   }
 
+  boolean isWithheld(Repair repair) {
+    return books().withheld.contains(repair.id);
+  }
+
+  void withhold(Repair repair) {
+    if (!isWithheld(repair)) {
+      amend().withheld.add(repair.id);
+    }
+  }
+
+  /** Lets a repair's outside effects go, if they were withheld. */
+  void release(Repair repair) {
+    if (isWithheld(repair)) {
+      amend().withheld.remove(repair.id);
+      if (repair.doneMicros != 0) {
+        amend().resumed.add(repair.id);
+      }
+      save(repair);
+    }
+  }
+
   void discard(Repair repair) {
     repair.discarded = true;
+    release(repair);
     close(repair);
   }
 
@@ -153,6 +175,7 @@ final class Docket {
       keepDrafts(next::equals);
       draft(next);
       next.order = ++amend().lastOrder;
+      next.unpublished = true;
       save(next);
       if (!plans().isEmpty()) {
         plansTurn.get().overtaken();

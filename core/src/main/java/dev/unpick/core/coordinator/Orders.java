@@ -26,14 +26,21 @@ final class Orders {
   private static final int REASON_CHARS = 2000;
 
   private final Docket docket;
+  private final Reversals reversals;
   private final Catalog catalog;
   private final ToLongFunction<Repair> outsideCount;
 
   /** Repairs by the idempotency key or the content of the command that made them. */
   private final Shelf<String, Long> known;
 
-  Orders(Staging staging, Docket docket, Catalog catalog, ToLongFunction<Repair> outsideCount) {
+  Orders(
+      Staging staging,
+      Docket docket,
+      Reversals reversals,
+      Catalog catalog,
+      ToLongFunction<Repair> outsideCount) {
     this.docket = docket;
+    this.reversals = reversals;
     this.catalog = catalog;
     this.outsideCount = outsideCount;
     known =
@@ -117,13 +124,13 @@ final class Orders {
   /** A principal that is blocked already may have slipped writes in ever since that order. */
   private Ruling.Revoke stamp(Ruling.Revoke revocation, long now) {
     PrincipalState state = docket.stateOf(revocation.principal());
-    return revocation.orderedAt(state.isBlocked() ? state.blockedMicros() : now);
+    return revocation.orderedAt(state.isBlocked() ? Math.min(state.blockedMicros(), now) : now);
   }
 
   private @Nullable Repair twin(String content) {
     Long id = known.get(content);
     Repair repair = id == null ? null : findOrThrow(id);
-    return repair == null || repair.discarded ? null : repair;
+    return repair == null || repair.discarded || repair.stopped ? null : repair;
   }
 
   private boolean isReinstatedAfter(String principal, long repair) {
@@ -157,8 +164,13 @@ final class Orders {
   Repair apply(Control.Apply command, long now) {
     Repair repair = findOrThrow(command.repair());
     require(!repair.discarded, Problem.CONFLICT, "Repair " + repair.id + " was discarded");
+    require(!repair.stopped, Problem.CONFLICT, "Repair " + repair.id + " was stopped");
     Long limit = command.outsideLimit();
-    if (limit != null && docket.isOpen(repair)) {
+    require(
+        limit == null || (repair.takesBack == 0 && !repair.isAutomatic()),
+        Problem.CONFLICT,
+        "Repair " + repair.id + " completes another, and takes no limit");
+    if (limit != null && (docket.isOpen(repair) || docket.isWithheld(repair))) {
       long count = outsideCount.applyAsLong(repair);
       require(
           count <= limit,
@@ -186,6 +198,10 @@ final class Orders {
       repair.record("apply", author, now);
       docket.approve(repair);
       docket.save(repair);
+    } else if (!docket.isOpen(repair) && docket.isWithheld(repair)) {
+      repair.outsideLimit = limit;
+      repair.record("apply", author, now);
+      docket.release(repair);
     }
     return repair;
   }
@@ -196,11 +212,60 @@ final class Orders {
       require(
           !docket.isApproved(repair) && docket.isOpen(repair),
           Problem.CONFLICT,
-          "Repair " + repair.id + " has been approved, and cannot be discarded");
+          "Repair " + repair.id + " has been approved, and cannot be discarded. Stop it instead");
       repair.record("discard", command.author(), now);
       docket.discard(repair);
     }
     return repair;
+  }
+
+  Repair stop(Control.Stop command, long now) {
+    Repair repair = findOrThrow(command.repair());
+    if (repair.discarded || repair.stopped) {
+      return repair;
+    }
+    require(
+        docket.isOpen(repair) || docket.isWithheld(repair),
+        Problem.CONFLICT,
+        "Repair " + repair.id + " is done. Reinstate its agents, or reopen its decisions");
+    require(
+        repair.takesBack == 0 && !repair.isAutomatic(),
+        Problem.CONFLICT,
+        "Repair " + repair.id + " only completes another, and ends by itself");
+    repair.record("stop", command.author(), now);
+    if (docket.isOpen(repair) && (repair.order == 0 || repair.unpublished)) {
+      docket.discard(repair);
+      return repair;
+    }
+    repair.stopped = true;
+    docket.withhold(repair);
+    docket.save(repair);
+    if (!docket.isOpen(repair)) {
+      reversals.takeBack(repair, now);
+    }
+    return repair;
+  }
+
+  Repair reopen(Control.Reopen command, long now) {
+    Repair repair = findOrThrow(command.repair());
+    require(
+        repair.doneMicros != 0
+            && !repair.isAutomatic()
+            && repair.rulingsOf(Ruling.Verdict.class).stream()
+                .anyMatch(verdict -> verdict.choice() != Ruling.Choice.REPLACE),
+        Problem.CONFLICT,
+        "Repair "
+            + repair.id
+            + " has applied nobody's decision to keep or undo. A replacement cannot be taken"
+            + " back, nor can a run");
+    List<Ruling.Verdict> verdicts = reversals.reopenings(repair);
+    require(
+        !verdicts.isEmpty(),
+        Problem.CONFLICT,
+        "Every decision of repair "
+            + repair.id
+            + " has since been taken back or overruled, or has expired");
+    return decide(new Control.Decide(command.author(), null, verdicts), now);
   }
 
   Repair decide(Control.Decide command, long now) {

@@ -26,11 +26,26 @@ final class Repair {
   long doneMicros;
   long expiredBeforeMicros;
   boolean discarded;
+  boolean stopped;
+
+  /** It has its place in the order of publishing, but no frontier has been issued for it. */
+  boolean unpublished;
+
+  /** The stopped repair that this one reverses, or 0. */
+  long takesBack;
+
+  /** The earlier rulings that it ended or replaced. Kept only if it may yet be taken back. */
+  List<Ruling> overruled = new ArrayList<>();
+
   int fences;
   List<RepairView.Share> shares = new ArrayList<>();
 
   <T extends Ruling> List<T> rulingsOf(Class<T> kind) {
     return rulings.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  boolean isAutomatic() {
+    return orders.getFirst().principal().startsWith("$");
   }
 
   void record(String command, Control.Author author, long now) {

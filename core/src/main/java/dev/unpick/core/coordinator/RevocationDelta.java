@@ -29,9 +29,11 @@ record RevocationDelta(
                 inForce.add(new PrincipalState.InForce(repair.id, revocation));
                 yield state.with(inForce);
               }
+              case Ruling.Retract retraction ->
+                  end(state, each -> each.repair() == retraction.repair(), ended);
               case Ruling.Reinstate _ -> {
                 PrincipalState clear = end(state, _ -> true, ended);
-                yield state.blockedBy() < repair.id ? clear.unblock() : clear;
+                yield state.blockedBy() < repair.id && !repair.stopped ? clear.unblock() : clear;
               }
             });
       }

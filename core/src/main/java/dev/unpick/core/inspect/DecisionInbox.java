@@ -130,7 +130,7 @@ final class DecisionInbox {
       case PLANNED -> new Query.Repair(plan, true);
       case WAITING, DRAFTING ->
           throw new Refusal(Problem.UNDER_REPAIR, "Plan " + plan + " is still being drafted");
-      case APPLYING, NEEDS_APPROVAL, DONE, DISCARDED ->
+      case APPLYING, NEEDS_APPROVAL, DONE, DISCARDED, STOPPING, STOPPED ->
           throw new Refusal(
               Problem.CONFLICT,
               "Repair %d is no longer a plan: it is %s. Leave the plan out for the decisions that are open now"

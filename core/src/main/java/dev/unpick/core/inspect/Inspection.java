@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link Inspector} that asks the partitions. It holds no state, and its calls block. */
@@ -151,36 +152,24 @@ public final class Inspection implements Inspector {
     return reopen(repair, new Control.Author(inbox.viewer.caller().principal(), reason, ""));
   }
 
-  /** A decision to keep that has seen nothing holds for nothing, so each action asks again. */
   public Decided reopen(long repair, Control.Author author) {
     if (inbox.viewer.ownOnly()) {
       throw new Refusal(Problem.FORBIDDEN, "Only an operator takes decisions back");
     }
-    RepairView view = partitions.repair(repair);
-    var choices = new LinkedHashMap<ActionId, Ruling.Choice>();
-    for (Ruling ruling : view.rulings()) {
-      if (ruling instanceof Ruling.Verdict verdict) {
-        choices.put(verdict.action(), verdict.choice());
-      }
-    }
-    List<Ruling.Verdict> verdicts =
-        choices.entrySet().stream()
-            .filter(each -> each.getValue() != Ruling.Choice.REPLACE)
-            .map(each -> new Ruling.Verdict(each.getKey(), Ruling.Choice.KEEP, "", 0))
-            .toList();
-    boolean automatic = view.orders().getFirst().principal().startsWith("$");
-    if (view.state() != RepairView.State.DONE || verdicts.isEmpty() || automatic) {
-      throw new Refusal(
-          Problem.CONFLICT,
-          "Repair "
-              + repair
-              + " has applied nobody's decision to keep or undo. A replacement cannot be taken"
-              + " back, nor can a run");
-    }
-    var order = new Control.Decide(author, null, verdicts);
+    var order = new Control.Reopen(author, repair);
     RepairView followUp =
         partitions.ask(Catalog.COORDINATOR, order, Reply.Repairs.class).repairs().getFirst();
-    return new Decided(verdicts.size(), followUp.id(), choices.size() - verdicts.size());
+    long decided =
+        partitions.repair(repair).rulings().stream()
+            .flatMap(
+                ruling ->
+                    ruling instanceof Ruling.Verdict verdict
+                        ? Stream.of(verdict.action())
+                        : Stream.empty())
+            .distinct()
+            .count();
+    int reopened = followUp.rulings().size();
+    return new Decided(reopened, followUp.id(), decided - reopened);
   }
 
   @Override

@@ -85,6 +85,7 @@ final class Tracing {
                   switch (ruling) {
                     case Ruling.Revoke revoke -> sink.accept("revoked " + revoke.principal());
                     case Ruling.Reinstate back -> sink.accept("reinstated " + back.principal());
+                    case Ruling.Retract stop -> sink.accept("stopped repair " + stop.repair());
                     case Ruling.Verdict _ -> {}
                   }
                 })

@@ -23,7 +23,7 @@ enum Stage {
       case WAITING, DRAFTING -> DRAFTING;
       case PLANNED, NEEDS_APPROVAL -> PLANNED;
       case APPLYING -> PUBLISHING;
-      case DONE, DISCARDED -> COMPENSATING;
+      case DONE, DISCARDED, STOPPING, STOPPED -> COMPENSATING;
     };
   }
 

@@ -12,12 +12,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rulings in force after the repairs that are done. */
 final class Rulings {
   /** It holds for clock values in a range, since no ruling reaches into expired history. */
-  private record Revocation(Ruling.Revoke revoke, long fromClock, long untilClock) {}
+  private record Revocation(long repair, Ruling.Revoke revoke, long fromClock, long untilClock) {}
 
   private record Replacement(long repair, ActionId action) {}
 
@@ -29,7 +30,7 @@ final class Rulings {
 
   Rulings(List<RepairView> repairs) {
     repairs.stream()
-        .filter(repair -> repair.state() == RepairView.State.DONE)
+        .filter(repair -> repair.doneMicros() != 0)
         .sorted(Comparator.comparingLong(RepairView::order))
         .forEach(
             repair -> {
@@ -46,13 +47,10 @@ final class Rulings {
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
         case Ruling.Revoke revoke ->
-            revocations.add(new Revocation(revoke, horizon, Long.MAX_VALUE));
-        case Ruling.Reinstate(String principal) ->
-            revocations.replaceAll(
-                old ->
-                    old.untilClock == Long.MAX_VALUE && old.revoke.principal().equals(principal)
-                        ? new Revocation(old.revoke, old.fromClock, horizon)
-                        : old);
+            revocations.add(new Revocation(repair.id(), revoke, horizon, Long.MAX_VALUE));
+        case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
+        case Ruling.Retract(String principal, long made) ->
+            end(principal, id -> id == made, horizon);
         case Ruling.Verdict verdict -> given.merge(verdict.action(), verdict, Rulings::supersede);
       }
     }
@@ -62,6 +60,16 @@ final class Rulings {
         replacements.add(new Replacement(repair.id(), verdict.action()));
       }
     }
+  }
+
+  private void end(String principal, LongPredicate madeBy, long horizon) {
+    revocations.replaceAll(
+        old ->
+            old.untilClock == Long.MAX_VALUE
+                    && old.revoke.principal().equals(principal)
+                    && madeBy.test(old.repair)
+                ? new Revocation(old.repair, old.revoke, old.fromClock, horizon)
+                : old);
   }
 
   /** To keep an action whose input was replaced is to keep it with that input. */

@@ -46,7 +46,9 @@ enum Feature {
   /** The last service joins while the others are at work. */
   LATE_SERVICE(20),
   /** Some damage and receipts are seconds old, so that partitions forget notices about them. */
-  OLD_DAMAGE(30);
+  OLD_DAMAGE(30),
+  /** Approved repairs are stopped, and decisions taken back. */
+  STOPS(35);
 
   private final int percent;
 

@@ -25,7 +25,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Revokes, plans, decides and reinstates at random moments, without waiting for earlier orders. */
+/**
+ * Revokes, plans, decides, stops and reinstates at random moments, without waiting for earlier
+ * orders.
+ */
 final class Operator {
   private final Dice dice;
   private final Set<Feature> features;
@@ -110,6 +113,7 @@ final class Operator {
   /** Sees a plan through: perhaps adds verdicts, and then applies or discards it. */
   private void follow(RepairView repair, boolean applied) {
     if (applied) {
+      perhapsStop(repair);
       return;
     }
     if (features.contains(Feature.DECISIONS) && dice.percent(40)) {
@@ -120,7 +124,14 @@ final class Operator {
         dice.percent(20)
             ? new Control.Discard(author(), repair.id())
             : new Control.Apply(author(), repair.id(), limit);
-    later(dice.around(120_000), () -> order(verdict, _ -> {}));
+    later(dice.around(120_000), () -> order(verdict, this::perhapsStop));
+  }
+
+  private void perhapsStop(RepairView repair) {
+    if (features.contains(Feature.STOPS) && dice.percent(40)) {
+      var stop = new Control.Stop(author(), repair.id());
+      later(dice.around(dice.oneOf(5_000, 30_000, 200_000)), () -> order(stop, _ -> {}));
+    }
   }
 
   /** Once all other orders are through, applies what is left without a limit, or else drops it. */
@@ -128,6 +139,7 @@ final class Operator {
     for (Repairs.Life repair : waiting == 0 ? repairs.all() : List.<Repairs.Life>of()) {
       long id = repair.view.id();
       if (repair.isOpen()
+          && repair.view.state() != RepairView.State.STOPPING
           && (repair.appliedAt == Repairs.NEVER || repair.view.outsideLimit() != null)) {
         boolean outdated = !triedToApply.add(id) && repair.view.outsideLimit() == null;
         order(
@@ -157,7 +169,16 @@ final class Operator {
       verdicts.put(any, new Ruling.Verdict(any, Ruling.Choice.UNDO, "", 0));
     }
     if (!verdicts.isEmpty()) {
-      order(new Control.Decide(author(), plan, List.copyOf(verdicts.values())), _ -> {});
+      order(
+          new Control.Decide(author(), plan, List.copyOf(verdicts.values())), this::perhapsRegret);
+    }
+  }
+
+  private void perhapsRegret(RepairView repair) {
+    perhapsStop(repair);
+    for (int i = features.contains(Feature.STOPS) ? dice.oneOf(0, 0, 1, 2) : 0; i > 0; i--) {
+      var reopen = new Control.Reopen(author(), repair.id());
+      later(dice.around(200_000), () -> order(reopen, _ -> {}));
     }
   }
 

@@ -34,7 +34,10 @@ final class Repairs {
     }
 
     boolean isOpen() {
-      return doneAt == NEVER && view.state() != RepairView.State.DISCARDED;
+      return switch (view.state()) {
+        case DONE, DISCARDED, STOPPED -> false;
+        default -> true;
+      };
     }
   }
 
@@ -108,7 +111,8 @@ final class Repairs {
     life.view = view;
     life.appliedAt = view.order() > 0 ? Math.min(life.appliedAt, now) : NEVER;
     life.blockedAt = view.blockedMicros() > 0 ? Math.min(life.blockedAt, now) : NEVER;
-    life.doneAt = view.state() == RepairView.State.DONE ? now : NEVER;
-    return life.doneAt != NEVER;
+    boolean completed = life.doneAt == NEVER && view.doneMicros() != 0;
+    life.doneAt = completed ? now : life.doneAt;
+    return completed;
   }
 }

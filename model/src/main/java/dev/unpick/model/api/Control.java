@@ -30,6 +30,15 @@ public sealed interface Control extends Command {
   record Discard(Author author, long repair) implements Control {}
 
   /**
+   * Stops an approved repair. It is dropped if it has published nothing. Otherwise its outside
+   * effects are withheld, and a new repair takes its rulings back.
+   */
+  record Stop(Author author, long repair) implements Control {}
+
+  /** Takes back a finished repair's keeps and undos, but for those that have been overruled. */
+  record Reopen(Author author, long repair) implements Control {}
+
+  /**
    * Decides about actions.
    *
    * @param plan the unapplied plan to add the verdicts to; null to apply them in a follow-up repair

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param orders every command that shaped it, oldest first
  * @param order its place among the repairs that are done or publishing, from 1; 0 before that
+ * @param doneMicros when all its values were published, whatever became of it afterwards
  * @param expiredBeforeMicros if not 0, the rulings reach back past this start of retained history
  * @param frontierMicros everything before this is final (when applying) or drafted (in a plan)
  * @param notBlocked the partitions that have not confirmed the revocation
@@ -46,11 +47,15 @@ public record RepairView(
     /** The draft has caught up with live traffic, and follows it. */
     PLANNED,
     APPLYING,
-    /** It outgrew its outside limit. What is published stands, and the rest waits for approval. */
+    /** It outgrew its outside limit. It publishes its values, and its outside effects wait. */
     NEEDS_APPROVAL,
     /** Every stored value is right, every effect is listed and every compensation is queued. */
     DONE,
-    DISCARDED;
+    DISCARDED,
+    /** It was stopped after it had begun to publish, and has yet to be taken back. */
+    STOPPING,
+    /** It was published, and then taken back. */
+    STOPPED;
 
     @JsonValue
     @Override

@@ -47,6 +47,9 @@ public sealed interface Ruling {
   /** Ends every earlier revocation of a principal. */
   record Reinstate(String principal) implements OnPrincipal {}
 
+  /** Ends the revocations of a principal that one repair made. It stays blocked. */
+  record Retract(String principal, long repair) implements OnPrincipal {}
+
   /**
    * A decision about one action, replacing any earlier one. It does not bring back an action that
    * is revoked or withdrawn.

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's orders to the coordinator. */
@@ -35,11 +36,9 @@ final class RepairRoutes {
     routes.post(
         "/v1/repairs/:id/discard",
         Permission.OPERATE,
-        exchange ->
-            one(
-                new Control.Discard(
-                    exchange.author(exchange.body(Orders.Discard.class).reason()),
-                    exchange.pathNumber("id"))));
+        exchange -> end(exchange, Control.Discard::new));
+    routes.post(
+        "/v1/repairs/:id/stop", Permission.OPERATE, exchange -> end(exchange, Control.Stop::new));
     routes.get(
         "/v1/repairs/:id",
         Permission.INSPECT,
@@ -103,6 +102,11 @@ final class RepairRoutes {
     return one(
         new Control.Apply(
             exchange.author(order.reason()), exchange.pathNumber("id"), order.outsideLimit()));
+  }
+
+  private RepairView end(Exchange exchange, BiFunction<Control.Author, Long, Control> order) {
+    String reason = exchange.body(Orders.Discard.class).reason();
+    return one(order.apply(exchange.author(reason), exchange.pathNumber("id")));
   }
 
   private Orders.Listing list(Exchange exchange) {
