@@ -74,6 +74,14 @@ public interface Machine {
     return false;
   }
 
+  /** Whether this leader was started with another release than the one that its group runs. */
+  default boolean awaitsActivation() {
+    return false;
+  }
+
+  /** Says that every replica of the group has this leader's {@link Catalog#identity}. */
+  default void activate(long now) {}
+
   /** Takes everything that has happened since the last drain. */
   Ready drain(long now);
 

@@ -176,7 +176,7 @@ final class Partition implements Machine, Outbox.Host {
     letIn(now);
     doorstep.tick(now);
     requests.tick(now);
-    inbox.tick();
+    inbox.tick(now);
     if (!repairs.isBounding()) {
       sweeper.tick(liaison.expiredBefore());
     }
@@ -186,7 +186,7 @@ final class Partition implements Machine, Outbox.Host {
   public boolean work(long now) {
     boolean calls = inbox.work(now);
     lookups.flush(now);
-    return repairs.work(now) || calls;
+    return (parts.deployments().canRepair() && repairs.work(now)) || calls;
   }
 
   @Override
@@ -197,6 +197,17 @@ final class Partition implements Machine, Outbox.Host {
   @Override
   public boolean awaitsHint() {
     return repairs.awaitsHint() || lookups.isInUse();
+  }
+
+  @Override
+  public boolean awaitsActivation() {
+    return parts.deployments().isPending();
+  }
+
+  @Override
+  public void activate(long now) {
+    parts.deployments().activate(now);
+    inbox.activated();
   }
 
   @Override

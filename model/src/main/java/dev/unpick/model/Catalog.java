@@ -5,11 +5,15 @@ import dev.unpick.sdk.Service;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The services of a cluster and their partitions. Group 0 is the coordinator. Partitions are
@@ -20,7 +24,9 @@ public final class Catalog {
 
   private final Map<String, Deployment> byName = new LinkedHashMap<>();
   private final List<Deployment> byPartition = new ArrayList<>();
+  private final Map<Long, Catalog> releases = new ConcurrentHashMap<>();
   private long fingerprint;
+  private LongFunction<@Nullable List<Service>> keptCode = _ -> null;
 
   /** Adds a service after the others. Call it only while setting up. */
   public Catalog add(Service service, int partitions) {
@@ -42,6 +48,49 @@ public final class Catalog {
 
   public long fingerprint() {
     return fingerprint;
+  }
+
+  /**
+   * Says where to find the services of other releases, by fingerprint. Call it while setting up.
+   */
+  public Catalog withKeptCode(LongFunction<@Nullable List<Service>> copies) {
+    keptCode = copies;
+    return this;
+  }
+
+  /**
+   * This cluster with the code of a release, or null if there is no copy of it. A service that the
+   * release lacks keeps its own code. Any thread may ask.
+   */
+  public @Nullable Catalog release(long ofCode) {
+    if (ofCode == fingerprint) {
+      return this;
+    }
+    List<Service> kept = keptCode.apply(ofCode);
+    return kept == null ? null : releases.computeIfAbsent(ofCode, _ -> with(kept, ofCode));
+  }
+
+  private Catalog with(List<Service> kept, long ofCode) {
+    var release = new Catalog().withFingerprint(ofCode);
+    for (Deployment own : byName.values()) {
+      release.add(
+          kept.stream()
+              .filter(it -> it.name().equals(own.name()))
+              .findFirst()
+              .orElse(own.service()),
+          own.partitions());
+    }
+    return release;
+  }
+
+  /** A release's name for people and files. */
+  public static String releaseName(long ofCode) {
+    return HexFormat.of().toHexDigits(ofCode);
+  }
+
+  /** Replicas run the same code on the same services if this is equal. */
+  public long identity() {
+    return Hashes.of(fingerprint, partitionCount());
   }
 
   public List<Deployment> services() {

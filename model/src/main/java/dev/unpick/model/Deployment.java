@@ -8,6 +8,7 @@ import dev.unpick.sdk.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,20 @@ public final class Deployment {
     return number;
   }
 
-  /** The version that new actions run. */
+  /** The highest version of each handler. */
+  public Map<String, Integer> latestVersions() {
+    var latest = new TreeMap<String, Integer>();
+    handlers.forEach((name, versions) -> latest.put(name, versions.lastKey()));
+    return latest;
+  }
+
+  /** Highest first. */
+  public Set<Integer> versionsBelow(String handler, int version) {
+    var versions = handlers.get(handler);
+    return versions == null ? Set.of() : versions.headMap(version, false).descendingKeySet();
+  }
+
+  /** The version that new actions run, once this release is active. */
   public @Nullable Handler<?> latest(String handler) {
     var versions = handlers.get(handler);
     return versions == null ? null : versions.lastEntry().getValue();

@@ -55,5 +55,8 @@ public final class Limits {
    */
   public static final long LOOKUP_AGE_MICROS = 3_000_000;
 
+  /** How long calls wait for a handler that takes them. Then they fail, and await a decision. */
+  public static final Duration CODE_PATIENCE = Duration.ofMinutes(15);
+
   private Limits() {}
 }

@@ -22,6 +22,7 @@ import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.node.replica.Placement;
 import dev.unpick.node.replica.ReplicaStatus;
+import dev.unpick.node.services.KeptCode;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
 import dev.unpick.sdk.Service;
@@ -83,6 +84,9 @@ public final class Node implements AutoCloseable {
     var credentials = new Credentials(cluster.name(), cluster.secrets());
     LayoutRecord.verify(cluster, self);
     RocksLibrary.load(self.data().resolve("native"));
+    var kept = new KeptCode(self.data());
+    kept.keep(catalog.fingerprint(), cluster.jars());
+    catalog.withKeptCode(kept::load);
     Groups groups =
         Groups.open(
             GroupsConfig.of(

@@ -31,10 +31,7 @@ public final class NodeMain {
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::halt);
     try {
       Cluster cluster = ClusterFile.read(Path.of(arguments[0]));
-      List<Service> services =
-          cluster.jars().stream()
-              .flatMap(jar -> ServiceJar.load(jar.path(), jar.settings()).stream())
-              .toList();
+      List<Service> services = ServiceJar.loadAll(cluster.jars());
       Node node = Node.start(cluster, arguments[1], services, Fuel::refill);
       node.startDrill(Fuel::refill);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node::close, StopLimits.EXIT)));

@@ -120,7 +120,18 @@ public final class FrontDoorBenchmark {
             .mapToObj(
                 group ->
                     new ReplicaStatus(
-                        group, "n1", ReplicaStatus.State.LEADER, "n1", 1, 0, 0, List.of(), 0, null))
+                        group,
+                        "n1",
+                        ReplicaStatus.State.LEADER,
+                        "n1",
+                        1,
+                        0,
+                        0,
+                        List.of(),
+                        0,
+                        null,
+                        0,
+                        false))
             .toList();
     return (Groups)
         Proxy.newProxyInstance(

@@ -27,6 +27,7 @@ public final class Group {
   private Store store = new MemoryStore();
   private @Nullable Leader leader;
   private @Nullable Catalog oldCatalog;
+  private List<Catalog> replicas = List.of();
   private long term;
   private long skewMicros;
   private long storeReads;
@@ -71,6 +72,20 @@ public final class Group {
     oldCatalog = older;
   }
 
+  /** Gives each replica its own release, or with none the cluster's. They lead in turn. */
+  public void setReplicas(List<Catalog> releases) {
+    replicas = List.copyOf(releases);
+  }
+
+  private List<Catalog> replicas() {
+    return replicas.isEmpty() ? List.of(cluster.catalog()) : replicas;
+  }
+
+  boolean isEverywhere(Catalog release) {
+    return oldCatalog == null
+        && replicas().stream().allMatch(other -> other.identity() == release.identity());
+  }
+
   /** Hands a command to the leader. The answer is {@code UNAVAILABLE} if it stops first. */
   public void submit(Command command, Consumer<Reply> onReply) {
     if (leader == null) {
@@ -93,15 +108,17 @@ public final class Group {
   /** Elects a leader, unless there is one. */
   public void start() {
     if (leader == null) {
+      List<Catalog> all = replicas();
+      Catalog catalog = Objects.requireNonNullElse(oldCatalog, all.get((int) (term % all.size())));
       Machine machine =
           Machine.open(
               number,
-              Objects.requireNonNullElse(oldCatalog, cluster.catalog()),
+              catalog,
               cluster.settings(),
               new CountingStore(store, reads -> storeReads += reads),
               ++term,
               wallClock());
-      leader = new Leader(cluster, this, machine);
+      leader = new Leader(cluster, this, catalog, machine);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 final class Leader {
   private final MemoryCluster cluster;
   private final Group group;
+  private final Catalog catalog;
   private final Machine machine;
   private final ArrayDeque<Ready> uncommitted = new ArrayDeque<>();
   private final Map<Long, Consumer<Reply>> tickets = new LinkedHashMap<>();
@@ -25,7 +27,8 @@ final class Leader {
   private boolean deposed;
   private boolean ended;
 
-  Leader(MemoryCluster cluster, Group group, Machine machine) {
+  Leader(MemoryCluster cluster, Group group, Catalog catalog, Machine machine) {
+    this.catalog = catalog;
     this.cluster = cluster;
     this.group = group;
     this.machine = machine;
@@ -78,6 +81,9 @@ final class Leader {
     later(
         cluster.conditions().tickDelay(group.number()),
         () -> {
+          if (machine.awaitsActivation() && group.isEverywhere(catalog)) {
+            machine.activate(group.wallClock());
+          }
           machine.tick(group.wallClock());
           turnLater();
           tickLater();

@@ -2,15 +2,19 @@ package dev.unpick.testkit;
 
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
+import dev.unpick.sdk.Service;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +40,7 @@ public final class MemoryCluster {
   private final Network network = new Network(this);
   private final List<Group> groups = new ArrayList<>();
   private final List<CommitListener> listeners = new ArrayList<>();
+  private final Map<Long, List<Service>> keptCode = new HashMap<>();
   private final Settings settings;
   private Catalog catalog;
   private Conditions conditions = Conditions.CALM;
@@ -58,10 +63,23 @@ public final class MemoryCluster {
   /** Gives every leader that starts from now on this catalog, and starts any new partitions. */
   public void deploy(Catalog next) {
     catalog = next;
+    keepCode(next);
     while (groups.size() <= next.partitionCount()) {
       groups.add(new Group(this, groups.size()));
       groups.getLast().start();
     }
+  }
+
+  /** Gives every node a copy of a release. */
+  public void keepCode(Catalog release) {
+    keptCode.put(
+        release.fingerprint(), release.services().stream().map(Deployment::service).toList());
+    release.withKeptCode(keptCode::get);
+  }
+
+  /** Takes the copies of a release from every node that was not started with it. */
+  public void loseCode(Catalog release) {
+    keptCode.remove(release.fingerprint());
   }
 
   public Catalog catalog() {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -14,11 +17,12 @@ import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
-/** A handler's logic is edited, and its version is not raised. */
+/** A handler's logic is edited, its version is not raised, and no copy of the old code was kept. */
 final class EditedHandlerTest {
   record Order(String id, String product) {}
 
@@ -71,9 +75,25 @@ final class EditedHandlerTest {
     unpick.as("ann").call(place, new Order("17", "tea"));
   }
 
+  /** Leaves the history as the conversion from release 0.3.0 does, if the jars have changed. */
+  private void upgradeTo(BiConsumer<Context, Order> edited) {
+    var unkept = Releases.Activation.ofVersions(0, Map.of("place", 1, "charge", 1));
+    var put =
+        new Batch.Put(
+            Spaces.META,
+            new byte[] {Releases.TAG},
+            Releases.CODEC.encode(Releases.NONE.plus(unkept)));
+    for (Group group : unpick.cluster().partitions()) {
+      group.stop(0);
+      long last = group.store().lastBatch();
+      group.commit(new Batch(last + 1, last, List.of(put), List.of(), List.of(), 0));
+    }
+    unpick.deploy(shop(edited));
+  }
+
   private void repairWith(BiConsumer<Context, Order> edited) {
     orderAtABadPrice();
-    unpick.deploy(shop(edited));
+    upgradeTo(edited);
     unpick.revoke("pricer");
   }
 
@@ -193,7 +213,7 @@ final class EditedHandlerTest {
   void anActionRevisedByAnEarlierRepairIsCheckedToo() {
     orderAtABadPrice();
     unpick.revoke("pricer");
-    unpick.deploy(shop(this::withFee));
+    upgradeTo(this::withFee);
 
     unpick.reinstate("pricer");
 
@@ -213,7 +233,7 @@ final class EditedHandlerTest {
   @Test
   void withTheOldCodeBackANewPlanReExecutes() {
     orderAtABadPrice();
-    unpick.deploy(shop(this::withFee));
+    upgradeTo(this::withFee);
     RepairView plan = unpick.plan("pricer");
     unpick.discard(plan);
     unpick.deploy(shop(this::plain));

@@ -93,8 +93,9 @@ final class TestClusterTest {
   }
 
   @Test
-  void anActionWhoseVersionIsGoneAwaitsADecision() {
+  void anActionWhoseCodeIsLostAwaitsADecision() {
     TestCluster unpick = afterABadPrice();
+    unpick.cluster().loseCode(unpick.cluster().catalog());
     unpick.deploy(shop(Handler.of(place, 2, this::place)));
 
     unpick.revoke("pricer");

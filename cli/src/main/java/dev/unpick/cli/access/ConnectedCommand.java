@@ -1,9 +1,5 @@
 package dev.unpick.cli.access;
 
-import dev.unpick.node.auth.Identity;
-import dev.unpick.node.auth.KeyRing;
-import dev.unpick.node.auth.Role;
-import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
@@ -12,7 +8,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +16,6 @@ import picocli.CommandLine.Option;
 
 /** A command that talks to a running cluster. */
 public abstract class ConnectedCommand extends TerminalCommand {
-  /** Long enough for a large import or a long watch. It never leaves this process's requests. */
-  private static final Duration OWN_TOKEN_LIFETIME = Duration.ofHours(24);
 
   @Mixin private ClusterOption clusterOption = new ClusterOption();
 
@@ -81,15 +74,8 @@ public abstract class ConnectedCommand extends TerminalCommand {
       return Connection.open(urls, authority, given.strip());
     }
     Cluster cluster = cluster();
-    return Connection.open(
-        cluster.urls(),
-        cluster.tls() ? cluster.authority() : null,
-        given != null ? given.strip() : ownToken(cluster));
-  }
-
-  private String ownToken(Cluster cluster) {
-    String name = principal != null ? principal : System.getProperty("user.name");
-    return new Tokens(cluster.name(), KeyRing.open(cluster.secrets()))
-        .mint(Identity.of(name, Role.OPERATOR, OWN_TOKEN_LIFETIME));
+    return given == null
+        ? Connection.asOperator(cluster, principal)
+        : Connection.open(cluster, given.strip());
   }
 }

@@ -9,10 +9,16 @@ import dev.unpick.client.wire.Schema;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Inspector;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.auth.Tokens;
+import dev.unpick.node.config.Cluster;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -20,6 +26,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A client and the token that a command acts with. */
 public record Connection(UnpickClient client, String token) implements AutoCloseable {
+  /** Long enough for a large import or a long watch. It never leaves this process's requests. */
+  private static final Duration OWN_TOKEN_LIFETIME = Duration.ofHours(24);
+
+  /** With a token made from the cluster's keys, for a principal or else for the user. */
+  public static Connection asOperator(Cluster cluster, @Nullable String principal) {
+    String name = principal != null ? principal : System.getProperty("user.name");
+    return open(
+        cluster,
+        new Tokens(cluster.name(), KeyRing.open(cluster.secrets()))
+            .mint(Identity.of(name, Role.OPERATOR, OWN_TOKEN_LIFETIME)));
+  }
+
+  static Connection open(Cluster cluster, String token) {
+    return open(cluster.urls(), cluster.tls() ? cluster.authority() : null, token);
+  }
+
   static Connection open(List<URI> urls, @Nullable Path authority, String token) {
     var builder = UnpickClient.builder(urls, token);
     try {

@@ -62,6 +62,7 @@ public final class RestartCommand extends ConnectedCommand {
       terminal.say(node.name() + " is back after " + Words.seconds(micros));
       restarted.add(new Restarted(node.name(), micros / 1e6));
     }
+    Activation.await(terminal, connection);
     return new Restarts(restarted);
   }
 

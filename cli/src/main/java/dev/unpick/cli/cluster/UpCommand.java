@@ -1,6 +1,7 @@
 package dev.unpick.cli.cluster;
 
 import dev.unpick.cli.access.ClusterOption;
+import dev.unpick.cli.access.Connection;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.local.CurrentCluster;
 import dev.unpick.node.local.LocalCluster;
@@ -36,7 +37,7 @@ public final class UpCommand extends TerminalCommand {
   record Started(String cluster, List<String> nodes, List<URI> urls) {}
 
   @Override
-  protected Started run(Terminal terminal) throws IOException {
+  protected Started run(Terminal terminal) throws IOException, InterruptedException {
     Cluster cluster = clusterOption.read(file);
     var local = new LocalCluster(cluster);
     local.checkServices();
@@ -45,6 +46,9 @@ public final class UpCommand extends TerminalCommand {
       local.start(terminal::progress);
     } else {
       local.up(terminal::progress);
+      try (Connection connection = Connection.asOperator(cluster, null)) {
+        Activation.await(terminal, connection);
+      }
     }
     List<LocalNode> nodes = local.nodes();
     terminal.say(

@@ -9,7 +9,6 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Rejection;
-import org.jspecify.annotations.Nullable;
 
 /** Turns recorded inputs into programs, and runs them. */
 public final class Executor {
@@ -26,23 +25,27 @@ public final class Executor {
     this.settings = settings;
   }
 
-  /** Null if that version is not loaded. */
-  public @Nullable Program load(String handlerName, int version, String input) {
+  /** One version of a handler, as one release has it. {@link Code} says which to use. */
+  public Program load(Catalog release, String handlerName, int version, String input) {
     try {
       if (handlerName.equals(Action.EDIT)) {
         return Edits.compile(service, Json.read(input, EditInput.class));
       }
-      Handler<?> handler = service.handler(handlerName, version);
-      return handler == null ? null : bind(handler, input);
+      Handler<?> handler =
+          release.ofPartition(service.firstPartition()).handler(handlerName, version);
+      return handler == null
+          ? new Program.Missing("Version " + version + " of " + handlerName + " is not loaded")
+          : bind(release, handler, input);
     } catch (IllegalArgumentException e) {
       return new Program.Broken("The input does not fit " + handlerName + ": " + e.getMessage());
     }
   }
 
   /** Throws an {@link IllegalArgumentException} if the input does not fit. */
-  public <I extends Record> Program.Handled<I> bind(Handler<I> handler, String input) {
+  public <I extends Record> Program.Handled<I> bind(
+      Catalog release, Handler<I> handler, String input) {
     settings.beforeHandler().run();
-    return new Program.Handled<>(handler, Json.read(input, handler.endpoint().input()));
+    return new Program.Handled<>(release, handler, Json.read(input, handler.endpoint().input()));
   }
 
   /** Throws an {@link IllegalArgumentException} if it is not a valid partition key. */
@@ -50,7 +53,7 @@ public final class Executor {
     return keys.read(program.handler().endpoint(), program.input());
   }
 
-  /** The version that a new action of a handler runs, or 0 if there is none. */
+  /** The highest loaded version of a handler, or 0. Only a guess may rest on it. */
   public int latestVersion(String handlerName) {
     Handler<?> handler = service.latest(handlerName);
     return handler == null ? 0 : handler.version();
@@ -62,7 +65,9 @@ public final class Executor {
    * @throws Suspended if the source did
    */
   public Run run(Action action, String input, Program program, Source source) {
-    var execution = new Execution(catalog, service, keys, action, source);
+    Catalog release = program instanceof Program.Handled<?> handled ? handled.release() : catalog;
+    var execution =
+        new Execution(release, release.ofPartition(service.firstPartition()), keys, action, source);
     Run.Status status;
     String answer;
     try {
@@ -87,6 +92,7 @@ public final class Executor {
       }
       case Program.Edit edit -> Edits.apply(edit, execution.row(edit.table(), edit.key()));
       case Program.Broken broken -> throw new IllegalArgumentException(broken.reason());
+      case Program.Missing missing -> throw new IllegalArgumentException(missing.reason());
     }
     return "";
   }

@@ -1,5 +1,6 @@
 package dev.unpick.core.exec;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.sdk.Context;
@@ -9,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A handler or an edit, bound to its decoded input. */
 public sealed interface Program {
-  record Handled<I extends Record>(Handler<I> handler, I input) implements Program {
+  /** The handler sees the tables and the effect kinds of its own release. */
+  record Handled<I extends Record>(Catalog release, Handler<I> handler, I input)
+      implements Program {
     @Nullable Object run(Context context) {
       return handler.body().run(context, input);
     }
@@ -21,6 +24,9 @@ public sealed interface Program {
 
   /** The input does not fit the handler, so running it fails. */
   record Broken(String reason) implements Program {}
+
+  /** There is no code to run. */
+  record Missing(String reason) implements Program {}
 
   default boolean isFact() {
     return this instanceof Handled<?> handled && handled.handler.isFact();

@@ -1,5 +1,6 @@
 package dev.unpick.core.exec;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
 import dev.unpick.model.history.Action;
@@ -13,7 +14,10 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a handler whose logic was edited, by running it on what an action's record says it saw. */
+/**
+ * Tests whether a release can stand in for code that was never kept, by running its handler on what
+ * an action's record says it saw. Only history from release 0.3.0 and before needs that.
+ */
 public final class Reproduction {
   private Reproduction() {}
 
@@ -23,14 +27,14 @@ public final class Reproduction {
    * @param others for the cells that the record does not have
    * @throws Suspended if that source did
    */
-  public static boolean fails(Executor executor, Revised stored, Source others) {
+  public static boolean fails(Executor executor, Catalog release, Revised stored, Source others) {
     Action action = stored.action();
     Run recorded = action.handler().equals(Action.EDIT) ? null : firstWitness(stored);
     if (recorded == null) {
       return false;
     }
-    Program program = executor.load(action.handler(), action.version(), recorded.input());
-    if (program == null) {
+    Program program = executor.load(release, action.handler(), action.version(), recorded.input());
+    if (program instanceof Program.Missing) {
       return false;
     }
     var source = new RecordedSource(recorded, others);

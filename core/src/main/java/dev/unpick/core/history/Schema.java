@@ -85,18 +85,21 @@ public final class Schema {
     return tables.get(table).scannable;
   }
 
-  /** The mask of a table's cells, existence included. */
+  /**
+   * The mask of a table's cells, existence included. A partition with newer code may ask about a
+   * table that no leader here has had. It has no rows.
+   */
   public long cells(int table) {
-    return Cells.below(tables.get(table).fields.size() + 1);
+    return Cells.below((has(table) ? tables.get(table).fields.size() : 0) + 1);
   }
 
   public boolean isCounter(int table, int cell) {
-    return Cells.has(counters[table], cell);
+    return Cells.has(counters(table), cell);
   }
 
   /** The mask of a table's counters. */
   public long counters(int table) {
-    return counters[table];
+    return has(table) ? counters[table] : 0;
   }
 
   private static long countersOf(Layout table) {

@@ -8,6 +8,7 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Growth;
+import dev.unpick.model.Limits;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import java.util.ArrayDeque;
@@ -25,6 +26,8 @@ public final class Inbox {
   /** How many calls of one lane run before the other lanes and requests get a turn. */
   private static final int TURN = 32;
 
+  private static final long CODE_POLL_MICROS = 500_000;
+
   private final Parts parts;
   private final Repairs repairs;
   private final Lookups lookups;
@@ -33,9 +36,18 @@ public final class Inbox {
   private final Map<Delivery.Lane, Worker> workers = new HashMap<>();
   private final ArrayDeque<Worker> ready = new ArrayDeque<>();
   private final List<Worker> refused = new ArrayList<>();
-  private final Growth growth = new Growth();
+  private final List<Worker> lackingCode = new ArrayList<>();
 
-  /** A lane with waiting calls. It is ready, refused or fetching, and never two of those. */
+  /** By handler, since when its calls have found no version that takes them. */
+  private final Map<String, Long> awaitedSince = new HashMap<>();
+
+  private final Growth growth = new Growth();
+  private long polledAt;
+
+  /**
+   * A lane with waiting calls. It is ready, refused, lacking code or fetching, and never two of
+   * those.
+   */
   private final class Worker {
     final Delivery.Lane lane;
     final Lookups.Reader reader = lookups.new Reader(now -> resume(this, now));
@@ -103,9 +115,35 @@ public final class Inbox {
     growth.drained();
   }
 
-  public void tick() {
+  public void tick(long now) {
     ready.addAll(refused);
     refused.clear();
+    if (Math.abs(now - polledAt) >= CODE_POLL_MICROS) {
+      polledAt = now;
+      retryForCode();
+    }
+  }
+
+  /** Another release has become active. */
+  public void activated() {
+    awaitedSince.clear();
+    retryForCode();
+  }
+
+  private void retryForCode() {
+    ready.addAll(lackingCode);
+    lackingCode.clear();
+  }
+
+  /** Code that never comes must not hold a lane for ever, nor a repair that is behind it. */
+  private boolean awaitsCode(Delivery delivery, Program program, long now) {
+    if (parts.code().active() == null
+        || delivery.lane().source() > parts.catalog().partitionCount()) {
+      return true; // Another leader has what this one lacks.
+    }
+    return !(program instanceof Program.Handled)
+        && now - awaitedSince.computeIfAbsent(delivery.handler(), _ -> now)
+            < Limits.CODE_PATIENCE.toNanos() / 1000;
   }
 
   private void resume(Worker worker, long now) {
@@ -141,15 +179,18 @@ public final class Inbox {
     Repairs.Correction correction = repairs.correction(delivery);
     boolean corrected = correction != null && correction.isFinal();
     String input = correction != null && corrected ? correction.input() : delivery.input();
-    int version = parts.executor().latestVersion(delivery.handler());
-    Program program =
-        input == null
-            ? null
-            : Objects.requireNonNullElseGet(
-                parts.executor().load(delivery.handler(), version, input),
-                () ->
-                    new Program.Broken(
-                        parts.service().name() + " has no handler " + delivery.handler()));
+    Program program = input == null ? null : parts.code().forCall(delivery.handler(), input);
+    if (program != null && awaitsCode(delivery, program, now)) {
+      worker.freshThrough = -1;
+      lackingCode.add(worker);
+      return false;
+    }
+    int version =
+        switch (program) {
+          case null -> parts.code().releases().active().versionOf(delivery.handler());
+          case Program.Handled<?> handled -> handled.handler().version();
+          default -> 0;
+        };
     var task =
         new Runner.Task(
             delivery.origin(),

@@ -3,6 +3,7 @@ package dev.unpick.core.live;
 import dev.unpick.core.exec.Edits;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
@@ -82,7 +83,26 @@ final class Intake {
   }
 
   private Runner.Task prepare(Origin origin, Command.Invoke invoke) {
-    Handler<?> handler = parts.service().latest(invoke.handler());
+    Catalog active = parts.code().active();
+    if (active == null) {
+      throw new Refusal(Problem.UNAVAILABLE, "This node lacks the code that is active here");
+    }
+    try {
+      return prepare(origin, invoke, active);
+    } catch (Refusal | IllegalArgumentException e) {
+      if (!parts.deployments().isPending()) {
+        throw e;
+      }
+      var _ = prepare(origin, invoke, parts.catalog());
+      throw new Refusal(
+          Problem.UNAVAILABLE,
+          "This needs new code, which becomes active once every replica of %s runs it"
+              .formatted(parts.catalog().groupName(parts.id())));
+    }
+  }
+
+  private Runner.Task prepare(Origin origin, Command.Invoke invoke, Catalog release) {
+    Handler<?> handler = release.ofPartition(parts.id()).latest(invoke.handler());
     if (handler == null) {
       throw new Refusal(
           Problem.NOT_FOUND, parts.service().name() + " has no handler " + invoke.handler());
@@ -91,7 +111,7 @@ final class Intake {
       throw new Refusal(
           Problem.FORBIDDEN, handler.endpoint() + " is only for other services to call");
     }
-    Program.Handled<?> program = parts.executor().bind(handler, invoke.input());
+    Program.Handled<?> program = parts.executor().bind(release, handler, invoke.input());
     String key = parts.requireOwn(parts.executor().keyOf(program));
     return new Runner.Task(
         origin,

@@ -65,6 +65,10 @@ public final class Runner {
   }
 
   Outcome run(Task task, Lookups.Reader reader, long now) {
+    if (task.program instanceof Program.Handled<?> handled
+        && !handled.release().equals(parts.code().active())) {
+      return new Refused(Problem.UNAVAILABLE, "New code became active while it waited. Try again");
+    }
     var position = Position.live(parts.clock().tick(now), parts.id());
     var action =
         new Action(

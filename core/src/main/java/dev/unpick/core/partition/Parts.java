@@ -1,11 +1,11 @@
 package dev.unpick.core.partition;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Executor;
 import dev.unpick.core.history.CounterImages;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
-import dev.unpick.core.history.LoadedCode;
 import dev.unpick.core.history.PastValues;
 import dev.unpick.core.history.Rows;
 import dev.unpick.core.history.Schema;
@@ -38,7 +38,7 @@ public record Parts(
     Serials serials,
     Listings listings,
     Executor executor,
-    LoadedCode code,
+    Deployments deployments,
     Post post,
     Links<Delivery> calls,
     WaitingCalls waiting,
@@ -54,6 +54,7 @@ public record Parts(
     var rows = new Rows(staging, schema);
     var post = new Post(id);
     var clock = new Clock(staging);
+    var executor = new Executor(catalog, service, settings);
     return new Parts(
         id,
         term,
@@ -69,14 +70,18 @@ public record Parts(
         new CounterImages(staging, history, rows, clock),
         new Serials(staging, service, id, clock),
         new Listings(staging),
-        new Executor(catalog, service, settings),
-        new LoadedCode(staging, clock, catalog.fingerprint()),
+        executor,
+        new Deployments(staging, catalog, id, executor, clock),
         post,
         new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
         new WaitingCalls(staging),
         new Readers(staging),
         new RevocationLog(staging),
         new Coverage(staging, clock));
+  }
+
+  public Code code() {
+    return deployments.code();
   }
 
   /** Throws an {@link IllegalArgumentException} if the key belongs to another partition. */

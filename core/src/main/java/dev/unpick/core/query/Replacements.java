@@ -39,8 +39,8 @@ final class Replacements {
     if (patched.length() > Limits.INPUT_CHARS) {
       throw refusal(action, "An input has at most " + Limits.INPUT_CHARS + " characters");
     }
-    switch (parts.executor().load(action.handler(), action.version(), patched)) {
-      case null -> throw refusal(action, "Its handler's version is not loaded. Keep it or undo it");
+    switch (parts.code().forReplay(action, action.position().clock(), patched, _ -> true)) {
+      case Program.Missing missing -> throw refusal(action, missing.reason());
       case Program.Broken broken -> throw refusal(action, broken.reason());
       case Program.Edit edit -> {
         try {

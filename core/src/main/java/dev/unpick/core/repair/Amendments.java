@@ -192,8 +192,8 @@ final class Amendments {
     }
     Action created =
         call.create(
-                kept.source, parent, amendment.wallMicros(), amendment.depth(), predecessor(kept))
-            .at(parts.executor().latestVersion(call.handler()));
+            kept.source, parent, amendment.wallMicros(), amendment.depth(), predecessor(kept));
+    created = parts.code().place(created);
     offer(created.position(), amendment, created);
     return true;
   }

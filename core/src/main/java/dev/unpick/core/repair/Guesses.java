@@ -71,7 +71,7 @@ final class Guesses {
     Position position = prediction.position();
     Action created = prediction.created();
     if (created != null) {
-      created = created.at(desk.parts().executor().latestVersion(created.handler()));
+      created = desk.parts().code().place(created);
     }
     String offered = desk.offered(position);
     if (desk.action(position, created) == null) {

@@ -206,17 +206,9 @@ final class Judge {
           input,
           Reads.NONE);
     }
-    Program program = desk.parts().executor().load(action.handler(), action.version(), input);
-    if (program == null || wasEdited()) {
-      String state =
-          program == null
-              ? "is not loaded"
-              : "was edited: the loaded code no longer reproduces the record";
-      return doubt(
-          Doubt.Cause.HANDLER_MISSING,
-          "Version " + action.version() + " of " + action.handler() + " " + state,
-          input,
-          Reads.NONE);
+    Program program = load(input);
+    if (program instanceof Program.Missing(String reason)) {
+      return doubt(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
     }
     if (program.isFact() && last.isDone() && !desk.rulings().replaces(action.position())) {
       return doubt(
@@ -242,9 +234,14 @@ final class Judge {
         run.placedAfter(action.run()).withReads(input, run.reads().citing(citations)), null, false);
   }
 
-  private boolean wasEdited() {
-    return !desk.parts().code().ran(action.position())
-        && Reproduction.fails(desk.parts().executor(), stored, source);
+  private Program load(String input) {
+    return desk.parts()
+        .code()
+        .forReplay(
+            action,
+            action.position().clock(),
+            input,
+            release -> !Reproduction.fails(desk.parts().executor(), release, stored, source));
   }
 
   /** A chain stops at the limit, and at each double of it, until somebody lets it run on. */
@@ -258,10 +255,11 @@ final class Judge {
   /** Its client was told no, and has acted on that. */
   private Revision stayRefused() {
     Run first = action.run();
-    Program program =
-        desk.parts().executor().load(action.handler(), action.version(), first.input());
+    Program program = load(first.input());
     Run run =
-        program == null ? null : execute(program, first.input(), new DraftSource(desk, stored));
+        program instanceof Program.Missing
+            ? null
+            : execute(program, first.input(), new DraftSource(desk, stored));
     Reads reads = run == null ? source.refresh(first.reads()) : run.reads();
     return revision(first.withReads(first.input(), reads), null, run != null && run.isDone());
   }

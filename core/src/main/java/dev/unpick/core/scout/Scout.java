@@ -196,9 +196,11 @@ public final class Scout {
   private Run replay(Signal.Step step, String input, Source source) {
     Action action = step.action();
     Executor executor = executorOf(step.partition());
-    Program program = executor.load(action.handler(), action.version(), input);
+    Program program = executor.load(catalog, action.handler(), action.version(), input);
     Run run =
-        program == null || program.isFact() ? null : executor.run(action, input, program, source);
+        program instanceof Program.Missing || program.isFact()
+            ? null
+            : executor.run(action, input, program, source);
     return run == null || (!run.isDone() && action.run().isDone())
         ? action.run()
         : run.placedAfter(action.run());

@@ -43,6 +43,7 @@ public final class FaultsCommand extends TerminalCommand {
     Catalog founded = layout.catalog();
     if (options.faults().contains(Fault.ADD_SERVICE)) {
       layout = layout.with(new Layout.Jar(new Latecomer(), Map.of()), 1);
+      founded.withFingerprint(layout.catalog().fingerprint());
     }
     try (var bed = new Testbed(layout, options.site, QUIRKS)) {
       boolean right = false;

@@ -7,7 +7,6 @@ import static dev.unpick.lab.oracle.Findings.Kind.UNLISTED_EFFECT;
 import static dev.unpick.lab.oracle.Findings.Kind.WRONG_RECORD;
 import static dev.unpick.lab.oracle.Findings.Kind.WRONG_STATUS;
 
-import dev.unpick.lab.oracle.Oracle.Presence;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
@@ -15,17 +14,15 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
-import dev.unpick.sdk.Handler;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /** Compares what the engine holds about each action with what the replay made of it. */
 final class Audit {
   private final World world;
   private final Rulings rulings;
-  private final BiFunction<Handler<?>, Long, Presence> presence;
+  private final Deployed deployed;
   private final Predicate<Revised> audited;
   private final Findings findings;
   private long actions;
@@ -35,13 +32,13 @@ final class Audit {
   Audit(
       World world,
       Rulings rulings,
-      BiFunction<Handler<?>, Long, Presence> presence,
+      Deployed deployed,
       Predicate<Revised> audited,
       Findings findings) {
     this.audited = audited;
     this.world = world;
     this.rulings = rulings;
-    this.presence = presence;
+    this.deployed = deployed;
     this.findings = findings;
   }
 
@@ -80,6 +77,14 @@ final class Audit {
       checkTrue(!right.awaitsDecision(), MISSING_DECISION, "never revised", subject, right);
     }
     checkTrue(beforeImagesAreRight(subject, held), WRONG_RECORD, "before-image", subject, right);
+    // A call that the engine never made has no version on record.
+    boolean onRecord = latest != null || subject.action().position().isLive();
+    checkTrue(
+        !onRecord || deployed.hasRightVersion(subject.partition(), subject.action()),
+        WRONG_RECORD,
+        "its version was not the active one",
+        subject,
+        right);
     checkTrue(readsComeFirst(subject), WRONG_RECORD, "it read the future", subject, right);
   }
 
@@ -187,16 +192,8 @@ final class Audit {
             && held.key().equals(right.key())
             && held.handler().equals(right.handler())
             && held.run().isCancelled()
-            && !recorded.revisions().isEmpty()
-            && isHighestVersion(partition, held, recorded.revisions().getFirst().repair());
+            && !recorded.revisions().isEmpty();
     findings.add(WRONG_RECORD, same ? 0 : 1, () -> "expected " + created + ", found " + held);
-  }
-
-  private boolean isHighestVersion(int partition, Action action, long repair) {
-    return world.catalog().ofPartition(partition).service().handlers().stream()
-        .filter(handler -> handler.endpoint().name().equals(action.handler()))
-        .filter(handler -> handler.version() > action.version())
-        .noneMatch(handler -> presence.apply(handler, repair) == Presence.LOADED);
   }
 
   private void checkTrue(

@@ -1,19 +1,16 @@
 package dev.unpick.lab.oracle;
 
-import dev.unpick.lab.oracle.Oracle.Presence;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.store.Store;
-import dev.unpick.sdk.Handler;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +27,7 @@ final class EarlierRepairs {
   private final Catalog catalog;
   private final List<Store> stores;
   private final List<RepairView> repairs;
-  private final BiFunction<Handler<?>, Long, Presence> presence;
+  private final Deployed deployed;
   private final Findings findings = new Findings();
 
   /** A partition's history up to a position, without the revisions of later repairs. */
@@ -58,15 +55,11 @@ final class EarlierRepairs {
     }
   }
 
-  EarlierRepairs(
-      Catalog catalog,
-      List<Store> stores,
-      List<RepairView> repairs,
-      BiFunction<Handler<?>, Long, Presence> presence) {
+  EarlierRepairs(Catalog catalog, List<Store> stores, List<RepairView> repairs, Deployed deployed) {
     this.catalog = catalog;
     this.stores = stores;
     this.repairs = repairs;
-    this.presence = presence;
+    this.deployed = deployed;
   }
 
   Report check(Map<Long, Position> lastPositions) {
@@ -93,11 +86,11 @@ final class EarlierRepairs {
     var world = new World(catalog, watched.afresh());
     // The replay of all the rulings has judged the live calls.
     var calls = new Calls(catalog, new Findings());
-    var judge = new Judge(world, rulings, presence, false);
+    var judge = new Judge(world, rulings, deployed, false);
     Predicate<Revised> published =
         entry ->
             !entry.revisions().isEmpty() && entry.revisions().getLast().repair() == repair.id();
-    var audit = new Audit(world, rulings, presence, published, findings);
+    var audit = new Audit(world, rulings, deployed, published, findings);
     new Replay(catalog, calls, audit, _ -> {})
         .run(
             IntStream.range(0, stores.size())

@@ -18,7 +18,6 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
-import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,18 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class Judge {
   private final World world;
   private final Rulings rulings;
-  private final BiFunction<Handler<?>, Long, Presence> presence;
+  private final Deployed deployed;
   private final boolean thorough;
   private final HandFixes handFixes;
 
-  Judge(
-      World world,
-      Rulings rulings,
-      BiFunction<Handler<?>, Long, Presence> presence,
-      boolean thorough) {
+  Judge(World world, Rulings rulings, Deployed deployed, boolean thorough) {
     this.world = world;
     this.rulings = rulings;
-    this.presence = presence;
+    this.deployed = deployed;
     this.thorough = thorough;
     handFixes = new HandFixes(world, rulings);
   }
@@ -78,10 +73,10 @@ final class Judge {
     // A refusal may have been upheld only because the input had not been replaced.
     if (citationsHold && (last.isDone() || !replaced) && stands(subject, last, input)) {
       // What it replaces is no read, so the limit's verdict stands too, whatever is there now.
-      boolean again = thorough && presence(subject) == Presence.LOADED;
+      boolean again = thorough && code(subject, input).presence() == Presence.LOADED;
       return Judgement.of(again ? execute(subject, input, _ -> last.replacedTooMuch()) : last);
     }
-    Cause cause = causeWithoutRunning(subject, last, citationsHold, replaced);
+    Cause cause = causeWithoutRunning(subject, last, input, citationsHold, replaced);
     if (cause == null) {
       Run run = execute(subject, input);
       cause = causeAfterRunning(subject, last, run, input);
@@ -114,12 +109,14 @@ final class Judge {
       return new Judgement(first, null, false, false, false);
     }
     Boolean wouldSucceed =
-        presence(subject) == Presence.LOADED ? execute(subject, first.input()).isDone() : null;
+        code(subject, first.input()).presence() == Presence.LOADED
+            ? execute(subject, first.input()).isDone()
+            : null;
     return new Judgement(first, null, false, wouldSucceed, false);
   }
 
   private @Nullable Cause causeWithoutRunning(
-      Subject subject, Run last, boolean citationsHold, boolean replaced) {
+      Subject subject, Run last, String input, boolean citationsHold, boolean replaced) {
     if (!replaced
         && subject.action().origin() instanceof Origin.Called called
         && needsLeave(called.depth())
@@ -131,8 +128,9 @@ final class Judge {
     }
     Revision latest = subject.recorded().latest();
     Doubt claimed = latest == null ? null : latest.doubt();
+    Deployed.Choice code = code(subject, input);
     boolean missing =
-        switch (presence(subject)) {
+        switch (code.presence()) {
           case LOADED -> false;
           case MISSING -> true;
           case EITHER -> claimed != null && claimed.cause() == Cause.HANDLER_MISSING;
@@ -140,7 +138,7 @@ final class Judge {
     if (missing) {
       return Cause.HANDLER_MISSING;
     }
-    Handler<?> handler = handler(subject);
+    Handler<?> handler = code.handler();
     boolean isFact = handler != null && handler.isFact();
     return isFact && last.isDone() && !isNewlyReplaced(subject) ? Cause.FACT_CHANGED : null;
   }
@@ -240,21 +238,8 @@ final class Judge {
     return subject.action().handler().equals(Action.EDIT);
   }
 
-  private @Nullable Handler<?> handler(Subject subject) {
-    Action action = subject.action();
-    return world
-        .catalog()
-        .ofPartition(subject.partition())
-        .handler(action.handler(), action.version());
-  }
-
-  private Presence presence(Subject subject) {
-    Handler<?> handler = handler(subject);
-    if (handler == null) {
-      return isEdit(subject) ? Presence.LOADED : Presence.MISSING;
-    }
-    Revision latest = subject.recorded().latest();
-    return latest == null ? Presence.LOADED : presence.apply(handler, latest.repair());
+  private Deployed.Choice code(Subject subject, String input) {
+    return deployed.choose(subject, subject.action().position().clock(), input);
   }
 
   private Run execute(Subject subject, String input) {
@@ -262,6 +247,7 @@ final class Judge {
   }
 
   private Run execute(Subject subject, String input, LongPredicate tooMuchReplaced) {
-    return new Execution(world, subject).run(handler(subject), input, tooMuchReplaced);
+    return new Execution(world, subject)
+        .run(code(subject, input).handler(), input, tooMuchReplaced);
   }
 }

@@ -6,7 +6,6 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Store;
-import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +35,11 @@ public final class Oracle {
    */
   public record Effect(EffectId id, Run.@Nullable Effect first, Run.@Nullable Effect right) {}
 
-  /** Whether a handler of the catalog was loaded while a repair was drafted. */
+  /** Whether the nodes had a copy of a release while a repair was drafted. */
   public enum Presence {
     LOADED,
     MISSING,
-    /** A deployment overlapped the repair, so both are right. */
+    /** It came or went during the repair, so both are right. */
     EITHER
   }
 
@@ -52,7 +51,7 @@ public final class Oracle {
   private final List<RepairView> repairs;
   private final Rulings rulings;
   private Consumer<Effect> effects = _ -> {};
-  private BiFunction<Handler<?>, Long, Presence> presence = (_, _) -> Presence.LOADED;
+  private BiFunction<Long, Long, Presence> presence = (_, _) -> Presence.LOADED;
   private Consumer<List<String>> firstErrors = _ -> {};
   private boolean thorough;
   private boolean callsInFlight;
@@ -85,8 +84,8 @@ public final class Oracle {
     return this;
   }
 
-  /** Says which handlers were loaded during which repair, by its id. By default, all were. */
-  public Oracle withDeployments(BiFunction<Handler<?>, Long, Presence> history) {
+  /** Says which releases the nodes had, by fingerprint and the id of a repair. By default, all. */
+  public Oracle withDeployments(BiFunction<Long, Long, Presence> history) {
     presence = history;
     return this;
   }
@@ -135,7 +134,8 @@ public final class Oracle {
    * @param lastPositions how far to check, by the repair's id
    */
   public Report checkEarlier(Map<Long, Position> lastPositions) {
-    return new EarlierRepairs(catalog, stores, repairs, presence).check(lastPositions);
+    return new EarlierRepairs(catalog, stores, repairs, new Deployed(catalog, stores, presence))
+        .check(lastPositions);
   }
 
   /** Only a clean report is exact. */
@@ -168,9 +168,10 @@ public final class Oracle {
   }
 
   private Player player(World world, Findings findings) {
+    var deployed = new Deployed(catalog, stores, presence);
     return new Player(
         world,
-        new Judge(world, rulings, presence, thorough),
-        new Audit(world, rulings, presence, _ -> true, findings));
+        new Judge(world, rulings, deployed, thorough),
+        new Audit(world, rulings, deployed, _ -> true, findings));
   }
 }

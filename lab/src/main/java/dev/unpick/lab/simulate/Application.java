@@ -14,12 +14,18 @@ import dev.unpick.sdk.Service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
-/** A generated set of services. Some handlers have two versions, which do unrelated things. */
+/**
+ * A generated set of services, in three releases. The second adds handlers, and second versions
+ * that do unrelated things. The third drops the first versions of those, and edits others in place.
+ */
 final class Application {
   private final List<Blueprint> blueprints = new ArrayList<>();
-  private final Catalog everything = new Catalog();
+  private final List<Catalog> releases =
+      Stream.of(0, 1, 2).map(fingerprint -> new Catalog().withFingerprint(fingerprint)).toList();
+  private final Catalog everything;
   private final int keys;
 
   Application(Dice dice, Set<Feature> features) {
@@ -29,22 +35,54 @@ final class Application {
     }
     for (Blueprint blueprint : blueprints) {
       var scripts = new Scripts(dice, features, blueprints, blueprint, keys);
-      everything.add(generate(blueprint, scripts, dice, features), dice.oneOf(1, 1, 2, 3));
-    }
-  }
-
-  private Service generate(Blueprint own, Scripts scripts, Dice dice, Set<Feature> features) {
-    Service.Builder service = Service.named(own.name).tables(own.item.table(), own.line.table());
-    for (Endpoint<Job> job : own.jobs) {
-      int versions = features.contains(Feature.DEPLOYMENTS) && dice.percent(50) ? 2 : 1;
-      for (int version = 1; version <= versions; version++) {
-        Handler<Job> handler = Handler.answering(job, version, scripts.next());
-        service.handler(
-            features.contains(Feature.FACTS) && dice.percent(25) ? handler.fact() : handler);
+      List<Service> versions = generate(blueprint, scripts, dice, features);
+      int partitions = dice.oneOf(1, 1, 2, 3);
+      for (int release = 0; release < releases.size(); release++) {
+        releases.get(release).add(versions.get(release), partitions);
       }
     }
+    everything =
+        new Catalog()
+            .withFingerprint(1)
+            .withKeptCode(
+                release ->
+                    releases.get((int) release).services().stream()
+                        .map(Deployment::service)
+                        .toList());
+    releases.get(1).services().forEach(each -> everything.add(each.service(), each.partitions()));
+  }
+
+  private List<Service> generate(Blueprint own, Scripts scripts, Dice dice, Set<Feature> features) {
+    List<List<Handler<?>>> jobs = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (Endpoint<Job> job : own.jobs) {
+      IntFunction<Handler<Job>> write =
+          version -> {
+            Handler<Job> handler = Handler.answering(job, version, scripts.next());
+            return features.contains(Feature.FACTS) && dice.percent(25) ? handler.fact() : handler;
+          };
+      boolean deployed = features.contains(Feature.DEPLOYMENTS);
+      Handler<Job> first = write.apply(1);
+      if (!deployed || dice.percent(85)) {
+        jobs.get(0).add(first);
+      }
+      jobs.get(1).add(first);
+      if (deployed && dice.percent(50)) {
+        Handler<Job> second = write.apply(2);
+        jobs.get(1).add(second);
+        jobs.get(2).add(second);
+      } else {
+        jobs.get(2).add(deployed && dice.percent(50) ? write.apply(1) : first);
+      }
+    }
+    boolean independent = dice.percent(50);
+    return jobs.stream().map(handlers -> service(own, handlers, independent)).toList();
+  }
+
+  private Service service(Blueprint own, List<Handler<?>> jobs, boolean independent) {
+    Service.Builder service = Service.named(own.name).tables(own.item.table(), own.line.table());
+    jobs.forEach(service::handler);
     own.kinds.forEach(service::effect);
-    if (dice.percent(50)) {
+    if (independent) {
       service.independent(own.item.plain().getFirst(), own.item.plain().getLast());
     }
     Blueprint next = blueprints.get((blueprints.indexOf(own) + 1) % blueprints.size());
@@ -106,30 +144,12 @@ final class Application {
     return keys;
   }
 
-  /** With every version of every handler. */
+  List<Catalog> releases() {
+    return releases;
+  }
+
+  /** With every handler, and with copies of all releases that no fault can take away. */
   Catalog catalog() {
     return everything;
-  }
-
-  /** With only some of the handlers. */
-  Catalog catalog(Predicate<Handler<?>> loaded) {
-    var catalog = new Catalog();
-    for (Deployment deployment : everything.services()) {
-      Service all = deployment.service();
-      List<Handler<?>> handlers = all.handlers().stream().filter(loaded).toList();
-      catalog.add(
-          new Service(all.name(), all.tables(), handlers, all.effects(), all.independent()),
-          deployment.partitions());
-    }
-    return catalog;
-  }
-
-  /** Whether there is a later version of a handler. */
-  boolean isSuperseded(Handler<?> handler) {
-    Endpoint<?> endpoint = handler.endpoint();
-    return everything
-            .serviceOrThrow(endpoint.service())
-            .handler(endpoint.name(), handler.version() + 1)
-        != null;
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
@@ -8,15 +9,17 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Promise 5. A sound request is refused only for a reason that holds: a repair is being applied,
- * its principal is revoked, or what it cites may be stale.
+ * its principal is revoked, what it cites may be stale, or its handler comes with a deployment.
  */
 final class LiveWritesContinue implements Checker {
   /** How long a partition may take to hear that a repair is over, faults included. */
   private static final long HEARSAY_MICROS = 10_000_000;
 
   private final Repairs repairs;
+  private final Catalog firstRelease;
 
-  LiveWritesContinue(Repairs repairs) {
+  LiveWritesContinue(Repairs repairs, Catalog firstRelease) {
+    this.firstRelease = firstRelease;
     this.repairs = repairs;
   }
 
@@ -40,6 +43,9 @@ final class LiveWritesContinue implements Checker {
       case REVOKED ->
           repairs.views().stream()
               .anyMatch(view -> RevokedAgentsAreBlocked.names(view, write.caller()));
+      case NOT_FOUND ->
+          write instanceof Command.Invoke invoke
+              && firstRelease.ofPartition(exchange.partition()).latest(invoke.handler()) == null;
       default -> false;
     };
   }

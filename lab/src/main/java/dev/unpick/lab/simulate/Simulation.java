@@ -77,7 +77,7 @@ final class Simulation {
     dice = new Dice(seed, "run");
     this.features = features;
     var application = new Application(new Dice(seed, "application"), features);
-    cluster = MemoryCluster.start(Rollout.firstRelease(application), settings());
+    cluster = MemoryCluster.start(application.releases().getFirst(), settings());
     weather = new Weather(new Dice(seed, "weather"), features, cluster);
     receivers =
         new FlakyReceivers(new Dice(seed, "world"), features, application, cluster.receivers());
@@ -95,8 +95,9 @@ final class Simulation {
             new NoSavedWriteIsLost(cluster),
             new PublishedHistoryIsFinal(repairs),
             new RevokedAgentsAreBlocked(repairs, replicas),
-            new LiveWritesContinue(repairs),
+            new LiveWritesContinue(repairs, application.releases().getFirst()),
             new CausesSortFirst(),
+            rollout,
             replay,
             effects,
             new StatusesOnlyMoveForward(cluster, repairs),
@@ -256,6 +257,7 @@ final class Simulation {
         () ->
             clients.waiting() + operator.waiting() == 0
                 && faults.areMended()
+                && !rollout.isUnderway()
                 && repairs.all().stream().noneMatch(Repairs.Life::isOpen);
     long deadline = cluster.timeline().now() + TimeUnit.MICROSECONDS.convert(PATIENCE);
     long known;

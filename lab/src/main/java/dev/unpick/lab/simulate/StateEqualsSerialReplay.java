@@ -51,8 +51,8 @@ final class StateEqualsSerialReplay implements Checker {
   private Oracle oracle() {
     return Oracle.of(catalog, replicas.stores(), repairs.views())
         .withDeployments(
-            (handler, repair) ->
-                rollout.presence(handler, repairs.of(repair).createdAt, repairs.of(repair).doneAt))
+            (release, repair) ->
+                rollout.presence(release, repairs.of(repair).createdAt, repairs.of(repair).doneAt))
         .onEffect(effects)
         .thoroughly();
   }

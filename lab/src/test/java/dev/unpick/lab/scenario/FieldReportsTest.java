@@ -227,9 +227,10 @@ class FieldReportsTest extends Scenario {
 
   /** The same report. */
   @Test
-  void withoutItsHandlerVersionAnActionAwaitsADecision() {
+  void withoutItsCodeAnActionAwaitsADecision() {
     a.set(PRICE, "tea", 15L);
     b.call(ORDER, order("ann"));
+    unpick.cluster().loseCode(unpick.cluster().catalog());
     unpick.deploy(Shop.service(), Office.service(2), Office.ledger());
 
     unpick.revoke("A");

@@ -19,11 +19,8 @@ public final class Fingerprint {
     long hash = 0;
     for (Cluster.Jar jar : jars) {
       hash = Hashes.of(hash, Json.write(jar.settings()));
-      try (Stream<Path> paths =
-          Files.isDirectory(jar.path())
-              ? Files.walk(jar.path(), FileVisitOption.FOLLOW_LINKS)
-              : Stream.of(jar.path())) {
-        for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+      try {
+        for (Path file : filesOf(jar.path())) {
           var crc = new CRC32C();
           crc.update(Files.readAllBytes(file));
           hash = Hashes.of(hash, crc.getValue());
@@ -33,5 +30,13 @@ public final class Fingerprint {
       }
     }
     return hash;
+  }
+
+  /** The jar itself, or the files of a folder of classes. */
+  public static List<Path> filesOf(Path jar) throws IOException {
+    try (Stream<Path> paths =
+        Files.isDirectory(jar) ? Files.walk(jar, FileVisitOption.FOLLOW_LINKS) : Stream.of(jar)) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
+    }
   }
 }

@@ -253,6 +253,13 @@ final class StatusRoutes {
         troubles.add(member + ": cut off from " + leading + " (its log says why)");
       }
     }
+    // Replicas that differ are no trouble by themselves: a rolling restart waits for there to be
+    // none.
+    if (leader.isPresent()
+        && leader.get().awaitsActivation()
+        && (!troubles.isEmpty() || leader.get().sharesItsCodeWith(reports))) {
+      troubles.add(ClusterStatus.AWAITS_ACTIVATION);
+    }
     return new ClusterStatus.Group(group.number(), group.name(), leading, members, troubles);
   }
 

@@ -57,11 +57,7 @@ public final class LocalCluster {
 
   /** Loads the jars, so that a mistake in one is told once, and before any node is touched. */
   public void checkServices() {
-    var _ =
-        cluster.catalog(
-            cluster.jars().stream()
-                .flatMap(jar -> ServiceJar.load(jar.path(), jar.settings()).stream())
-                .toList());
+    var _ = cluster.catalog(ServiceJar.loadAll(cluster.jars()));
   }
 
   /**

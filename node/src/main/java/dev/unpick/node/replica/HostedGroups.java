@@ -9,6 +9,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.transport.Courier;
 import dev.unpick.node.transport.Leaders;
 import dev.unpick.node.transport.ReplySink;
@@ -62,6 +63,7 @@ final class HostedGroups implements Groups {
 
   private final Dispatcher dispatcher;
   private final Admin admin;
+  private final CodeExchange codeExchange;
   private final Services services;
   private volatile Placement placement;
 
@@ -95,6 +97,8 @@ final class HostedGroups implements Groups {
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
     links.serve(Lane.ADMIN, admin);
+    codeExchange = new CodeExchange(links, new KeptCode(config.data()), WORKERS);
+    links.serve(Lane.CODE, codeExchange);
     startReplicas();
     WORKERS.execute(this::warmUp);
     var _ = upkeep.scheduleWithFixedDelay(this::keepUp, 0, 1, TimeUnit.SECONDS);
@@ -245,6 +249,12 @@ final class HostedGroups implements Groups {
       startReplicas();
     }
     replicas.values().forEach(Replica::keepUp);
+    codeExchange.keepUp(
+        replicas.keySet().stream()
+            .flatMap(group -> placement.nodesOf(group).stream())
+            .filter(node -> !node.equals(links.self()))
+            .distinct()
+            .toList());
   }
 
   private CompletableFuture<?> retire(int group, Replica replica) {

@@ -2,6 +2,7 @@ package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.store.Batch;
 import dev.unpick.storage.error.StoreException;
@@ -41,6 +42,7 @@ final class Leadership {
   private @Nullable Tenure tenure;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private volatile boolean serving;
+  private volatile boolean awaitsActivation;
   private volatile @Nullable Complaint complaint;
 
   Leadership(RunningReplica replica, Services services, Inbox inbox) {
@@ -51,6 +53,17 @@ final class Leadership {
 
   boolean isServing() {
     return serving;
+  }
+
+  boolean awaitsActivation() {
+    return serving && awaitsActivation;
+  }
+
+  void activate() {
+    Tenure current = tenure;
+    if (current != null) {
+      current.guard(current::activate);
+    }
   }
 
   /** Why a machine failed lately, if one did. */
@@ -104,7 +117,19 @@ final class Leadership {
           services.openMachine(replica.group(), replica.store(), term, services.clock().micros());
       driver = new MachineDriver(machine, this, inbox, services.clock());
       inbox.open();
+      awaitsActivation = machine.awaitsActivation();
       serving = true;
+    }
+
+    void activate() {
+      if (driver != null && awaitsActivation) {
+        driver.activate();
+        awaitsActivation = false;
+        LOG.info(
+            "{}: every replica has release {}, which is now active",
+            replica.name(),
+            Catalog.releaseName(services.config().catalog().fingerprint()));
+      }
     }
 
     long step() {

@@ -113,6 +113,11 @@ final class MachineDriver {
     return sleepNanos();
   }
 
+  void activate() {
+    machine.activate(clock.micros());
+    count(1, 0);
+  }
+
   /** Stops ticks and repair, so that the log can come to rest for a handover. */
   void retire() {
     retiring = true;

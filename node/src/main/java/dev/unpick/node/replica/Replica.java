@@ -154,7 +154,10 @@ final class Replica implements LocalReplica {
       }
       List<String> nodes = placedOn.get();
       boolean placedHere = nodes.contains(own.node());
-      if (balancer.isRestless(own, nodes.getFirst()) || !placedHere || rotted) {
+      if (balancer.isRestless(own, nodes.getFirst())
+          || !placedHere
+          || rotted
+          || own.awaitsActivation()) {
         var _ =
             services
                 .survey()
@@ -162,6 +165,9 @@ final class Replica implements LocalReplica {
                 .thenAccept(
                     all -> {
                       balancer.successor(own, nodes.getFirst(), all).ifPresent(this::handOver);
+                      if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
+                        current.activate();
+                      }
                       if (current != null && rotted && Balancer.canSpare(own, all)) {
                         current.giveUp();
                       }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param members the group's replicas according to this one's log
  * @param queuedCommands those that wait for the leader's thread
  * @param problem in words for an operator, if there is one
+ * @param code the identity of the release that its node was started with, if it is running
+ * @param awaitsActivation it leads, and its group still runs another release than that
  */
 public record ReplicaStatus(
     int group,
@@ -20,7 +22,9 @@ public record ReplicaStatus(
     long appliedIndex,
     List<String> members,
     int queuedCommands,
-    @Nullable String problem) {
+    @Nullable String problem,
+    long code,
+    boolean awaitsActivation) {
 
   /** What a replica is doing. */
   public enum State {
@@ -40,7 +44,7 @@ public record ReplicaStatus(
   }
 
   static ReplicaStatus idle(int group, String node, State state, @Nullable String problem) {
-    return new ReplicaStatus(group, node, state, null, 0, 0, 0, List.of(), 0, problem);
+    return new ReplicaStatus(group, node, state, null, 0, 0, 0, List.of(), 0, problem, 0, false);
   }
 
   ReplicaStatus failed(String why) {
@@ -54,12 +58,20 @@ public record ReplicaStatus(
         appliedIndex,
         members,
         queuedCommands,
-        why);
+        why,
+        code,
+        awaitsActivation);
   }
 
   /** Whether it counts fully towards its group's majority. */
   public boolean healthy() {
     return state == State.LEADER || state == State.FOLLOWER;
+  }
+
+  /** Whether each of these replicas runs, with the same release as this one. */
+  public boolean sharesItsCodeWith(List<ReplicaStatus> all) {
+    return all.stream().allMatch(other -> other.running() && other.code == code)
+        && all.stream().map(ReplicaStatus::node).toList().containsAll(members);
   }
 
   /** Whether its files opened without damage. */

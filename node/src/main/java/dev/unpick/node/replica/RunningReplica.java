@@ -137,6 +137,11 @@ final class RunningReplica implements AutoCloseable {
     post(() -> leadership.handOver(successor));
   }
 
+  /** Every replica has this one's release. Any thread may say so. */
+  void activate() {
+    post(leadership::activate);
+  }
+
   Rot rot() {
     return rot;
   }
@@ -213,7 +218,9 @@ final class RunningReplica implements AutoCloseable {
         raft.appliedIndex(),
         raft.members(),
         inbox.queuedCommands(),
-        problem == null ? services.diskSpace().shortage() : problem);
+        problem == null ? services.diskSpace().shortage() : problem,
+        services.config().catalog().identity(),
+        leadership.awaitsActivation());
   }
 
   /** Lets the log be closed although this replica's thread is stuck. Any thread may ask. */

@@ -1,5 +1,6 @@
 package dev.unpick.node.services;
 
+import dev.unpick.node.config.Cluster;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
 import java.io.IOException;
@@ -51,6 +52,10 @@ public final class ServiceJar {
               .formatted(jar, PROVIDERS));
     }
     return List.copyOf(services);
+  }
+
+  public static List<Service> loadAll(List<Cluster.Jar> jars) {
+    return jars.stream().flatMap(jar -> load(jar.path(), jar.settings()).stream()).toList();
   }
 
   private static String describe(Throwable failure) {

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 class StatusRoutesTest {
   private static ReplicaStatus replica(String node, State state, @Nullable String leader) {
-    return new ReplicaStatus(0, node, state, leader, 2, 9, 9, List.of("a", "b", "c"), 0, null);
+    return new ReplicaStatus(
+        0, node, state, leader, 2, 9, 9, List.of("a", "b", "c"), 0, null, 0, false);
   }
 
   private static NodeSpec node(String name) {

@@ -9,5 +9,6 @@ public enum Lane {
   SNAPSHOTS,
   COMMANDS,
   MESSAGES,
-  ADMIN
+  ADMIN,
+  CODE
 }

@@ -1,0 +1,142 @@
+package dev.unpick.core.exec;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.history.Releases.Activation;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the code for an action: that of the release which was active at its position, whatever has
+ * been deployed since. It never changes, and any thread may use it.
+ */
+public final class Code {
+  private final Releases releases;
+  private final Catalog catalog;
+  private final int partition;
+  private final Executor executor;
+
+  public Code(Releases releases, Catalog catalog, int partition, Executor executor) {
+    this.releases = releases;
+    this.catalog = catalog;
+    this.partition = partition;
+    this.executor = executor;
+  }
+
+  public Releases releases() {
+    return releases;
+  }
+
+  /** A call that exists only in a replay, with the version that was active at its position. */
+  public Action place(Action call) {
+    return call.at(releases.versionAt(call.handler(), call.position()));
+  }
+
+  /** The release that new actions run, or null if this node has no copy that it can use. */
+  public @Nullable Catalog active() {
+    return copyOf(releases.active());
+  }
+
+  private @Nullable Catalog copyOf(Activation activation) {
+    return activation.namesItsCode() && activation.partitions() <= catalog.partitionCount()
+        ? catalog.release(activation.fingerprint())
+        : null;
+  }
+
+  /** What a call would run now. It is {@link Program.Handled} only if some version takes it. */
+  public Program forCall(String handler, String input) {
+    Activation active = releases.active();
+    return taker(active, handler, active.versionOf(handler), input);
+  }
+
+  /**
+   * What replays an action.
+   *
+   * @param clock the action's own, unless a decision has let it run on later code
+   * @param reproduces tests a release that has to stand in for one that was never kept
+   */
+  public Program forReplay(Action action, long clock, String input, Predicate<Catalog> reproduces) {
+    String handler = action.handler();
+    if (handler.equals(Action.EDIT)) {
+      Program edit = executor.load(catalog, handler, action.version(), input);
+      return edit instanceof Program.Broken broken && input.equals(action.run().input())
+          ? new Program.Missing("The loaded code lacks what it edits. " + broken.reason())
+          : edit;
+    }
+    List<Activation> since = releases.from(clock);
+    Activation own = since.getFirst();
+    int version = clock == action.position().clock() ? action.version() : own.versionOf(handler);
+    if (version != 0 && !own.namesItsCode()) {
+      return standIn(since, handler, version, input, reproduces);
+    }
+    if (action.origin() instanceof Origin.Request) {
+      Catalog release = copyOf(own);
+      return release == null ? notKept(own) : executor.load(release, handler, version, input);
+    }
+    Program program = version == 0 ? noTaker(handler) : taker(own, handler, version, input);
+    if (version == 0 || program instanceof Program.Broken) {
+      // Live, such a call waits for the first release that takes it.
+      for (Activation later : since.subList(1, since.size())) {
+        if (later.namesItsCode() && copyOf(later) == null) {
+          return notKept(later);
+        }
+        Program taker = taker(later, handler, later.versionOf(handler), input);
+        if (taker instanceof Program.Handled) {
+          return taker;
+        }
+      }
+    }
+    return program;
+  }
+
+  /** A caller may be of an older release, so a lower version runs an input that only it fits. */
+  private Program taker(Activation activation, String handler, int highest, String input) {
+    Catalog release = copyOf(activation);
+    if (release == null || highest == 0) {
+      return release == null ? notKept(activation) : noTaker(handler);
+    }
+    Program first = executor.load(release, handler, highest, input);
+    if (first instanceof Program.Broken) {
+      for (int version : release.ofPartition(partition).versionsBelow(handler, highest)) {
+        Program lower = executor.load(release, handler, version, input);
+        if (lower instanceof Program.Handled) {
+          return lower;
+        }
+      }
+    }
+    return first;
+  }
+
+  private Program standIn(
+      List<Activation> since,
+      String handler,
+      int version,
+      String input,
+      Predicate<Catalog> reproduces) {
+    String state = "is not loaded";
+    for (Activation later : since) {
+      Catalog release = copyOf(later);
+      if (release != null && release.ofPartition(partition).handler(handler, version) != null) {
+        if (reproduces.test(release)) {
+          return executor.load(release, handler, version, input);
+        }
+        state = "was edited: the loaded code no longer reproduces the record";
+      }
+    }
+    return new Program.Missing("Version " + version + " of " + handler + " " + state);
+  }
+
+  private Program noTaker(String handler) {
+    return new Program.Missing(
+        catalog.ofPartition(partition).name() + " has no handler " + handler + " for this input");
+  }
+
+  private static Program notKept(Activation activation) {
+    return new Program.Missing(
+        "Its code is release %s, of which this node has no copy"
+            .formatted(Catalog.releaseName(activation.fingerprint())));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.unpick.core.partition;
+
+import dev.unpick.core.exec.Code;
+import dev.unpick.core.exec.Executor;
+import dev.unpick.core.state.Clock;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.history.Releases.Activation;
+import dev.unpick.model.store.Spaces;
+
+/**
+ * Records which release a partition runs. A leader that was started with other jars goes on running
+ * the active release, from its node's copy, until every replica has the new ones.
+ */
+public final class Deployments {
+  private final Catalog catalog;
+  private final int partition;
+  private final Executor executor;
+  private final Clock clock;
+  private final Register<Releases> releases;
+  private final boolean knowsEveryPartition;
+  private Code code;
+  private boolean pending;
+
+  Deployments(Staging staging, Catalog catalog, int partition, Executor executor, Clock clock) {
+    this.catalog = catalog;
+    this.partition = partition;
+    this.executor = executor;
+    this.clock = clock;
+    releases = staging.register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE);
+    if (releases.get().activations().isEmpty()) {
+      releases.set(releases.get().plus(loadedAt(clock.read())));
+    }
+    code = new Code(releases.get(), catalog, partition, executor);
+    Activation active = releases.get().active();
+    pending = !active.equals(loadedAt(active.clock()));
+
+    Register<Long> mostPartitions = staging.register(Spaces.META, 'N', Codec.NUMBER, 0L);
+    if (mostPartitions.get() < catalog.partitionCount()) {
+      mostPartitions.setLazily((long) catalog.partitionCount());
+    }
+    knowsEveryPartition = mostPartitions.get() == catalog.partitionCount();
+  }
+
+  private Activation loadedAt(long clockValue) {
+    return new Activation(
+        clockValue,
+        catalog.fingerprint(),
+        catalog.partitionCount(),
+        catalog.ofPartition(partition).latestVersions());
+  }
+
+  /** Take it after the clock has reached the positions that it will be asked about. */
+  public Code code() {
+    return code;
+  }
+
+  /** Whether this leader was started with another release than the active one. */
+  public boolean isPending() {
+    return pending;
+  }
+
+  /** Every replica has this leader's release. */
+  public void activate(long now) {
+    if (pending) {
+      releases.set(releases.get().plus(loadedAt(clock.tick(now))));
+      code = new Code(releases.get(), catalog, partition, executor);
+      pending = false;
+    }
+  }
+
+  /**
+   * False while this leader lacks a service or the code that its predecessors had. A repair then
+   * waits for a better one, since it would only fail or ask.
+   */
+  public boolean canRepair() {
+    return knowsEveryPartition && code.active() != null;
+  }
+}

@@ -1,0 +1,130 @@
+package dev.unpick.lab.oracle;
+
+import dev.unpick.lab.oracle.Oracle.Presence;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.history.Releases.Activation;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.sdk.Handler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The rule for which code an action runs: that of the release which was active at its position. */
+final class Deployed {
+  /** The handler is null for an edit, and for a call that no release takes. */
+  record Choice(@Nullable Handler<?> handler, Presence presence) {}
+
+  private final Catalog catalog;
+  private final List<List<Activation>> activations = new ArrayList<>();
+  private final BiFunction<Long, Long, Presence> copies;
+
+  Deployed(Catalog catalog, List<Store> stores, BiFunction<Long, Long, Presence> copies) {
+    this.catalog = catalog;
+    this.copies = copies;
+    for (Store store : stores) {
+      byte[] recorded = store.get(Spaces.META, new byte[] {Releases.TAG});
+      Deployment service = catalog.ofPartition(activations.size() + 1);
+      activations.add(
+          recorded == null
+              ? List.of(Activation.ofVersions(0, service.latestVersions()))
+              : Releases.CODEC.decode(recorded).activations());
+    }
+  }
+
+  private Activation at(int partition, long clock) {
+    List<Activation> all = activations.get(partition - 1);
+    Activation found = all.getFirst();
+    for (Activation activation : all) {
+      found = activation.clock() < clock ? activation : found;
+    }
+    return found;
+  }
+
+  /** Whether an action records the version that it should. */
+  boolean hasRightVersion(int partition, Action action) {
+    Activation active = at(partition, action.position().clock());
+    int version = active.versionOf(action.handler());
+    if (action.version() == version || action.handler().equals(Action.EDIT)) {
+      return true;
+    }
+    if (!active.namesItsCode() || action.origin() instanceof Origin.Request) {
+      return !active.namesItsCode();
+    }
+    Handler<?> taker = taker(partition, active, action.handler(), action.run().input());
+    return action.position().isLive() && action.version() == (taker == null ? 0 : taker.version());
+  }
+
+  /** A decision may name a later clock value than the action's, to run it on later code. */
+  Choice choose(Subject subject, long clock, String input) {
+    Action action = subject.action();
+    if (action.handler().equals(Action.EDIT)) {
+      return new Choice(null, Presence.LOADED);
+    }
+    int partition = subject.partition();
+    Activation own = at(partition, clock);
+    int version =
+        clock == action.position().clock() ? action.version() : own.versionOf(action.handler());
+    Handler<?> handler = service(partition, own).handler(action.handler(), version);
+    List<Activation> all = activations.get(partition - 1);
+    if (action.origin() instanceof Origin.Request
+        || (handler != null && (isOnlyVersion(all, handler) || fits(handler, input)))) {
+      return new Choice(handler, handler == null ? Presence.MISSING : presence(own, subject));
+    }
+    Presence presence = Presence.LOADED;
+    for (Activation next : all.subList(all.indexOf(own) + (version == 0 ? 1 : 0), all.size())) {
+      presence = presence == Presence.LOADED ? presence(next, subject) : presence;
+      Handler<?> taker = taker(partition, next, action.handler(), input);
+      if (taker != null) {
+        // The last repair to judge it may have come before that release.
+        boolean unsure = !next.equals(own) && presence == Presence.LOADED;
+        return new Choice(taker, unsure ? Presence.EITHER : presence);
+      }
+    }
+    return new Choice(handler, handler == null ? Presence.MISSING : presence);
+  }
+
+  private static boolean isOnlyVersion(List<Activation> all, Handler<?> handler) {
+    return all.size() == 1 && handler.version() == 1;
+  }
+
+  private Presence presence(Activation activation, Subject subject) {
+    Revision latest = subject.recorded().latest();
+    return latest == null
+        ? Presence.LOADED
+        : copies.apply(activation.fingerprint(), latest.repair());
+  }
+
+  private Deployment service(int partition, Activation activation) {
+    Catalog release = activation.namesItsCode() ? catalog.release(activation.fingerprint()) : null;
+    return Objects.requireNonNullElse(release, catalog).ofPartition(partition);
+  }
+
+  private @Nullable Handler<?> taker(
+      int partition, Activation activation, String name, String input) {
+    for (int version = activation.versionOf(name); version > 0; version--) {
+      Handler<?> handler = service(partition, activation).handler(name, version);
+      if (handler != null && fits(handler, input)) {
+        return handler;
+      }
+    }
+    return null;
+  }
+
+  private static boolean fits(Handler<?> handler, String input) {
+    try {
+      Json.read(input, handler.endpoint().input());
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+}

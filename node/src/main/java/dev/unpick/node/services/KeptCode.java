@@ -1,0 +1,155 @@
+package dev.unpick.node.services;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.Fingerprint;
+import dev.unpick.replication.disk.Durable;
+import dev.unpick.sdk.Service;
+import dev.unpick.storage.file.Folders;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copies of every release: one zip each, of its jars and their settings. Repairs replay an
+ * action with the very code that ran it, so no later edit can change what it does.
+ */
+public final class KeptCode {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptCode.class);
+  private static final String CONTENTS = "contents.json";
+
+  private record Contents(List<LinkedHashMap<String, String>> settings) {}
+
+  private final Path folder;
+
+  /** Empty for a release whose jars cannot be loaded. */
+  private final Map<Long, Optional<List<Service>>> loaded = new ConcurrentHashMap<>();
+
+  public KeptCode(Path data) {
+    folder = data.resolve("code");
+  }
+
+  public Path fileOf(long fingerprint) {
+    return folder.resolve(Catalog.releaseName(fingerprint) + ".zip");
+  }
+
+  /** The fingerprints of the releases that are here. */
+  public List<Long> list() throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    var kept = new ArrayList<Long>();
+    try (var files = Files.newDirectoryStream(folder, "[0-9a-f]".repeat(16) + ".zip")) {
+      files.forEach(file -> kept.add(Long.parseUnsignedLong(Folders.name(file), 0, 16, 16)));
+    }
+    return kept;
+  }
+
+  /** Keeps the release that the node was started with. This also mends a damaged copy of it. */
+  public void keep(long fingerprint, List<Cluster.Jar> jars) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(bytes)) {
+      zip.setLevel(0);
+      var contents =
+          new Contents(jars.stream().map(jar -> new LinkedHashMap<>(jar.settings())).toList());
+      zip.putNextEntry(new ZipEntry(CONTENTS));
+      zip.write(Json.write(contents).getBytes(UTF_8));
+      for (int index = 0; index < jars.size(); index++) {
+        Path jar = jars.get(index).path();
+        for (Path file : Fingerprint.filesOf(jar)) {
+          zip.putNextEntry(
+              new ZipEntry(Path.of("jar-" + index).resolve(jar.relativize(file)).toString()));
+          Files.copy(file, zip);
+        }
+      }
+    }
+    if (Fingerprint.of(jars) != fingerprint) {
+      throw new IOException("A service jar changed while this node was starting. Start it again");
+    }
+    store(fingerprint, bytes.toByteArray());
+  }
+
+  /** Saves a release's zip, whole or not at all. */
+  public void store(long fingerprint, byte[] zip) throws IOException {
+    Durable.createDirectories(folder);
+    Path draft = Files.write(folder.resolve(Folders.uniqueName(".tmp")), zip);
+    Durable.sync(draft);
+    Files.move(draft, fileOf(fingerprint), StandardCopyOption.ATOMIC_MOVE);
+    Durable.sync(folder);
+  }
+
+  /** A release's services, or null if there is no copy here that loads. */
+  public @Nullable List<Service> load(long fingerprint) {
+    Optional<List<Service>> services = loaded.computeIfAbsent(fingerprint, this::open);
+    return services == null ? null : services.orElse(null);
+  }
+
+  @SuppressWarnings("NullableOptional") // Null is not cached, so a copy that comes later is found.
+  private @Nullable Optional<List<Service>> open(long fingerprint) {
+    Path file = fileOf(fingerprint);
+    if (!Files.exists(file)) {
+      return null;
+    }
+    try {
+      try {
+        return Optional.of(ServiceJar.loadAll(unpack(fingerprint)));
+      } catch (ZipException | EOFException damage) {
+        LOG.error("{} is damaged, and will be fetched from another node", file, damage);
+        Files.move(
+            file,
+            file.resolveSibling(Folders.name(file) + ".damaged"),
+            StandardCopyOption.REPLACE_EXISTING);
+        return null;
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.error("{} cannot be loaded. Repairs will ask about its actions until a restart", file, e);
+      return Optional.empty();
+    }
+  }
+
+  private List<Cluster.Jar> unpack(long fingerprint) throws IOException {
+    Path target = folder.resolve("unpacked").resolve(Catalog.releaseName(fingerprint));
+    Folders.delete(target);
+    try (var zip = new ZipInputStream(Files.newInputStream(fileOf(fingerprint)))) {
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        Path file = target.resolve(entry.getName()).normalize();
+        if (!file.startsWith(target.normalize())) {
+          throw new ZipException("It names a file outside its folder");
+        }
+        Files.createDirectories(file.resolve("..").normalize());
+        Files.copy(zip, file);
+      }
+    }
+    var jars = new ArrayList<Cluster.Jar>();
+    if (Files.exists(target.resolve(CONTENTS))) {
+      Contents contents = Json.read(Files.readString(target.resolve(CONTENTS)), Contents.class);
+      for (Map<String, String> settings : contents.settings) {
+        jars.add(new Cluster.Jar(target.resolve("jar-" + jars.size()), settings));
+      }
+    }
+    if (!jars.stream().map(Cluster.Jar::path).allMatch(Files::exists)
+        || Fingerprint.of(jars) != fingerprint) {
+      throw new ZipException("It does not hold the release that it is named for");
+    }
+    return jars;
+  }
+}

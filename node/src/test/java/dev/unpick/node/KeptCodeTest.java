@@ -1,0 +1,169 @@
+package dev.unpick.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.Json;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.Fingerprint;
+import dev.unpick.node.services.KeptCode;
+import dev.unpick.node.services.ServiceJar;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.ServiceProvider;
+import dev.unpick.sdk.Table;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes keep each release, and pass it to a node that has lost its disk. */
+@Timeout(180)
+class KeptCodeTest {
+  /** Its setting is a fee on cheap items, which changes version 1 in place. */
+  public static final class Fees implements ServiceProvider {
+    public record Quote(String id) {}
+
+    @Override
+    public List<Service> services(Map<String, String> settings) {
+      long fee = Long.parseLong(settings.getOrDefault("fee", ""));
+      Table items = Table.of("shop", "items");
+      Field<Long> price = items.integer("price");
+      Table quotes = Table.of("sales", "quotes");
+      Field<Long> amount = quotes.integer("amount");
+      Handler<Quote> quote =
+          Handler.of(
+              new Endpoint<>("sales", "quote", Quote.class, "id"),
+              1,
+              (context, input) -> {
+                long plain = context.lookUp(items, "tea").get(price);
+                context
+                    .row(quotes, input.id())
+                    .insert()
+                    .set(amount, plain + (plain < 1000 ? fee : 0));
+              });
+      return List.of(
+          Service.named("shop").tables(items).build(),
+          Service.named("sales").tables(quotes).handler(quote).build());
+    }
+  }
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void buildTheClasses() throws IOException {
+    for (Class<?> type : List.of(KeptCodeTest.class, Fees.class, Fees.Quote.class)) {
+      String name = type.getName().replace('.', '/') + ".class";
+      try (var in = type.getClassLoader().getResourceAsStream(name)) {
+        save(name, in.readAllBytes());
+      }
+    }
+    save(
+        "META-INF/services/" + ServiceProvider.class.getName(),
+        Fees.class.getName().getBytes(UTF_8));
+  }
+
+  private void save(String name, byte[] bytes) throws IOException {
+    Path file = folder.resolve("classes").resolve(name);
+    Files.createDirectories(file.getParent());
+    Files.write(file, bytes);
+  }
+
+  private ShopCluster start(int fee) throws IOException {
+    var shop =
+        new ShopCluster(folder, 3, "jars: [{path: classes, settings: {fee: '" + fee + "'}}]");
+    return shop.start(ServiceJar.loadAll(shop.cluster.jars()));
+  }
+
+  private static String post(ShopCluster shop, String principal, String path, String body)
+      throws Exception {
+    String token = shop.token(principal, Role.OPERATOR);
+    while (true) {
+      var response =
+          shop.send(
+              token,
+              "POST",
+              "/v1/" + path,
+              body.replace('\'', '"'),
+              "Idempotency-Key",
+              "k" + body.hashCode());
+      if (response.statusCode() != 503) {
+        assertThat(response.statusCode()).as(response.body()).isBetween(200, 202);
+        return response.body();
+      }
+    }
+  }
+
+  private static void quote(ShopCluster shop, String id) throws Exception {
+    post(
+        shop, "ann", "invoke", "{'service':'sales','handler':'quote','input':{'id':'" + id + "'}}");
+  }
+
+  private static long amount(ShopCluster shop, String id) throws Exception {
+    String row =
+        post(shop, "ann", "get", "{'service':'sales','table':'quotes','key':'" + id + "'}");
+    return Json.MAPPER.readTree(row).at("/fields/amount").asLong();
+  }
+
+  @Test
+  void aRepairRunsTheCodeThatRanEachActionEvenOnNodesThatNeverDid() throws Exception {
+    Cluster first;
+    try (var shop = start(0)) {
+      first = shop.cluster;
+      post(
+          shop,
+          "ann",
+          "insert",
+          "{'service':'shop','table':'items','key':'tea','fields':{'price':400}}");
+      post(
+          shop,
+          "bot",
+          "set",
+          "{'service':'shop','table':'items','key':'tea','fields':{'price':40000}}");
+      quote(shop, "old");
+    }
+    first.nodes().subList(0, 2).forEach(node -> Folders.delete(node.data().resolve("code")));
+
+    try (var shop = start(50)) {
+      quote(shop, "new");
+      post(
+          shop,
+          "olga",
+          "revocations",
+          "{'targets':[{'principal':'bot'}],'reason':'test','apply':true}");
+      while (amount(shop, "old") == 40000 || amount(shop, "new") == 40000) {
+        Thread.sleep(50);
+      }
+
+      assertThat(amount(shop, "old")).isEqualTo(400);
+      assertThat(amount(shop, "new")).isEqualTo(450);
+    }
+  }
+
+  @Test
+  void aDamagedCopyIsSetAsideSoThatASoundOneCanCome() throws IOException {
+    var jars = List.of(new Cluster.Jar(folder.resolve("classes"), Map.of("fee", "7")));
+    long release = Fingerprint.of(jars);
+    var kept = new KeptCode(folder.resolve("data"));
+    kept.keep(release, jars);
+    byte[] sound = Files.readAllBytes(kept.fileOf(release));
+    byte[] damaged = sound.clone();
+    damaged[damaged.length / 2] ^= 1;
+    Files.write(kept.fileOf(release), damaged);
+
+    assertThat(kept.load(release)).isNull();
+    assertThat(kept.list()).isEmpty();
+
+    kept.store(release, sound);
+    assertThat(kept.load(release)).extracting(Service::name).containsExactly("shop", "sales");
+  }
+}
