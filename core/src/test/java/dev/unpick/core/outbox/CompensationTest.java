@@ -226,6 +226,66 @@ class CompensationTest {
   }
 
   @Test
+  void twoActionsThatSwapTheirEffectsSendNothing() {
+    EffectId one = rig.delivered(effect(CHARGE, "ann", "10"));
+    EffectId two = rig.delivered(effect(CHARGE, "ann", "12"));
+    rig.repair++;
+    rig.revise(two, effect(CHARGE, "ann", "10"));
+    assertThat(rig.soon()).isEmpty();
+    rig.restart();
+    rig.revise(one, effect(CHARGE, "ann", "12"));
+    rig.finish();
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.outbox.counts(1)).isEqualTo(Map.of("charge", Map.of(Status.RE_EXECUTED, 2L)));
+  }
+
+  @Test
+  void whatATwinDisplacesIsListedAndTakenBack() {
+    EffectId changed = rig.delivered(effect(CHARGE, "ann", "10"));
+    EffectId gone = rig.delivered(effect(CHARGE, "ann", "12"));
+    rig.repair(changed, effect(CHARGE, "ann", "12"));
+    rig.revise(gone, null);
+    Attempt reversal = rig.next();
+    rig.answer(reversal, DONE);
+
+    assertThat(text(reversal.payload())).isEqualTo("-10");
+    assertThat(reversal.amends()).containsExactly(changed.key("rig", 0));
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.outbox.listed(1, null, 9))
+        .extracting(EffectView::status)
+        .containsExactly(Status.RE_EXECUTED, Status.COMPENSATED, Status.UNDONE);
+  }
+
+  @Test
+  void aTwinFromALaterRepairAnswersTheQuestionAboutARefusedVoid() {
+    EffectId old = rig.delivered(effect(LABEL, "p1", "far"));
+    rig.runResults();
+    EffectId fresh = rig.request(null);
+    rig.repair(old, null);
+    rig.answer(rig.next(), Outcome.refused("Too late"));
+    rig.repair(fresh, effect(LABEL, "p1", "far"));
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+    assertThat(rig.resultInputs).hasSize(2).containsOnly(rig.resultInputs.getFirst());
+  }
+
+  @Test
+  void aWithheldRepairSendsNothingAndIsNotWaitedFor() {
+    EffectId id = rig.delivered(effect(LABEL, "p1", "far"));
+    rig.runResults();
+    rig.outbox.withhold(List.of(1L));
+    rig.repair(id, null);
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.outbox.unanswered() + rig.outbox.awaitedResults()).isZero();
+
+    rig.outbox.withhold(List.of());
+    assertThat(rig.outbox.awaitedResults()).isOne();
+    assertThat(rig.next().verb()).isEqualTo(Verb.VOID);
+  }
+
+  @Test
   void aForecastSaysWhatPublishingWouldDo() {
     EffectId sent = rig.delivered(effect(MAIL, "ann", "a"));
     EffectId faxed = rig.delivered(effect(FAX, "ann", "a"));

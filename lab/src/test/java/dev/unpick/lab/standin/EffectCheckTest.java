@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Each way to go wrong is planted once, to show that the check notices. */
 class EffectCheckTest {
   private static final EffectId ID = EffectId.parse("1-5:it");
+  private static final EffectId TWIN = EffectId.parse("1-4:it");
   private static final Catalog CATALOG =
       new Catalog()
           .add(
@@ -160,6 +161,45 @@ class EffectCheckTest {
             errors(
                 sent("label", 0, "7"), got(Verb.VOID, "label", 1, "7", 0), sent("label", 2, "10")))
         .containsExactly(0L, 0L, 1L);
+  }
+
+  /** The effect has moved to another action, where it has this body. It was 12. */
+  private static OutsideHistory moved(String kind, String body) {
+    var history = new OutsideHistory();
+    history.replayed(new Oracle.Effect(ID, effect(kind, "12"), null));
+    history.replayed(new Oracle.Effect(TWIN, null, effect(kind, body)));
+    history.endReplay();
+    return history;
+  }
+
+  private static Received byTwin(Received same) {
+    String key = same.key().replace(ID.token(), TWIN.token());
+    return new Received(0, same.verb(), same.kind(), key, "ann", same.payload(), same.amends());
+  }
+
+  @Test
+  void anEffectThatOnlyMovesIsNeitherVoidedNorSentAgain() {
+    Received first = sent("label", 0, "12");
+    Received voided = got(Verb.VOID, "label", 1, "12", 0);
+    assertThat(errors(moved("label", "12"), first)).containsExactly(0L, 0L, 0L);
+    assertThat(errors(moved("label", "12"), first, voided, byTwin(first)))
+        .containsExactly(1L, 0L, 1L);
+    assertThat(errors(moved("label", "12"))).containsExactly(0L, 1L, 0L);
+  }
+
+  @Test
+  void anEffectThatMovesAndChangesIsTakenBackFirst() {
+    Received first = sent("label", 0, "12");
+    Received voided = byTwin(got(Verb.VOID, "label", 1, "12", 0));
+    Received right = byTwin(sent("label", 2, "10"));
+    assertThat(errors(moved("label", "10"), first, voided, right)).containsExactly(0L, 0L, 0L);
+    assertThat(errors(moved("label", "10"), first, right, voided)).containsExactly(0L, 0L, 1L);
+    assertThat(errors(moved("label", "10"), first)).containsExactly(0L, 1L, 1L);
+    Received mail = sent("mail", 0, "12");
+    assertThat(errors(moved("mail", "10"), mail, byTwin(corrected(1, "12", "10"))))
+        .containsExactly(0L, 0L, 0L);
+    assertThat(errors(moved("mail", "10"), mail, byTwin(corrected(1, "12", "11"))))
+        .containsExactly(0L, 1L, 2L);
   }
 
   @Test
