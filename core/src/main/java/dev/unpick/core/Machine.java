@@ -2,6 +2,7 @@ package dev.unpick.core;
 
 import dev.unpick.core.coordinator.Coordinator;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.Workers;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.core.upgrade.Upgrade;
@@ -30,11 +31,23 @@ public interface Machine {
    */
   static Machine open(
       int group, Catalog catalog, Settings settings, Store store, long term, long now) {
+    return open(group, catalog, settings, store, term, now, Workers.INLINE);
+  }
+
+  /** The same, with somewhere else than its own thread to run a repair's jobs. */
+  static Machine open(
+      int group,
+      Catalog catalog,
+      Settings settings,
+      Store store,
+      long term,
+      long now,
+      Workers workers) {
     LongFunction<Machine> openAt =
         start ->
             group == Catalog.COORDINATOR
                 ? new Coordinator(catalog, settings, store, term, start)
-                : new Partition(Parts.open(group, term, catalog, settings, store));
+                : new Partition(Parts.open(group, term, catalog, settings, store, workers));
     if (!ValueFormat.isOutdated(store)) {
       return openAt.apply(now);
     }

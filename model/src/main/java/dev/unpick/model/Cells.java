@@ -4,6 +4,7 @@ import static dev.unpick.model.Value.Missing.ABSENT;
 
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,29 @@ public final class Cells {
 
   private final Value[] values;
 
+  private final @Nullable Supplier<Cells> loader;
+
   private Cells(Value[] values) {
+    this(values, null);
+  }
+
+  private Cells(Value[] values, @Nullable Supplier<Cells> loader) {
     this.values = values;
+    this.loader = loader;
+  }
+
+  /** Cells that are too large to hold, and are loaded again whenever they are used. */
+  public static Cells deferred(Supplier<Cells> loader) {
+    return new Cells(EMPTY.values, loader);
+  }
+
+  /** The same, in memory. */
+  public Cells loaded() {
+    return loader == null ? this : loader.get();
+  }
+
+  private Value[] values() {
+    return loader == null ? values : loader.get().values;
   }
 
   /** Takes ownership of the array. */
@@ -62,18 +84,19 @@ public final class Cells {
   }
 
   public Value get(int cell) {
-    return cell < values.length ? values[cell] : ABSENT;
+    Value[] all = values();
+    return cell < all.length ? all[cell] : ABSENT;
   }
 
   /** One more than the highest cell that is not absent. */
   public int width() {
-    return values.length;
+    return values().length;
   }
 
   /** The length of its texts and bytes, beside which other values are small. */
   public long chars() {
     long chars = 0;
-    for (Value value : values) {
+    for (Value value : values()) {
       if (value instanceof Value.Text(String text)) {
         chars += text.length();
       } else if (value instanceof Value.Binary(String base64)) {
@@ -88,8 +111,9 @@ public final class Cells {
   }
 
   public Cells with(int cell, Value value) {
-    var copy = Arrays.copyOf(values, Math.max(values.length, cell + 1));
-    Arrays.fill(copy, values.length, copy.length, ABSENT);
+    Value[] all = values();
+    var copy = Arrays.copyOf(all, Math.max(all.length, cell + 1));
+    Arrays.fill(copy, all.length, copy.length, ABSENT);
     copy[cell] = value;
     return of(copy);
   }
@@ -109,16 +133,16 @@ public final class Cells {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Cells cells && Arrays.equals(values, cells.values);
+    return other instanceof Cells cells && Arrays.equals(values(), cells.values());
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(values);
+    return Arrays.hashCode(values());
   }
 
   @Override
   public String toString() {
-    return Arrays.toString(values);
+    return Arrays.toString(values());
   }
 }

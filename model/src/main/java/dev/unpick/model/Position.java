@@ -74,6 +74,11 @@ public record Position(long clock, int partition, String suffix) implements Comp
     return other.isBefore(one) ? other : one;
   }
 
+  /** The earlier of those that are not null. */
+  public static @Nullable Position earlier(@Nullable Position one, @Nullable Position other) {
+    return one == null ? other : other == null ? one : min(one, other);
+  }
+
   public static Position max(Position one, Position other) {
     return one.isBefore(other) ? other : one;
   }

@@ -3,9 +3,11 @@ package dev.unpick.storage;
 import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.StoreReader;
 import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.file.Background;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.storage.file.Gate;
 import dev.unpick.storage.history.History;
 import dev.unpick.storage.history.HistoryState;
 import dev.unpick.storage.values.Values;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * durable, and however the process ends, the store reopens exactly at its latest {@link
  * #checkpoint}.
  *
- * <p>One thread at a time calls it. Files are written in the background, and a call waits only when
- * that work has fallen behind. Any call may throw a {@link StoreException}. Once background work
- * has failed, every write does, until the store is closed and opened again.
+ * <p>One thread at a time calls it, and others may {@link #read} meanwhile. Files are written in
+ * the background, and a call waits only when that work has fallen behind. Any call may throw a
+ * {@link StoreException}. Once background work has failed, every write does, until the store is
+ * closed and opened again.
  */
 public final class DiskStore implements Store, AutoCloseable {
   private static final int MAX_CHECKPOINTS_IN_FLIGHT = 4;
@@ -37,7 +41,8 @@ public final class DiskStore implements Store, AutoCloseable {
   private final CheckpointFiles checkpointFiles = new CheckpointFiles();
   private final Values values;
   private final History history;
-  private long lastBatch;
+  private final Gate gate = new Gate();
+  private volatile long lastBatch;
   private boolean closed;
   private volatile long checkpointIndex;
   private volatile @Nullable Checkpoint latestCheckpoint;
@@ -56,8 +61,8 @@ public final class DiskStore implements Store, AutoCloseable {
     }
     lastBatch = manifest.lastBatch();
     checkpointIndex = manifest.logIndex();
-    values = new Values(valuesFolder, options.values(), readOnly, background);
-    history = new History(historyFolder, manifest.history(), options.history(), background);
+    values = new Values(valuesFolder, options.values(), readOnly, background, gate);
+    history = new History(historyFolder, manifest.history(), options.history(), background, gate);
   }
 
   /** Opens the folder's latest checkpoint, or an empty store if it has none. */
@@ -196,9 +201,12 @@ public final class DiskStore implements Store, AutoCloseable {
     history.validate(batch.records());
     values.makeRoom();
     history.makeRoom();
-    values.apply(batch.puts(), batch.clears());
-    history.append(batch.records(), batch.expireBefore());
-    lastBatch = batch.id();
+    gate.change(
+        () -> {
+          values.apply(batch.puts(), batch.clears());
+          history.append(batch.records(), batch.expireBefore());
+          lastBatch = batch.id();
+        });
     return true;
   }
 
@@ -243,6 +251,46 @@ public final class DiskStore implements Store, AutoCloseable {
     return history.previous(term, mask, beforeClock);
   }
 
+  @Override
+  public void read(Consumer<StoreReader> reader) {
+    try (History.Reader records = history.new Reader()) {
+      reader.accept(new SharedReader(records));
+    }
+  }
+
+  private final class SharedReader implements StoreReader {
+    private final History.Reader records;
+
+    SharedReader(History.Reader records) {
+      this.records = records;
+    }
+
+    @Override
+    public long lastBatch() {
+      return lastBatch;
+    }
+
+    @Override
+    public byte @Nullable [] get(int space, byte[] key) {
+      return values.getShared(space, key);
+    }
+
+    @Override
+    public List<Entry> scan(int space, byte[] from, byte @Nullable [] to, Quota quota) {
+      return values.scan(space, from, to, quota);
+    }
+
+    @Override
+    public byte @Nullable [] record(long clock) {
+      return records.record(clock);
+    }
+
+    @Override
+    public long next(long term, long mask, long afterClock) {
+      return records.next(term, mask, afterClock);
+    }
+  }
+
   /** Finishes the checkpoints that have been started, and drops all that was applied after them. */
   @Override
   public void close() {
@@ -250,6 +298,7 @@ public final class DiskStore implements Store, AutoCloseable {
       return;
     }
     closed = true;
+    gate.close();
     checkpointPermits.acquireUninterruptibly(MAX_CHECKPOINTS_IN_FLIGHT);
     latestCheckpoint = null;
     try (folder) {

@@ -20,6 +20,16 @@ public interface Conditions {
     return 100;
   }
 
+  /** From the start of a repair's job until a worker runs it. Jobs may overtake each other. */
+  default long jobDelay(int group) {
+    return 50;
+  }
+
+  /** How many jobs a leader may have under way. */
+  default int workers(int group) {
+    return 2;
+  }
+
   default long tickDelay(int group) {
     return 10_000;
   }

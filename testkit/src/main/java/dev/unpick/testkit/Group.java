@@ -110,15 +110,20 @@ public final class Group {
     if (leader == null) {
       List<Catalog> all = replicas();
       Catalog catalog = Objects.requireNonNullElse(oldCatalog, all.get((int) (term % all.size())));
-      Machine machine =
-          Machine.open(
-              number,
+      leader =
+          new Leader(
+              cluster,
+              this,
               catalog,
-              cluster.settings(),
-              new CountingStore(store, reads -> storeReads += reads),
-              ++term,
-              wallClock());
-      leader = new Leader(cluster, this, catalog, machine);
+              workers ->
+                  Machine.open(
+                      number,
+                      catalog,
+                      cluster.settings(),
+                      new CountingStore(store, reads -> storeReads += reads),
+                      ++term,
+                      wallClock(),
+                      workers));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
+import dev.unpick.core.partition.Workers;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Hosts one {@link Machine} for one term, by the rules that a node follows. */
 final class Leader {
@@ -27,11 +29,11 @@ final class Leader {
   private boolean deposed;
   private boolean ended;
 
-  Leader(MemoryCluster cluster, Group group, Catalog catalog, Machine machine) {
+  Leader(MemoryCluster cluster, Group group, Catalog catalog, Function<Workers, Machine> open) {
     this.catalog = catalog;
     this.cluster = cluster;
     this.group = group;
-    this.machine = machine;
+    machine = open.apply(new SeededWorkers());
     tickLater();
     turnLater();
   }
@@ -75,6 +77,24 @@ final class Leader {
                 task.run();
               }
             });
+  }
+
+  /** Runs each job at some later point of the timeline. */
+  private final class SeededWorkers implements Workers {
+    @Override
+    public int width() {
+      return cluster.conditions().workers(group.number());
+    }
+
+    @Override
+    public void start(Runnable job) {
+      later(
+          cluster.conditions().jobDelay(group.number()),
+          () -> {
+            job.run();
+            turnLater();
+          });
+    }
   }
 
   private void tickLater() {

@@ -3,12 +3,12 @@ package dev.unpick.core.exec;
 import dev.unpick.model.Limits;
 import dev.unpick.sdk.Endpoint;
 import java.lang.reflect.Method;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Finds the partition key in a handler's input, and checks keys. */
 public final class KeyReader {
-  private final Map<Endpoint<?>, Method> accessors = new HashMap<>();
+  private final Map<Endpoint<?>, Method> accessors = new ConcurrentHashMap<>();
 
   String read(Endpoint<?> endpoint, Record input) {
     Object value;

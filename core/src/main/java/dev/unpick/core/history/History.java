@@ -1,161 +1,112 @@
 package dev.unpick.core.history;
 
-import dev.unpick.core.state.PackedShelf;
+import dev.unpick.core.state.CommittedTimelines;
 import dev.unpick.core.state.Presence;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.TimelineSearch;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
-import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Reads;
-import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Write;
+import dev.unpick.model.store.RevisionBlocks;
+import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import dev.unpick.model.store.StoreReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A partition's actions by position, as first recorded and as revised. Searches cover what first
- * runs touched and what replays came to touch, and may also return positions that do not match.
- */
-public final class History {
-  /** A page of revisions covers about four seconds, and there are 4,096 pages of terms. */
-  private static final int CLOCK_PAGE_SHIFT = 22;
+/** History as the partition's thread sees and changes it, with all that is not committed yet. */
+public final class History extends HistoryView {
+  private static final char REPLAYS_TAG = 'p';
 
-  private static final int TERM_PAGE_SHIFT = 52;
-
-  private static final int SHORT_GAP = 4;
-
-  private final int partition;
-  private final Presence revisedPositions;
-  private final Presence replayTerms;
+  final Presence revisedPositions;
+  final Presence replayTerms;
   private final Staging staging;
+  private final Rows rows;
+  private final CounterMarks counters;
   private final RecordLog log;
-  private final Gaps gaps = new Gaps();
-  private final PackedShelf<Position, Revised> revised;
+  private final RevisionStore revisions;
+  private final RevisionIndex index;
   private final Timelines<Long, Boolean> replayPostings;
   private final Register<Long> firstClock;
 
-  public History(int partition, Staging staging) {
-    this.partition = partition;
+  public History(int partition, Staging staging, Rows rows, CounterMarks counters) {
+    this(partition, staging, rows, counters, new RevisionStore(staging));
+  }
+
+  private History(
+      int partition, Staging staging, Rows rows, CounterMarks counters, RevisionStore revisions) {
+    super(partition, staging.store(), new RevisionBlocks(staging.store(), revisions::uncommitted));
     this.staging = staging;
+    this.rows = rows;
+    this.counters = counters;
+    this.revisions = revisions;
     log = new RecordLog(staging);
+    index = new RevisionIndex(staging);
     revisedPositions = new Presence(staging, Spaces.POSTINGS, 'a');
     replayTerms = new Presence(staging, Spaces.POSTINGS, 't');
-    revised = staging.packedShelf(Spaces.REVISED, Keys::of, HistoryCodec.REVISED);
     replayPostings =
-        new Timelines<>(staging, Spaces.POSTINGS, 'p', Encoder::fixed, Timelines.NO_VALUE);
+        new Timelines<>(staging, Spaces.POSTINGS, REPLAYS_TAG, Encoder::fixed, Timelines.NO_VALUE);
     firstClock = staging.register(Spaces.META, 'f', Codec.NUMBER, Long.MAX_VALUE);
   }
 
+  static TimelineSearch<Long, Boolean> replaysIn(StoreReader store) {
+    return new CommittedTimelines<>(
+        store, Spaces.POSTINGS, REPLAYS_TAG, Encoder::fixed, Timelines.NO_VALUE);
+  }
+
+  /** For a job that writes no blocks. Any thread may ask. */
+  public CommittedHistory committedIn(StoreReader reader) {
+    return new CommittedHistory(this, reader, new RevisionBlocks(reader, revisions::uncommitted));
+  }
+
+  public RevisionStore revisions() {
+    return revisions;
+  }
+
   /** Call it before the action's writes are applied to the rows. */
-  public void append(Action action, Rows rows) {
+  public void append(Action action) {
     log.append(action, Postings.of(action, rows));
     if (firstClock.get() == Long.MAX_VALUE) {
       firstClock.set(action.position().clock());
     }
   }
 
-  public void revise(Revised action) {
-    Position position = action.action().position();
-    revised.put(position, action);
-    for (Write write : action.current().writes()) {
-      gaps.written(write.row(), position);
-    }
+  /** Makes an epoch's entry the latest word on the action at a position. */
+  public void publish(Position position, RevisionRef ref) {
+    index.add(position, ref);
     revisedPositions.add(position.clock() >> CLOCK_PAGE_SHIFT, position.hash());
   }
 
-  /**
-   * Indexes what a replay of an action touches and its first run did not.
-   *
-   * @param counter the value that a guard of the replay was checked against
-   */
-  public void index(Action action, Run replay, Function<Reads.Guard, Value> counter) {
-    if (Postings.covers(action.run(), replay)) {
-      return;
-    }
-    Postings recorded = Postings.of(action.run());
-    long[] pairs = Postings.ofReplay(replay, action.run(), counter).toPairs();
+  /** Indexes a replay under {@link Postings#added its new terms}. Returns whether any was new. */
+  public boolean index(Position position, long[] pairs) {
+    boolean added = false;
     for (int i = 0; i < pairs.length; i += 2) {
-      long missing = pairs[i + 1] & ~recorded.maskOf(pairs[i]);
-      if (missing != 0) {
-        var known = isReplayed(pairs[i]) ? replayPostings.get(pairs[i], action.position()) : null;
+      var known = replays(pairs[i]) == null ? null : replayPostings.get(pairs[i], position);
+      long mask = known == null ? 0 : known.mask();
+      if ((pairs[i + 1] & ~mask) != 0) {
         replayTerms.add(pairs[i] >>> TERM_PAGE_SHIFT, pairs[i]);
-        replayPostings.put(
-            pairs[i], action.position(), missing | (known == null ? 0 : known.mask()), true);
+        replayPostings.put(pairs[i], position, pairs[i + 1] | mask, true);
+        added = true;
       }
     }
+    return added;
   }
 
-  public @Nullable Revised get(Position position) {
-    Revised known =
-        revisedPositions.mayHold(position.clock() >> CLOCK_PAGE_SHIFT, position.hash())
-            ? revised.get(position)
-            : null;
-    if (known != null || !position.isLive() || position.partition() != partition) {
-      return known;
-    }
-    Action action = log.get(position.clock());
-    return action == null ? null : Revised.never(action);
-  }
-
-  /** The published write of the action at a position to a row. */
-  public @Nullable Write write(Position position, RowRef row) {
-    Revised action = get(position);
-    return action == null ? null : action.current().write(row);
-  }
-
-  /** The first live action under a term after a clock value that passes a test. */
-  public @Nullable Action findLive(long term, long afterClock, Predicate<Action> test) {
-    for (long clock = afterClock; (clock = log.next(term, Terms.PRESENT, clock)) != Store.NONE; ) {
-      Action action = log.get(clock);
-      if (action != null && test.test(action)) {
-        return action;
-      }
-    }
-    return null;
-  }
-
-  /** The first position after another that is posted under a term with any bit of a mask. */
-  public @Nullable Position next(long term, long mask, Position after) {
-    long clock = log.next(term, mask, after.clock() - (partition > after.partition() ? 1 : 0));
-    return earlier(clock, isReplayed(term) ? replayPostings.next(term, after, mask) : null);
-  }
-
-  /** Like {@link #next}, but including the position itself. */
-  public @Nullable Position ceiling(long term, long mask, Position from) {
-    return earlier(
-        ceilingClock(term, mask, from),
-        isReplayed(term) ? replayPostings.ceiling(term, from, mask) : null);
-  }
-
-  /** Like {@link #ceiling}, among what first runs posted. */
-  @Nullable Position firstRecorded(long term, long mask, Position from) {
-    return earlier(ceilingClock(term, mask, from), null);
-  }
-
-  private long ceilingClock(long term, long mask, Position from) {
-    boolean included = !Position.live(from.clock(), partition).isBefore(from);
-    return log.next(term, mask, from.clock() - (included ? 1 : 0));
-  }
-
+  /** The last position before another that is posted under a term with any bit of a mask. */
   public @Nullable Position previous(long term, long mask, Position before) {
     boolean included =
         before.clock() < Long.MAX_VALUE
             && Position.live(before.clock(), partition).isBefore(before);
     long clock = log.previous(term, mask, before.clock() + (included ? 1 : 0));
-    var replayed = isReplayed(term) ? replayPostings.previous(term, before, mask) : null;
+    var replayed = replays(term) == null ? null : replayPostings.previous(term, before, mask);
     if (clock == Store.NONE) {
       return replayed == null ? null : replayed.position();
     }
@@ -163,51 +114,9 @@ public final class History {
     return replayed == null ? live : Position.max(live, replayed.position());
   }
 
-  private boolean isReplayed(long term) {
-    return replayTerms.mayHold(term >>> TERM_PAGE_SHIFT, term);
-  }
-
-  private @Nullable Position earlier(long clock, Timelines.@Nullable Item<Boolean> replayed) {
-    if (clock == Store.NONE) {
-      return replayed == null ? null : replayed.position();
-    }
-    Position live = Position.live(clock, partition);
-    return replayed == null ? live : Position.min(live, replayed.position());
-  }
-
-  /** The first position after another whose published write sets any of a row's cells. */
-  public @Nullable Position nextSet(RowRef row, long cells, Position after) {
-    Written next = nextWrite(row, Terms.sets(cells), after);
-    while (next != null && (next.write.setMask() & cells) == 0) {
-      next = nextWrite(row, Terms.sets(cells), next.position);
-    }
-    return next == null ? null : next.position;
-  }
-
-  /** A published write, and where it is. */
-  record Written(Position position, Write write) {}
-
-  /**
-   * The first published write to a row after a position, among its postings with any bit of a mask.
-   */
-  @Nullable Written nextWrite(RowRef row, long mask, Position after) {
-    long term = Terms.row(row);
-    Position reached = after;
-    Written found = null;
-    int empty = 0;
-    for (Position at; found == null && (at = next(term, mask, reached)) != null; ) {
-      Write write = write(at, row);
-      if (write != null) {
-        found = new Written(at, write);
-      } else {
-        reached = gaps.skip(row, mask, at);
-        empty += reached.equals(at) ? 1 : SHORT_GAP;
-      }
-    }
-    if (empty >= SHORT_GAP) {
-      gaps.note(row, mask, after, reached);
-    }
-    return found;
+  /** The store has every action up to the result, given the partition's clock. */
+  public long committedThrough(long clock) {
+    return Math.min(clock, log.firstUncommitted() - 1);
   }
 
   /** The clock value of the first action ever, or the greatest long if there has been none. */
@@ -217,6 +126,8 @@ public final class History {
 
   public void expireBefore(long clock) {
     staging.expireRecordsBefore(clock);
+    index.expireBefore(Position.before(clock));
+    revisions.expireBefore(clock);
     staging.clearBelow(Spaces.REVISED, Keys.of(Position.before(clock)));
     // No other tag of that space sorts before this one.
     staging.clearBelow(Spaces.POSTINGS, Staging.tagged('a', Keys.of(clock >> CLOCK_PAGE_SHIFT)));
@@ -239,5 +150,41 @@ public final class History {
 
   public void forgetCommitted() {
     log.forgetCommitted();
+    revisions.forgetCommitted();
+  }
+
+  @Override
+  @Nullable Action record(long clock) {
+    return log.get(clock);
+  }
+
+  @Override
+  long nextRecord(long term, long mask, long afterClock) {
+    return log.next(term, mask, afterClock);
+  }
+
+  @Override
+  boolean mayBeRevised(Position position) {
+    return revisedPositions.mayHold(position.clock() >> CLOCK_PAGE_SHIFT, position.hash());
+  }
+
+  @Override
+  List<RevisionRef> refs(Position position) {
+    return index.refs(position);
+  }
+
+  @Override
+  @Nullable TimelineSearch<Long, Boolean> replays(long term) {
+    return replayTerms.mayHold(term >>> TERM_PAGE_SHIFT, term) ? replayPostings : null;
+  }
+
+  @Override
+  public Cells row(RowRef row) {
+    return rows.get(row);
+  }
+
+  @Override
+  public CounterMarks.Mark counterMark(RowRef row) {
+    return counters.of(row);
   }
 }

@@ -1,14 +1,17 @@
 package dev.unpick.core.history;
 
+import dev.unpick.core.state.CommittedTimelines;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /** The actions that each repair has published, and those that await a decision now. */
@@ -19,14 +22,34 @@ public final class Listings {
   /** In a listing's mask: a refused request that would now succeed. */
   public static final long WOULD_SUCCEED = 1 << 9;
 
-  private static final int FIRST_HANDLER_BIT = 16;
+  /** The whole mask of an action that has no revision yet, and waits for an answer. */
+  public static final long WAITING = 1 << 10;
 
-  private final Timelines<Long, Boolean> published;
+  /** In a listing's mask: a plan stood in for a serial number, so it must be drafted again. */
+  public static final long PREVIEWS = 1 << 11;
+
+  private static final int FIRST_HANDLER_BIT = 16;
+  private static final char EPOCH_TAG = 'l';
+
+  private final Store store;
+  private final RevisionStore revisions;
+
+  /** What 0.3.0 published, by repair. */
+  private final Timelines<Long, Boolean> earlier;
+
   private final Timelines<Boolean, Boolean> undecided;
 
-  public Listings(Staging staging) {
-    published = new Timelines<>(staging, Spaces.POSTINGS, 'r', Encoder::number, Timelines.NO_VALUE);
+  public Listings(Staging staging, RevisionStore revisions) {
+    store = staging.store();
+    this.revisions = revisions;
+    earlier = new Timelines<>(staging, Spaces.POSTINGS, 'r', Encoder::number, Timelines.NO_VALUE);
     undecided = new Timelines<>(staging, Spaces.POSTINGS, 'u', Encoder::flag, Timelines.NO_VALUE);
+  }
+
+  /** An open epoch's drafts, each with its address. They stay as its listing if it is applied. */
+  public static Timelines<Boolean, Long> ofEpoch(Staging staging, long epoch) {
+    return new Timelines<>(
+        staging, Spaces.ofRevisions(epoch), EPOCH_TAG, Encoder::flag, Codec.NUMBER);
   }
 
   @SuppressWarnings("EnumOrdinal") // Stored enums only ever gain constants at the end.
@@ -48,22 +71,29 @@ public final class Listings {
         | (revision.wouldSucceed() ? WOULD_SUCCEED : 0);
   }
 
-  public void add(Action action, @Nullable Revision earlier, Revision revision, boolean outside) {
-    Position position = action.position();
-    published.put(revision.repair(), position, mask(action, revision, outside), true);
-    if (revision.awaitsDecision()) {
+  public void setUndecided(Position position, boolean awaitsDecision) {
+    if (awaitsDecision) {
       undecided.put(true, position, 1, true);
-    } else if (earlier != null && earlier.awaitsDecision()) {
+    } else {
       undecided.remove(true, position);
     }
   }
 
   /**
-   * A repair's next action with any bit of a mask, as it was when published. It may have expired.
+   * A closed repair's next action with any bit of a mask, as it was when published. It may have
+   * expired.
    */
   public @Nullable Position next(long repair, Position after, long mask) {
-    var item = published.next(repair, after, mask);
-    return item == null ? null : item.position();
+    Long epoch = revisions.epochOf(repair);
+    var own =
+        epoch == null
+            ? null
+            : new CommittedTimelines<Boolean, Long>(
+                    store, Spaces.ofRevisions(epoch), EPOCH_TAG, Encoder::flag, Codec.NUMBER)
+                .next(true, after, mask);
+    var old = earlier.next(repair, after, mask);
+    return Position.earlier(
+        own == null ? null : own.position(), old == null ? null : old.position());
   }
 
   public @Nullable Position nextUndecided(Position after) {

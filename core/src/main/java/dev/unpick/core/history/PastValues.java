@@ -1,94 +1,200 @@
 package dev.unpick.core.history;
 
+import dev.unpick.core.exec.Suspended;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The published value of a cell at a past position. It is what the next set replaced, or else the
- * live value, less the adds in between. So the cost follows what has happened to that cell since.
+ * The published values of one cell at past positions. A value is what the next write found there,
+ * or else the live value. Only among adds whose notes a repair has outdated is that a long walk,
+ * which can be paused, and which later questions build on.
  */
 public final class PastValues {
-  private final History history;
-  private final Rows rows;
+  private static final int SHORT_WALK = 4;
 
-  public PastValues(History history, Rows rows) {
-    this.history = history;
-    this.rows = rows;
+  private final RowRef row;
+  private final int cell;
+  private final long term;
+  private final long writers;
+
+  /** The last answer, which is known to hold for some positions. */
+  private @Nullable Stretch known;
+
+  /** Whether finding that was a long walk, so that it is worth rolling forward. */
+  private boolean dear;
+
+  private @Nullable Walk walk;
+
+  /** Where the values come from. */
+  public interface Basis {
+    HistoryView history();
+
+    /** The action at a position as it is published. */
+    default @Nullable Revised published(Position position) {
+      return history().get(position);
+    }
+
+    default CounterMarks.Mark counterMark(RowRef row) {
+      return history().counterMark(row);
+    }
+
+    /** No action at or before this is missing from the history. */
+    default Position complete() {
+      return Position.START;
+    }
+
+    /** Counts a step of a long walk. It may throw {@link Suspended}, and the walk goes on later. */
+    default void step() {}
+  }
+
+  /** The value before each position from one to another, both included. */
+  private record Stretch(Position from, Position to, Value value) {}
+
+  /** A search forward from a position: where it goes on from, and the adds that it has passed. */
+  private static final class Walk {
+    final Position start;
+    Position next;
+    @Nullable Position firstWriter;
+    long added;
+    int steps;
+
+    Walk(Position start) {
+      this.start = start;
+      next = start;
+    }
+  }
+
+  public PastValues(RowRef row, int cell) {
+    this.row = row;
+    this.cell = cell;
+    term = Terms.row(row);
+    writers = Terms.writes(Cells.bit(cell));
   }
 
   /** The value just before a position. */
-  public Value before(RowRef row, int cell, Position position) {
-    return Objects.requireNonNull(new Walk(row, cell, position).resume(Integer.MAX_VALUE, null));
+  public Value before(Position position, Basis basis) {
+    boolean complete = !basis.complete().isBefore(position);
+    if (known != null && !position.isBefore(known.from)) {
+      if (dear && complete) {
+        rollTo(position, basis);
+      }
+      if (!known.to.isBefore(position)) {
+        return known.value;
+      }
+    }
+    if (walk == null || !walk.start.equals(position)) {
+      walk = new Walk(position);
+    }
+    Value value = resume(walk, basis).plus(-walk.added);
+    Position to = walk.firstWriter != null ? walk.firstWriter : basis.complete();
+    if (complete) {
+      dear |= walk.steps > SHORT_WALK;
+      known = new Stretch(position, Position.max(position, to), value);
+    }
+    walk = null;
+    return value;
   }
 
-  /** A published value just before a position. */
-  public record Anchor(Position position, Value value) {}
+  /** The same, or null if finding it takes more than about a number of steps. */
+  public @Nullable Value within(int steps, Position position, HistoryView history) {
+    try {
+      return before(
+          position,
+          new Basis() {
+            @Override
+            public HistoryView history() {
+              return history;
+            }
 
-  /**
-   * A search that can be spread over slices, since a hot counter may have millions of later adds.
-   */
-  public final class Walk {
-    private final RowRef row;
-    private final int cell;
-    private final Position start;
-    private @Nullable Position reached;
-    private long added;
-
-    public Walk(RowRef row, int cell, Position start) {
-      this.row = row;
-      this.cell = cell;
-      this.start = start;
-    }
-
-    public Position start() {
-      return start;
-    }
-
-    /**
-     * The value before the start, or null if the steps ran out.
-     *
-     * @param anchor a value that is already known, where the walk can stop if it gets there
-     */
-    public @Nullable Value resume(int steps, @Nullable Anchor anchor) {
-
-      long mask = Terms.writes(Cells.bit(cell));
-      for (int step = 0; step < steps; step++) {
-        History.Written next =
-            reached == null ? first(mask) : history.nextWrite(row, mask, reached);
-        if (next == null) {
-          return rows.get(row).get(cell).plus(-added);
-        }
-        Position at = next.position();
-        boolean anchorAhead =
-            anchor != null
-                && (reached == null
-                    ? !anchor.position.isBefore(start)
-                    : reached.isBefore(anchor.position));
-        if (anchor != null && anchorAhead && !at.isBefore(anchor.position)) {
-          return anchor.value.plus(-added);
-        }
-        Write write = next.write();
-        if (write.sets(cell)) {
-          return write.before().get(cell).plus(-added);
-        }
-        added += write.values().get(cell).count();
-        reached = at;
-      }
+            @Override
+            public void step() {
+              if (Objects.requireNonNull(walk).steps > steps) {
+                throw new Suspended();
+              }
+            }
+          });
+    } catch (Suspended _) {
       return null;
     }
+  }
 
-    private History.@Nullable Written first(long mask) {
-      Position at = history.ceiling(Terms.row(row), mask, start);
-      if (at == null) {
-        return null;
+  /** Rolls over a few writes to a set, or over any number of adds. */
+  private void rollTo(Position position, Basis basis) {
+    for (int steps = 0; dear && Objects.requireNonNull(known).to.isBefore(position); steps++) {
+      if (steps > SHORT_WALK) {
+        basis.step();
       }
-      Write write = history.write(at, row);
-      return write != null ? new History.Written(at, write) : history.nextWrite(row, mask, at);
+      Position at = basis.history().ceiling(term, writers, known.to);
+      if (at == null || !at.isBefore(position)) {
+        known = new Stretch(known.from, position, known.value);
+        return;
+      }
+      Revised action = basis.published(at);
+      Write write = action == null ? null : action.current().write(row);
+      Position after = at.successor();
+      known =
+          write == null
+              ? new Stretch(known.from, after, known.value)
+              : new Stretch(after, after, write.applyTo(cell, known.value));
+      dear = action == null || found(action, write, basis) == null;
     }
+  }
+
+  /** The value that the walk ends at. */
+  private Value resume(Walk search, Basis basis) {
+    for (Cells live = null; ; ) {
+      Position at = basis.history().ceiling(term, writers, search.next);
+      if (known != null
+          && search.start.isBefore(known.from)
+          && (at == null || !at.isBefore(known.from))) {
+        search.firstWriter = Objects.requireNonNullElse(search.firstWriter, known.from);
+        return known.value;
+      }
+      if (at == null) {
+        if (live != null) {
+          return live.get(cell);
+        }
+        // A write may be committed meanwhile, so the index is asked again after the row.
+        live = basis.history().row(row);
+        continue;
+      }
+      live = null;
+      Revised action = basis.published(at);
+      Write write = action == null ? null : action.current().write(row);
+      if (action != null && write != null && write.touches(cell)) {
+        search.firstWriter = Objects.requireNonNullElse(search.firstWriter, at);
+        Value found = found(action, write, basis);
+        if (found != null) {
+          return found;
+        }
+        search.added += write.values().get(cell).count();
+      }
+      search.next = at.successor();
+      if (++search.steps > SHORT_WALK) {
+        basis.step();
+      }
+    }
+  }
+
+  /** What a write found in the cell, if its record can be trusted to say. */
+  private @Nullable Value found(Revised action, @Nullable Write write, Basis basis) {
+    if (write == null || !write.touches(cell)) {
+      return null;
+    }
+    if (write.sets(cell)) {
+      return write.before().get(cell);
+    }
+    Write first = action.action().run().write(row);
+    return first != null
+            && first.touches(cell)
+            && action.action().position().clock() > basis.counterMark(row).clock()
+        ? first.before().get(cell)
+        : null;
   }
 }

@@ -9,16 +9,20 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct terms of one action, each with its mask. */
-final class Postings {
+public final class Postings {
   /** Up to this many, looking for a term by a pass is quicker than a map. */
   private static final int FEW = 16;
+
+  private static final long[] NONE = {};
 
   private long[] pairs = new long[FEW];
   private int size;
@@ -77,7 +81,7 @@ final class Postings {
   /**
    * A quick test, which may say no wrongly: whether a replay's terms are all among its first run's.
    */
-  static boolean covers(Run first, Run replay) {
+  private static boolean covers(Run first, Run replay) {
     Reads had = first.reads();
     Reads has = replay.reads();
     return covers(
@@ -115,15 +119,29 @@ final class Postings {
     return true;
   }
 
-  /** What a replay touches, with the guards that its first run did not have. */
-  static Postings ofReplay(Run replay, Run first, Function<Reads.Guard, Value> counter) {
-    Postings postings = of(replay);
+  /**
+   * The terms that a replay of an action touches and its first run did not, each followed by its
+   * mask.
+   *
+   * @param counter the value that a guard of the replay was checked against
+   */
+  public static long[] added(Run first, Run replay, Function<Reads.Guard, Value> counter) {
+    if (covers(first, replay)) {
+      return NONE;
+    }
+    Postings all = of(replay);
+    Set<Reads.Guard> recordedGuards = new HashSet<>(first.reads().guards());
     for (Reads.Guard guard : replay.reads().guards()) {
-      if (!first.reads().guards().contains(guard)) {
-        postings.add(guard, counter.apply(guard));
+      if (!recordedGuards.contains(guard)) {
+        all.add(guard, counter.apply(guard));
       }
     }
-    return postings;
+    Postings recorded = of(first);
+    var added = new Postings();
+    for (int i = 0; i < all.size; i += 2) {
+      added.add(all.pairs[i], all.pairs[i + 1] & ~recorded.maskOf(all.pairs[i]));
+    }
+    return added.toPairs();
   }
 
   private void add(Reads.Guard guard, Value counter) {
@@ -163,7 +181,7 @@ final class Postings {
     return offsets.getOrDefault(term, -1);
   }
 
-  long maskOf(long term) {
+  private long maskOf(long term) {
     int offset = offsetOf(term);
     return offset < 0 ? 0 : pairs[offset + 1];
   }

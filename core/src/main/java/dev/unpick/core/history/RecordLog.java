@@ -26,7 +26,8 @@ final class RecordLog {
 
   private record Posting(long clock, long mask, @Nullable Posting earlier) {}
 
-  private record Staged(long batch, Map<Long, Action> actions, Map<Long, Posting> postings) {}
+  private record Staged(
+      long batch, long firstClock, Map<Long, Action> actions, Map<Long, Posting> postings) {}
 
   RecordLog(Staging staging) {
     this.staging = staging;
@@ -39,7 +40,7 @@ final class RecordLog {
     staging.append(
         new Batch.Append(clock, HistoryCodec.ACTION.encode(action, staging.scratch()), pairs));
     if (staged.isEmpty() || staged.getLast().batch != staging.openBatch()) {
-      staged.add(new Staged(staging.openBatch(), new HashMap<>(), new HashMap<>()));
+      staged.add(new Staged(staging.openBatch(), clock, new HashMap<>(), new HashMap<>()));
     }
     Staged open = staged.getLast();
     open.actions.put(clock, action);
@@ -53,6 +54,11 @@ final class RecordLog {
     while (!staged.isEmpty() && staged.getFirst().batch <= staging.committedBatch()) {
       staged.removeFirst();
     }
+  }
+
+  /** The clock value of the first action that the store lacks, or the greatest long. */
+  long firstUncommitted() {
+    return staged.isEmpty() ? Long.MAX_VALUE : staged.getFirst().firstClock;
   }
 
   @Nullable Action get(long clock) {

@@ -4,25 +4,22 @@ import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The live value of every row: the cell-by-cell fold of published history. While a repair
- * publishes, a row that does not exist may for a while keep cells that later actions set.
- */
+/** The live value of every row: the cell-by-cell fold of published history. */
 public final class Rows {
-  private static final int PAGE = 64;
 
   private final Shelf<RowRef, Cells> rows;
   private final Shelf<RowRef, Boolean> graves;
@@ -84,32 +81,22 @@ public final class Rows {
         row -> !row.value().exists() || visitor.test(Keys.row(row.key()).key(), row.value()));
   }
 
-  /** The first keys in a range that pass a test, among all that ever were or may be rows. */
-  public List<String> pastKeys(
-      int table, String from, String to, int limit, Predicate<RowRef> exists) {
-    var found = new ArrayList<String>();
-    byte[] end = Keys.of(new RowRef(table, to));
-    int page = Math.max(limit, PAGE);
-    for (String start = from; ; ) {
-      byte[] begin = Keys.of(new RowRef(table, start));
-      var candidates = new TreeSet<String>();
-      rows.visit(
-          begin,
-          end,
-          page,
-          row -> candidates.add(Keys.row(row.key()).key()) && candidates.size() < page);
-      graves.scan(begin, end, page).forEach(grave -> candidates.add(Keys.row(grave.key()).key()));
-      // Past a full page, the other list may have keys that were not fetched.
-      for (int taken = 0; taken < page; taken++) {
-        String key = candidates.pollFirst();
-        if (key == null) {
-          return found;
-        }
-        if (exists.test(new RowRef(table, key)) && found.add(key) && found.size() == limit) {
-          return found;
-        }
-        start = key + "\0";
+  /** All the keys up to one, excluded, that are rows or may have been at some position. */
+  public record Candidates(List<String> keys, String until) {}
+
+  /** About a number of them from a key on, as a worker finds them. */
+  static Candidates candidates(StoreReader store, int table, String from, String to, int limit) {
+    var keys = new ArrayList<String>();
+    String until = to;
+    // Rows first: one that is deleted meanwhile then has its grave.
+    for (int space : new int[] {Spaces.ROWS, Spaces.GRAVES}) {
+      var quota = Quota.page(limit);
+      byte[] end = Keys.of(new RowRef(table, until));
+      for (Store.Entry entry : store.scan(space, Keys.of(new RowRef(table, from)), end, quota)) {
+        keys.add(Keys.row(entry.key()).key());
       }
+      until = quota.isSpent() ? keys.getLast() + "\0" : until;
     }
+    return new Candidates(keys, until);
   }
 }

@@ -113,4 +113,8 @@ public final class Schema {
   public boolean has(int table) {
     return table < tables.size();
   }
+
+  public int tableCount() {
+    return tables.size();
+  }
 }

@@ -26,6 +26,10 @@ public final class Terms {
     return new RowRef(table, "/" + RowRef.partitionKey(key));
   }
 
+  public static boolean isRange(RowRef row) {
+    return row.key().startsWith("/");
+  }
+
   /** The requests by or through a principal. */
   public static long principal(String name) {
     return Hashes.of(PRINCIPALS, name);

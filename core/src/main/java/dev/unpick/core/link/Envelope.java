@@ -33,7 +33,8 @@ public record Envelope(int from, List<Frame> frames) {
               .number(f.clock())
               .cells(f.values())
               .list(
-                  f.suspicions(), (o, s) -> o.number(s.epoch()).mask(s.wrong()).mask(s.awaited()));
+                  f.suspicions(),
+                  (o, s) -> o.number(s.epoch()).mask(s.wrong()).mask(s.circulating()));
       case Frame.Control f -> out.number(4).bytes(f.bytes());
       case Frame.Gossip f -> out.number(6).bytes(f.bytes());
       case Frame.Hint f -> out.number(5).number(f.epoch()).bytes(f.signal());

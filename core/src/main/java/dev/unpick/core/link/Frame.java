@@ -28,9 +28,9 @@ public sealed interface Frame {
    * What one epoch of repair knows against a row.
    *
    * @param wrong the cells whose draft differs
-   * @param awaited the cells that queued actions still have to reread
+   * @param circulating the cells that a wide fence covers
    */
-  record Suspicion(long epoch, long wrong, long awaited) {}
+  record Suspicion(long epoch, long wrong, long circulating) {}
 
   /** A scout's signal. Its receiver relies on none of it. */
   record Hint(long epoch, byte[] signal) implements Frame {}

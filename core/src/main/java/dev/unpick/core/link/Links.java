@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,8 @@ public final class Links<M> {
     }
   }
 
-  private record Arrival(int from, Frame.Packet packet) {}
+  /** A packet that is next in its sender's order. */
+  public record Arrival(int from, Frame.Packet packet) {}
 
   public Links(Staging staging, int space, long epoch, Post post, Codec<M> codec) {
     this.staging = staging;
@@ -128,11 +130,12 @@ public final class Links<M> {
       return;
     }
     acknowledged(self, peer.received, now);
-    if (peer.received == peer.sealed) {
+    peer.arrived = Math.max(peer.arrived, peer.received);
+    if (peer.arrived == peer.sealed) {
       seal(self, peer);
     }
-    if (peer.received < peer.sealed) {
-      receive(self, packet(self, peer.received + 1));
+    if (peer.arrived < peer.sealed) {
+      receive(self, packet(self, peer.arrived + 1));
     }
   }
 
@@ -140,19 +143,32 @@ public final class Links<M> {
     return !arrivals.isEmpty();
   }
 
-  /** Hands over the oldest packet's messages, each with its sender. Returns how many. */
-  public int take(ObjIntConsumer<M> receiver) {
-    Arrival arrival = arrivals.remove();
-    staging.hold(arrival.packet.messages().length);
-    int count = 0;
-    for (var in = new Decoder(arrival.packet.messages()); in.hasMore(); count++) {
-      receiver.accept(codec.reader().apply(in), arrival.from);
+  /** The oldest packet. Each must be {@link #taken} in the order that it was handed over. */
+  public Arrival nextArrival() {
+    return arrivals.remove();
+  }
+
+  /** Any thread may read a packet's messages. */
+  public void read(Arrival arrival, Consumer<M> receiver) {
+    for (var in = new Decoder(arrival.packet.messages()); in.hasMore(); ) {
+      receiver.accept(codec.reader().apply(in));
     }
+  }
+
+  /** What a packet's messages cause is in the open batch. */
+  public void taken(Arrival arrival) {
+    staging.hold(arrival.packet.messages().length);
     Peer peer = peer(arrival.from);
     peer.received++;
     peer.owedAck = true;
     peers.set(peers.get());
-    return count;
+  }
+
+  /** Hands over the oldest packet's messages, each with its sender. */
+  public void take(ObjIntConsumer<M> receiver) {
+    Arrival arrival = nextArrival();
+    read(arrival, message -> receiver.accept(message, arrival.from));
+    taken(arrival);
   }
 
   public void acknowledged(int by, long number, long now) {

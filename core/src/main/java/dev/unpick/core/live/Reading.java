@@ -2,6 +2,7 @@ package dev.unpick.core.live;
 
 import dev.unpick.core.exec.Edits;
 import dev.unpick.core.exec.KeyReader;
+import dev.unpick.core.history.PastValues;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
@@ -63,7 +64,9 @@ public final class Reading {
       Revised action = parts.history().get(Position.parse(row.key()));
       values = action == null ? Cells.EMPTY : action.current().answerCells();
     } else {
-      values = Cells.gather(fetch.mask(), cell -> parts.past().before(row, cell, point));
+      values =
+          Cells.gather(
+              fetch.mask(), cell -> new PastValues(row, cell).before(point, parts::history));
     }
     parts
         .post()

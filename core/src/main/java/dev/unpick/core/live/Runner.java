@@ -108,7 +108,7 @@ public final class Runner {
       }
     }
     action = commit(action, run);
-    admission.committed(position);
+    admission.committed(action);
     if (!run.effects().isEmpty()) {
       outbox.requested(action, now);
     }
@@ -144,7 +144,7 @@ public final class Runner {
               new Delivery(origin, call.key(), call.handler(), call.input()));
     }
     Action action = header.with(run.withWrites(writes));
-    parts.history().append(action, parts.rows());
+    parts.history().append(action);
     writes.forEach(parts.rows()::apply);
     return action;
   }

@@ -3,10 +3,9 @@ package dev.unpick.core.partition;
 import dev.unpick.core.Settings;
 import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Executor;
-import dev.unpick.core.history.CounterImages;
+import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
-import dev.unpick.core.history.PastValues;
 import dev.unpick.core.history.Rows;
 import dev.unpick.core.history.Schema;
 import dev.unpick.core.history.Serials;
@@ -33,8 +32,7 @@ public record Parts(
     Schema schema,
     History history,
     Rows rows,
-    PastValues past,
-    CounterImages counters,
+    CounterMarks counters,
     Serials serials,
     Listings listings,
     Executor executor,
@@ -44,14 +42,17 @@ public record Parts(
     WaitingCalls waiting,
     Readers readers,
     RevocationLog revocations,
-    Coverage coverage) {
+    Coverage coverage,
+    Workers workers) {
 
-  public static Parts open(int id, long term, Catalog catalog, Settings settings, Store store) {
+  public static Parts open(
+      int id, long term, Catalog catalog, Settings settings, Store store, Workers workers) {
     Deployment service = catalog.ofPartition(id);
     var staging = new Staging(store, term, settings.cacheEntries());
     var schema = new Schema(staging, catalog, id);
-    var history = new History(id, staging);
     var rows = new Rows(staging, schema);
+    var counters = new CounterMarks(staging);
+    var history = new History(id, staging, rows, counters);
     var post = new Post(id);
     var clock = new Clock(staging);
     var executor = new Executor(catalog, service, settings);
@@ -66,10 +67,9 @@ public record Parts(
         schema,
         history,
         rows,
-        new PastValues(history, rows),
-        new CounterImages(staging, history, rows, clock),
+        counters,
         new Serials(staging, service, id, clock),
-        new Listings(staging),
+        new Listings(staging, history.revisions()),
         executor,
         new Deployments(staging, catalog, id, executor, clock),
         post,
@@ -77,7 +77,8 @@ public record Parts(
         new WaitingCalls(staging),
         new Readers(staging),
         new RevocationLog(staging),
-        new Coverage(staging, clock));
+        new Coverage(staging, clock),
+        workers);
   }
 
   public Code code() {

@@ -7,6 +7,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 
@@ -35,5 +36,14 @@ public final class Readers {
       more.add(partition);
       byTable.put(table, more);
     }
+  }
+
+  /** Which of the first tables have any. */
+  public BitSet tables(int count) {
+    var read = new BitSet();
+    for (int table = 0; table < count; table++) {
+      read.set(table, !of(table).isEmpty());
+    }
+    return read;
   }
 }

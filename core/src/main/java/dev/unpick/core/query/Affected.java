@@ -24,9 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The actions and outside effects that a repair affects. Published ones come before drafted ones.
- */
+/** The actions and outside effects that a repair affects. */
 final class Affected {
   private static final int OUTSIDE_AT_ONCE = 256;
   private static final String DRAFTS = "drafts ";

@@ -2,14 +2,14 @@ package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.history.Listings;
+import dev.unpick.core.history.PastValues;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.repair.Draft;
 import dev.unpick.core.repair.Drafts;
+import dev.unpick.core.repair.Epoch;
 import dev.unpick.core.repair.Repairs;
-import dev.unpick.core.repair.Workspace;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -19,7 +19,6 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.view.OutsideEffect;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Published history with a draft laid over it, as one query reads them. */
@@ -44,20 +43,18 @@ final class Evidence {
   }
 
   private @Nullable Drafts drafts(Query.Repair repair) {
-    Workspace workspace = repair.drafts() ? repairs.of(repair.id()) : null;
-    return workspace == null ? null : workspace.drafts();
+    Epoch epoch = repair.drafts() ? repairs.of(repair.id()) : null;
+    return epoch == null ? null : epoch.drafts();
   }
 
   /** What a repair does to the action at a position, or null if nothing. */
   @Nullable Touch touch(Query.Repair repair, Position position) {
-    Revised published = parts.history().get(position);
     Drafts drafts = drafts(repair);
-    Draft draft = drafts == null ? null : drafts.get(position);
-    if (draft != null && draft.revision() != null) {
-      Revised base =
-          published == null ? Revised.never(Objects.requireNonNull(draft.created())) : published;
-      return new Touch(base.plus(draft.revision()), base.revisions().size(), true);
+    Revised drafted = drafts == null ? null : drafts.get(position);
+    if (drafted != null) {
+      return new Touch(drafted, drafted.revisions().size() - 1, true);
     }
+    Revised published = parts.history().get(position);
     if (published != null) {
       for (int index = published.revisions().size() - 1; index >= 0; index--) {
         if (repair.id() == 0 || published.revisions().get(index).repair() == repair.id()) {
@@ -70,8 +67,11 @@ final class Evidence {
 
   /** A repair's next action with any bit of a {@link Listings} mask. */
   @Nullable Position next(Query.Repair repair, Position after, long mask) {
-    Position published = parts.listings().next(repair.id(), after, mask);
-    return published != null ? published : nextDrafted(repair, after, mask);
+    Epoch epoch = repairs.of(repair.id());
+    boolean listed = epoch != null && (repair.drafts() || epoch.isApplying());
+    return Position.earlier(
+        parts.listings().next(repair.id(), after, mask),
+        epoch != null && listed ? epoch.drafts().next(after, mask) : null);
   }
 
   @Nullable Position nextDrafted(Query.Repair repair, Position after, long mask) {
@@ -84,13 +84,6 @@ final class Evidence {
     return plan.drafts()
         ? nextDrafted(plan, after, Listings.bit(Status.AWAITING_DECISION))
         : parts.listings().nextUndecided(after);
-  }
-
-  /** The last action before a position that a repair may have made write some cells differently. */
-  @Nullable Position previousChange(Query.Repair repair, RowRef row, long cells, Position before) {
-    Drafts drafts = drafts(repair);
-    Position drafted = drafts == null ? null : drafts.lastChange(row, cells, before);
-    return drafted != null ? drafted : previousWriter(row, cells, before);
   }
 
   /** Drafts are indexed as they are made, so this finds their writes too. */
@@ -108,11 +101,12 @@ final class Evidence {
       Position earlier = previousWriter(row, Cells.bit(cell), at);
       if (earlier == null) {
         // No draft changes what no retained action wrote.
-        Value oldest = parts.past().new Walk(row, cell, at).resume(VALUE_STEPS, null);
+        Value oldest = new PastValues(row, cell).within(VALUE_STEPS, at, parts.history());
         return oldest == null ? null : oldest.plus(added);
       }
       at = earlier;
-      Write write = drafts == null ? parts.history().write(at, row) : drafts.write(at, row);
+      Revised writer = drafts == null ? parts.history().get(at) : drafts.drafted(at);
+      Write write = writer == null ? null : writer.current().write(row);
       if (write != null && write.sets(cell)) {
         return write.values().get(cell).plus(added);
       }

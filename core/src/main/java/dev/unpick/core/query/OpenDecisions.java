@@ -2,7 +2,7 @@ package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.outbox.EffectView;
-import dev.unpick.core.repair.KeptWrites;
+import dev.unpick.core.replay.KeptWrites;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;

@@ -14,7 +14,6 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
@@ -24,7 +23,6 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.TimeRange;
@@ -173,10 +171,7 @@ final class Provenance {
                   .map(Action::position)
                   .toList();
       var revisedQuota = Quota.page(RECORDS_AT_ONCE);
-      List<Position> revised =
-          store.scan(Spaces.REVISED, Keys.of(after.successor()), null, revisedQuota).stream()
-              .map(entry -> Keys.position(entry.key()))
-              .toList();
+      List<Position> revised = new Archive(store).revisedPositions(after, revisedQuota);
       // Past the end of a full page, the other may have gaps.
       Position end =
           Position.min(

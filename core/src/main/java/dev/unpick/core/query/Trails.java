@@ -38,7 +38,7 @@ final class Trails {
       Position at =
           row == null
               ? clue.position()
-              : evidence.previousChange(repair, row, clue.mask(), clue.position());
+              : evidence.previousWriter(row, clue.mask(), clue.position());
       Touch touch = at == null ? null : evidence.touch(repair, at);
       evidence.budget.spend(1);
       if (at != null && row != null && (touch == null || !changes(touch, row, clue.mask()))) {

@@ -4,6 +4,8 @@ import dev.unpick.core.history.Terms;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
+import dev.unpick.core.replay.Message;
+import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.model.Position;
@@ -67,9 +69,9 @@ final class Amendments {
     }
   }
 
-  Amendments(Desk desk, int space, Guesses guesses) {
-    parts = desk.parts();
-    signs = desk.signs();
+  Amendments(Parts parts, int space, ChainSigns signs, Guesses guesses) {
+    this.parts = parts;
+    this.signs = signs;
     this.guesses = guesses;
     stored = parts.staging().shelf(space, TAG, number -> Keys.of(number.longValue()), KEPT);
     lastNumber = parts.staging().register(space, 'A', Codec.NUMBER, 0L);
@@ -78,9 +80,12 @@ final class Amendments {
     }
   }
 
-  void receive(int source, Message.Amendment amendment) {
+  /** A job has searched the actions up to a clock value for its call, and may have found it. */
+  void receive(int source, Message.Amendment amendment, @Nullable Action ran, long searched) {
     var kept = new Kept(lastNumber.get() + 1, source, amendment);
-    if (isLagging(kept) || !apply(kept)) {
+    if (ran != null) {
+      offer(amendment, ran, false);
+    } else if (isLagging(kept) || !apply(kept, searched)) {
       lastNumber.set(kept.number);
       stored.create(kept.number, kept);
       file(kept);
@@ -111,7 +116,7 @@ final class Amendments {
 
   void callRan(Delivery.Lane lane) {
     var kept = lanes.get(lane);
-    while (kept != null && !kept.isEmpty() && apply(kept.first())) {
+    while (kept != null && !kept.isEmpty() && apply(kept.first(), 0)) {
       drop(kept.first());
     }
   }
@@ -159,28 +164,15 @@ final class Amendments {
         .reduce(Position.END, Position::min);
   }
 
-  /** The action of a call that was sent live, once it has run. */
-  @Nullable Action ran(Position parent, int index) {
-    return parts
-        .history()
-        .findLive(
-            Terms.call(parent, index),
-            parent.clock(),
-            action ->
-                action.origin() instanceof Origin.Called origin
-                    && origin.parent().equals(parent)
-                    && origin.index() == index);
-  }
-
-  private boolean apply(Kept kept) {
+  private boolean apply(Kept kept, long searched) {
     Message.Amendment amendment = kept.amendment;
     Call call = amendment.call();
     Position parent = amendment.position();
 
     if (call.wasSentLive()) {
-      Action ran = ran(parent, call.index());
+      Action ran = parts.history().call(parent, call.index(), searched);
       if (ran != null) {
-        offer(ran.position(), amendment, null);
+        offer(amendment, ran, false);
       }
       return ran != null;
     }
@@ -193,14 +185,13 @@ final class Amendments {
     Action created =
         call.create(
             kept.source, parent, amendment.wallMicros(), amendment.depth(), predecessor(kept));
-    created = parts.code().place(created);
-    offer(created.position(), amendment, created);
+    offer(amendment, parts.code().place(created), true);
     return true;
   }
 
-  private void offer(Position position, Message.Amendment amendment, @Nullable Action created) {
-    signs.amended(position, amendment.depth());
-    guesses.amend(position, new Visit.Offer(amendment.input(), created));
+  private void offer(Message.Amendment amendment, Action action, boolean created) {
+    signs.amended(action.position(), amendment.depth());
+    guesses.amend(action, new Visit.Offer(amendment.input(), created ? action : null));
   }
 
   /** Only calls that were still on their way when the parent ran can have run after it. */

@@ -2,43 +2,35 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
-import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.state.PackedShelf;
-import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Staging;
+import dev.unpick.core.replay.KeyReplay;
 import dev.unpick.core.state.Timelines;
-import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
-import dev.unpick.model.RowRef;
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Encoder;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Revision;
-import dev.unpick.model.history.Write;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.RevisionRef;
+import dev.unpick.model.store.StoredAction;
 import org.jspecify.annotations.Nullable;
 
-/** One epoch's drafts: by position, in order, and by the cells whose writes they change. */
+/** One epoch's drafts by position. Once they are published, this is the repair's listing. */
 public final class Drafts {
+  private final long epoch;
   private final History history;
-  private final PackedShelf<Position, Draft> drafts;
-  private final Timelines<Boolean, Boolean> listing;
-  private final Timelines<RowRef, Boolean> changes;
-  private final Register<Position> unpublishedFrom;
+  private final Timelines<Boolean, Long> listing;
 
-  Drafts(Parts parts, int space) {
-    Staging staging = parts.staging();
+  Drafts(Parts parts, long epoch) {
+    this.epoch = epoch;
     history = parts.history();
-    drafts = staging.packedShelf(space, 'd', Keys::of, Draft.CODEC);
-    listing = new Timelines<>(staging, space, 'l', Encoder::flag, Timelines.NO_VALUE);
-    changes = new Timelines<>(staging, space, 'c', Encoder::row, Timelines.NO_VALUE);
-    unpublishedFrom = staging.register(space, 'u', Codec.POSITION, Position.START);
+    listing = Listings.ofEpoch(parts.staging(), epoch);
   }
 
-  /** Null once it is published. */
-  public @Nullable Draft get(Position position) {
-    return position.isBefore(unpublishedFrom.get()) ? null : drafts.get(position);
+  /** Lists the entry at an address under a {@link Listings} mask, or with 0 lists nothing. */
+  void put(Position position, long mask, long address) {
+    if (mask == 0) {
+      listing.remove(true, position);
+    } else {
+      listing.put(true, position, mask, address);
+    }
   }
 
   /** The next drafted or published action with any bit of a {@link Listings} mask. */
@@ -47,93 +39,47 @@ public final class Drafts {
     return item == null ? null : item.position();
   }
 
-  /** The write to a row that counts in this epoch at a position. */
-  public @Nullable Write write(Position position, RowRef row) {
-    Draft draft = get(position);
-    Revision revision = draft == null ? null : draft.revision();
-    return revision == null ? history.write(position, row) : revision.run().write(row);
+  /** The action with its drafted revision last. Null if it has none, or that is published. */
+  public @Nullable Revised get(Position position) {
+    StoredAction stored = history.stored(position, null);
+    RevisionRef ref = unpublished(position, stored);
+    return ref == null || !ref.revises() ? null : stored.plus(ref).revised();
   }
 
-  /**
-   * The last position before another at which this epoch changes the write of any of some cells.
-   */
-  public @Nullable Position lastChange(RowRef row, long cells, Position before) {
-    var item = changes.previous(row, before, cells);
-    return item == null ? null : item.position();
+  /** The action as this epoch has it so far, if there is one. */
+  public @Nullable Revised drafted(Position position) {
+    StoredAction stored = history.stored(position, null);
+    RevisionRef ref = unpublished(position, stored);
+    return (ref == null ? stored : stored.plus(ref)).revised();
   }
 
-  void put(Action action, @Nullable Draft draft) {
-    Position position = action.position();
-    drafts.put(position, draft);
-    if (draft != null && draft.revision() != null) {
-      listing.put(
-          true,
-          position,
-          Listings.mask(action, draft.revision(), !draft.forecasts().isEmpty()),
-          true);
-    } else {
-      listing.remove(true, position);
-    }
+  /** The action at a position, which may so far exist only in this epoch. */
+  @Nullable Action action(Position position) {
+    Action live = history.live(position);
+    Revised drafted = live == null ? drafted(position) : null;
+    return drafted == null ? live : drafted.action();
   }
 
-  /**
-   * Notes the cells of a row that a draft writes otherwise than history. Publishing keeps the note.
-   */
-  void noteChange(RowRef row, Position position, long cells) {
-    if (cells == 0) {
-      changes.remove(row, position);
-    } else {
-      changes.put(row, position, cells, true);
-    }
+  /** The input that a call was last drafted with, or null if it is withdrawn. */
+  @Nullable String offered(Position position) {
+    StoredAction stored = history.stored(position, null);
+    RevisionRef ref = unpublished(position, stored);
+    Revised drafted = (ref == null ? stored : stored.plus(ref)).revised();
+    return drafted == null
+        ? null
+        : KeyReplay.offered(
+            drafted, ref == null ? null : stored.blocks().entry(ref, drafted.action()));
   }
 
-  /** The first draft that is not history yet, or the end. */
-  Position firstUnpublished() {
-    var item = listing.ceiling(true, unpublishedFrom.get(), Cells.ALL);
-    return item == null ? Position.END : item.position();
+  boolean isUnpublished(Position position) {
+    return listing.get(true, position) != null
+        && unpublished(position, history.stored(position, null)) != null;
   }
 
-  Position firstUnpublishedChange(RowRef row, long cells) {
-    return nextChange(row, cells, unpublishedFrom.get());
-  }
-
-  /** The first change to any of some cells at or after a position, or the end. */
-  Position nextChange(RowRef row, long cells, Position from) {
-    var item = changes.ceiling(row, from, cells);
-    return item == null ? Position.END : item.position();
-  }
-
-  void markPublished(Position position) {
-    drafts.put(position, null);
-    unpublishedFrom.set(position.successor());
-  }
-
-  /** Those of some cells whose published value at a point may differ from the drafted one. */
-  long wrongCells(RowRef row, long cells, Position point) {
-    if (!firstUnpublishedChange(row, cells).isBefore(point)) {
-      return 0;
-    }
-    long wrong = 0;
-    for (long rest = cells; rest != 0; rest &= rest - 1) {
-      long cell = Long.lowestOneBit(rest);
-      Position change = lastChange(row, cell, point);
-      if (change != null && !change.isBefore(unpublishedFrom.get())) {
-        Position replaced = history.nextSet(row, cell, change);
-        wrong |= replaced == null || !replaced.isBefore(point) ? cell : 0;
-      }
-    }
-    return wrong;
-  }
-
-  /** The first position after another at which this epoch sets a cell, or the end. */
-  Position nextSet(RowRef row, int cell, Position after) {
-    Position at = after;
-    while ((at = history.next(Terms.row(row), Terms.sets(Cells.bit(cell)), at)) != null) {
-      Write write = write(at, row);
-      if (write != null && write.sets(cell)) {
-        return at;
-      }
-    }
-    return Position.END;
+  private @Nullable RevisionRef unpublished(Position position, StoredAction stored) {
+    var item = listing.get(true, position);
+    var ref =
+        item == null ? null : new RevisionRef(epoch, item.value(), item.mask() != Listings.WAITING);
+    return ref == null || stored.refs().contains(ref) ? null : ref;
   }
 }

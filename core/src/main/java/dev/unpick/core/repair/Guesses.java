@@ -1,5 +1,7 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Visit;
 import dev.unpick.core.scout.Signal;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
@@ -11,7 +13,6 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
-import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,10 @@ final class Guesses {
                   in.optional(Decoder::text),
                   in.hasMore() ? HistoryCodec.ACTION.reader().apply(in) : null));
 
-  private final Desk desk;
+  private final Parts parts;
+  private final RepairQueue queue;
+  private final Drafts drafts;
+  private final ChainSigns signs;
   private final Shelf<Position, Visit.Offer> stored;
   private final Register<Long> count;
 
@@ -53,9 +57,12 @@ final class Guesses {
    */
   private final TreeMap<Position, Signal.Prediction> predicted = new TreeMap<>();
 
-  Guesses(Desk desk, int space) {
-    this.desk = desk;
-    Staging staging = desk.parts().staging();
+  Guesses(Parts parts, int space, RepairQueue queue, Drafts drafts, ChainSigns signs) {
+    this.parts = parts;
+    this.queue = queue;
+    this.drafts = drafts;
+    this.signs = signs;
+    Staging staging = parts.staging();
     stored = staging.shelf(space, TAG, Keys::of, REAL);
     count = staging.register(space, 'G', Codec.NUMBER, 0L);
     if (count.get() > 0) {
@@ -71,31 +78,34 @@ final class Guesses {
     Position position = prediction.position();
     Action created = prediction.created();
     if (created != null) {
-      created = desk.parts().code().place(created);
+      created = parts.code().place(created);
     }
-    String offered = desk.offered(position);
-    if (desk.action(position, created) == null) {
+    Action action = created != null ? created : parts.history().live(position);
+    if (action == null) {
       return;
     }
+    Visit.Offer queued = queue.offer(position);
+    String offered = queued != null ? queued.input() : drafts.offered(position);
     predicted.put(position, prediction);
     if (Objects.equals(prediction.input(), offered)) {
       return;
     }
-    desk.parts().clock().advance(position.clock());
+    parts.clock().advance(position.clock());
     set(position, open.getOrDefault(position, new Visit.Offer(offered, created)));
-    queue(position, new Visit.Offer(prediction.input(), created));
+    queue(action, new Visit.Offer(prediction.input(), created));
   }
 
   /** Queues what a parent offers a call, unless a guess stands in for it. */
-  void amend(Position position, Visit.Offer offer) {
+  void amend(Action action, Visit.Offer offer) {
+    Position position = action.position();
     Signal.Prediction prediction = predicted.get(position);
     if (prediction == null) {
-      queue(position, offer);
+      queue(action, offer);
     } else if (!Objects.equals(prediction.input(), offer.input())) {
       set(position, offer);
     } else if (open.containsKey(position)) {
       set(position, null);
-      desk.signs().confirmed();
+      signs.confirmed();
     }
   }
 
@@ -110,12 +120,16 @@ final class Guesses {
     while (!open.isEmpty()) {
       var first = open.firstEntry();
       set(first.getKey(), null);
-      queue(first.getKey(), first.getValue());
+      Action created = first.getValue().created();
+      queue(
+          Objects.requireNonNull(created != null ? created : drafts.action(first.getKey())),
+          first.getValue());
     }
   }
 
-  private void queue(Position position, Visit.Offer offer) {
-    desk.queue().add(position, new Visit(List.of(), offer));
+  private void queue(Action action, Visit.Offer offer) {
+    queue.add(
+        action.key(), action.position(), Visit.of(offer, offer.created() == null ? action : null));
   }
 
   private void set(Position position, Visit.@Nullable Offer real) {

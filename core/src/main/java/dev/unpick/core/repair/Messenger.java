@@ -4,6 +4,7 @@ import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Message;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;

@@ -2,151 +2,195 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Message;
+import dev.unpick.core.replay.RemoteValues;
+import dev.unpick.core.replay.Visit;
+import dev.unpick.core.state.PendingLog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
-import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /**
  * Tells other partitions of changes to cells that they may have read, and hears the same from them.
  */
 final class Notices {
-  private final Desk desk;
   private final Parts parts;
+  private final Messenger messenger;
+  private final Tallies tallies;
+  private final Drafts drafts;
+  private final RepairQueue queue;
+  private final Sweeps sweeps;
+  private final RemoteValues remote;
+  private final PendingLog<RemoteValues.Assignment> log;
 
-  /**
-   * Counters changed in this slice, and from where. One notice covers all of a counter's changes.
-   */
-  private final Map<Cell, Position> counters = new LinkedHashMap<>();
-
-  Notices(Desk desk) {
-    this.desk = desk;
-    parts = desk.parts();
+  Notices(
+      Parts parts,
+      int space,
+      Messenger messenger,
+      Tallies tallies,
+      Drafts drafts,
+      RepairQueue queue,
+      Sweeps sweeps) {
+    this.parts = parts;
+    this.messenger = messenger;
+    this.tallies = tallies;
+    this.drafts = drafts;
+    this.queue = queue;
+    this.sweeps = sweeps;
+    remote = new RemoteValues();
+    log = new PendingLog<>(parts.staging(), space, 'R', RemoteValues.Assignment.CODEC);
+    log.recover(entry -> remote.assign(entry.item()));
   }
 
-  void cellsChanged(RowRef row, long cells, Position position) {
-    if (parts.readers().of(row.table()).isEmpty()) {
-      return;
+  RemoteValues remote() {
+    return remote;
+  }
+
+  /** Its job saw the actions up to a clock value, and a later one may have set the cell. */
+  void tell(Message.Notice notice, long through) {
+    Position until = notice.until();
+    if (until.equals(Position.END) && notice.value() != null) {
+      until = nextSet(notice.row(), notice.cell(), Position.after(through));
     }
-    for (long rest = cells; rest != 0; rest &= rest - 1) {
-      int cell = Cells.first(rest);
-      if (parts.schema().isCounter(row.table(), cell)) {
-        counters.merge(new Cell(row, cell), position, Position::min);
-      } else {
-        Write write = desk.drafts().write(position, row);
-        Value value =
-            write != null && write.sets(cell)
-                ? write.values().get(cell)
-                : desk.values().before(row, cell, position);
-        tell(
-            new Message.Notice(
-                position,
-                row,
-                cell,
-                Position.min(desk.drafts().nextSet(row, cell, position), present()),
-                value));
+    // A later read is told at the time that its cell is under repair, and its reader asks.
+    until = Position.min(until, Position.after(parts.clock().read()));
+    send(new Message.Notice(notice.position(), notice.row(), notice.cell(), until, notice.value()));
+  }
+
+  private Position nextSet(RowRef row, int cell, Position after) {
+    for (Position at = after;
+        (at = parts.history().next(Terms.row(row), Terms.sets(Cells.bit(cell)), at)) != null; ) {
+      Write write = parts.history().write(at, row);
+      if (write != null && write.sets(cell)) {
+        return at;
       }
     }
+    return Position.END;
   }
 
-  void answerChanged(Action action, Run before, Run after) {
-    boolean citable =
-        action.origin() instanceof Origin.Request
-            && action.run().isDone()
-            && !action.run().answer().isEmpty();
-    if (citable
-        && !parts.readers().of(RowRef.ANSWERS).isEmpty()
-        && !before.answerCells().equals(after.answerCells())) {
-      Position position = action.position();
-      tell(
-          new Message.Notice(
-              position,
-              RowRef.answerOf(position),
-              1,
-              Position.after(position.clock()),
-              after.answerCells().get(1)));
-    }
+  void answerChanged(Position position, Value hash) {
+    send(
+        new Message.Notice(
+            position, RowRef.answerOf(position), 1, Position.after(position.clock()), hash));
   }
 
-  void flush() {
-    counters.forEach(
-        (cell, from) -> tell(new Message.Notice(from, cell.row(), cell.number(), present(), null)));
-    counters.clear();
-  }
-
-  /** A later read is told at the time that its cell is under repair, and its reader asks. */
-  private Position present() {
-    return Position.after(parts.clock().read());
-  }
-
-  private void tell(Message.Notice notice) {
+  private void send(Message.Notice notice) {
     for (int reader : parts.readers().of(notice.row().table())) {
-      desk.messenger().send(reader, notice);
-      desk.tallies().countMessage(reader);
+      messenger.send(reader, notice);
+      tallies.countMessage(reader);
     }
+  }
+
+  /** The sweep that finds a notice's readers of one kind, among the actions up to a clock value. */
+  static Sweep readers(int from, Message.Notice notice, boolean cited, long clock) {
+    return new Sweep(
+        Terms.remote(from, notice.row(), cited),
+        Terms.reads(Cells.bit(notice.cell())),
+        notice.position(),
+        cited ? clock : Math.min(clock, notice.until().clock() + Limits.LOOKUP_AGE_MICROS),
+        new Sweep.Window(from, notice.row(), cited, notice.position(), notice.until()));
   }
 
   /**
-   * A notice goes to every reader of its table, and most have no use for it. Storing it is the
-   * larger part of its cost, so it is kept only if a read here depends on it, or yet might. A
-   * redraft that comes to need a forgotten one has no recorded value either, and asks.
+   * A notice goes to every reader of its table, and most have no use for it. It is kept only if a
+   * read here depends on it, or yet might. A redraft that comes to need a forgotten one has no
+   * recorded value either, and asks.
+   *
+   * @param lookedUp whether a job found a handler that looked it up, among the committed actions
+   * @param cited likewise for receipts
    */
-  void receive(int from, Message.Notice notice) {
-    var cell = new Cell(notice.row(), notice.cell());
-    Position first = notice.position().successor();
-    boolean lookedUp =
-        queueReaders(from, notice, false, notice.until().clock() + Limits.LOOKUP_AGE_MICROS);
-    boolean cited = queueReaders(from, notice, true, parts.clock().read());
-    if (lookedUp
-        || cited
-        || desk.remote().mentions(from, cell, first, notice.until())
-        || !parts.coverage().giveUp(from, notice.row(), notice.until())) {
-      desk.remote().assign(from, cell, first, notice.until(), notice.value());
+  void receive(int from, Message.Notice notice, boolean lookedUp, boolean cited, long through) {
+    var said =
+        new RemoteValues.Assignment(
+            from,
+            notice.row(),
+            notice.cell(),
+            notice.position().successor(),
+            notice.until(),
+            notice.value());
+    // Only a draft that has been told something of the cell can be missing from the index.
+    boolean mentioned = remote.mentions(said);
+    boolean read = sweep(from, notice, false, lookedUp || mentioned, through);
+    read |= sweep(from, notice, true, cited, through);
+    if (read || !parts.coverage().giveUp(from, notice.row(), notice.until())) {
+      assign(said);
     }
   }
 
-  /** Returns whether there are any. */
-  private boolean queueReaders(int from, Message.Notice notice, boolean cited, long lastClock) {
-    long term = Terms.remote(from, notice.row(), cited);
-    return desk.queue()
-        .follow(
-            new Visit.Cursor(term, null, Cells.bit(notice.cell()), lastClock), notice.position());
+  private boolean sweep(
+      int from, Message.Notice notice, boolean cited, boolean found, long through) {
+    Sweep sweep = readers(from, notice, cited, parts.clock().read());
+    boolean any = found || sweep.findsAny(parts.history(), Position.after(through));
+    if (any) {
+      sweeps.add(sweep);
+    }
+    return any;
   }
 
-  /** Answers with every cell that is cheap to find, to save the asker a round trip for each. */
   void receive(int from, Message.Ask ask) {
     RowRef row = ask.row();
     parts.readers().add(row.table(), from);
-    long cells = ask.cells();
-    Cells values;
     if (row.table() == RowRef.ANSWERS) {
-      values = desk.draftedRun(Position.parse(row.key())).answerCells();
+      Revised action = drafts.drafted(Position.parse(row.key()));
+      Cells values = action == null ? Cells.EMPTY : action.current().answerCells();
+      messenger.send(
+          from, new Message.Answer(ask.position(), row, ask.cells(), ask.point(), values));
     } else {
-      cells |= parts.schema().cells(row.table()) & ~parts.schema().counters(row.table());
-      values = Cells.gather(cells, cell -> desk.values().before(row, cell, ask.point()));
+      queue.add(
+          RowRef.partitionKey(row.key()), ask.position(), Visit.of(new Visit.Asked(from, ask)));
     }
-    desk.messenger()
-        .send(from, new Message.Answer(ask.position(), row, cells, ask.point(), values));
   }
 
   void receive(int from, Message.Answer answer) {
     for (long rest = answer.cells(); rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
-      desk.remote()
-          .assign(
-              from,
-              new Cell(answer.row(), cell),
-              answer.point(),
-              answer.point(),
-              answer.values().get(cell));
+      Position point = answer.point();
+      assign(
+          new RemoteValues.Assignment(
+              from, answer.row(), cell, point, point, answer.values().get(cell)));
     }
-    desk.queue().add(answer.position(), Visit.PLAIN);
+    sweeps.add(Sweep.at(answer.position()));
+  }
+
+  /** A live action has read some cells that their source says are under repair. */
+  void doubt(Reads.Remote read) {
+    for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
+      Position point = read.point();
+      assign(
+          new RemoteValues.Assignment(
+              read.partition(), read.row(), Cells.first(rest), point, point, null));
+    }
+  }
+
+  /** The cells of a read that are not known to be as it saw them. */
+  long contradicted(Reads.Remote read) {
+    long cells = 0;
+    for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
+      int cell = Cells.first(rest);
+      Value seen = read.values().get(cell);
+      if (!seen.equals(remote.at(read.partition(), read.row(), cell, read.point(), seen))) {
+        cells |= Cells.bit(cell);
+      }
+    }
+    return cells;
+  }
+
+  boolean contradict(Reads.Remote read) {
+    return contradicted(read) != 0;
+  }
+
+  private void assign(RemoteValues.Assignment said) {
+    remote.assign(said);
+    log.add(said);
+  }
+
+  /** Call it before each seal. */
+  void flush() {
+    log.flush();
   }
 }

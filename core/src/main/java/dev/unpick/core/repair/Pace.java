@@ -3,6 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far drafting runs ahead of the other partitions. Normally there is no bound. But where
@@ -17,7 +18,7 @@ final class Pace {
   private static final int WIDEST_SLICES = 256;
   private static final int FIRST_SLICES = 16;
   private static final int SHRINK = 4;
-  private static final int REMEMBERED_VISITS = 1 << 14;
+  private static final int REMEMBERED_VISITS = 1 << 16;
 
   /** In percent of the visits. */
   private static final int WASTEFUL = 60;
@@ -26,14 +27,17 @@ final class Pace {
 
   private final int slice;
   private final int narrowest;
-  private final int[] visitedHashes = new int[REMEMBERED_VISITS];
+  private int @Nullable [] visitedHashes;
 
   /** The earliest positions above the frontier that have been visited, up to the width. */
   private final TreeSet<Position> ahead = new TreeSet<>();
 
   private int width = FREE;
   private int shrinks;
+
+  /** Below zero while a narrower bound is passed over for the first time, which shows nothing. */
   private int visits;
+
   private int repeats;
   private boolean heldUp;
 
@@ -42,11 +46,23 @@ final class Pace {
     narrowest = Math.max(16, sliceSteps);
   }
 
-  /** The frontier's own position is always admitted. */
-  boolean admits(Position position) {
-    boolean admitted = ahead.size() < width || !ahead.last().isBefore(position);
-    heldUp |= !admitted;
-    return admitted;
+  /** Visits may be made before this. It is always past the frontier's own position. */
+  Position end(RepairQueue queue) {
+    if (width == FREE) {
+      return Position.END;
+    }
+    Position last = ahead.isEmpty() ? Position.START : ahead.last().successor();
+    return ahead.size() < width ? Position.max(last, queue.nth(width - ahead.size())) : last;
+  }
+
+  /** The most visits that one job should make. */
+  int width() {
+    return width;
+  }
+
+  /** There is work past the end, and none before. */
+  void heldUp() {
+    heldUp = true;
   }
 
   /** Nothing before this position is queued or on its way, in any partition. */
@@ -56,22 +72,30 @@ final class Pace {
 
   /** Notes a visit. Returns true now and then while even the narrowest bound is wasteful. */
   boolean visited(Position position) {
-    // What was visited under a wider bound says nothing about this one.
-    long hash = Hashes.of(shrinks, position.hashCode());
-    int slot = (int) (hash >>> 32) & (REMEMBERED_VISITS - 1);
-    repeats += visitedHashes[slot] == (int) hash ? 1 : 0;
-    visitedHashes[slot] = (int) hash;
+    // A small repair does not pay for the table.
+    if (visitedHashes == null && visits >= slice / 4) {
+      visitedHashes = new int[REMEMBERED_VISITS];
+    }
+    if (visitedHashes != null) {
+      // What was visited under a wider bound says nothing about this one.
+      long hash = Hashes.of(shrinks, position.hashCode());
+      int slot = (int) (hash >>> 32) & (REMEMBERED_VISITS - 1);
+      repeats += visits >= 0 && visitedHashes[slot] == (int) hash ? 1 : 0;
+      visitedHashes[slot] = (int) hash;
+    }
     if (width != FREE) {
       ahead.add(position);
       while (ahead.size() > width) {
         ahead.pollLast();
       }
     }
-    return ++visits >= (width == FREE ? FIRST_SLICES * slice : SHRINK * width) && adapt();
+    return ++visits >= (width == FREE ? FIRST_SLICES * slice : Math.max(2 * width, 2 * narrowest))
+        && adapt();
   }
 
   private boolean adapt() {
     int percent = 100 * repeats / visits;
+    int was = width;
     boolean stuck = percent > WASTEFUL && width == narrowest;
     if (percent > WASTEFUL && !stuck) {
       width = width == FREE ? SHRINK * narrowest : Math.max(narrowest, width / SHRINK);
@@ -82,7 +106,7 @@ final class Pace {
     if (width == FREE) {
       ahead.clear();
     }
-    visits = 0;
+    visits = width < was ? -width : 0;
     repeats = 0;
     heldUp = false;
     return stuck;

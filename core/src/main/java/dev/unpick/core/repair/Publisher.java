@@ -1,142 +1,237 @@
 package dev.unpick.core.repair;
 
-import static dev.unpick.model.Value.Missing.ABSENT;
-
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.KeyView;
+import dev.unpick.core.replay.Publication;
+import dev.unpick.core.replay.Segment;
+import dev.unpick.core.replay.Setting;
+import dev.unpick.core.replay.Workbench;
+import dev.unpick.core.state.Register;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.Value;
-import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Revision;
-import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Write;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes final drafts history, oldest first. After each one, the published history is consistent in
- * itself: every live value and before-image is the fold of the writes before it.
+ * Makes final drafts history, a key at a time. A key's rows go from their recorded values straight
+ * to their repaired ones, so nobody sees a state in between.
  */
 final class Publisher {
-  private final Desk desk;
+  private static final int ITEMS_PER_SLICE_STEP = 16;
+
   private final Parts parts;
+  private final long epoch;
+  private final OpenKeys keys;
+  private final RepairQueue queue;
+  private final JobContexts contexts;
   private final Outbox outbox;
-  private final GuardWatch guards;
+  private final Tallies tallies;
+  private final Forecasts forecasts;
+  private final Fence fence;
 
-  Publisher(Desk desk, Outbox outbox, GuardWatch guards) {
-    this.guards = guards;
-    this.desk = desk;
-    this.outbox = outbox;
-    parts = desk.parts();
-  }
-
-  /** Publishes up to a number of drafts below the frontier. */
-  void work(int limit, Position frontier, long now) {
-    for (int done = 0; done < limit && !desk.growth().isFull(); done++) {
-      Position position = desk.drafts().firstUnpublished();
-      if (!position.isBefore(frontier)) {
-        return;
-      }
-      long held = parts.staging().heldBytes();
-      publish(position, Objects.requireNonNull(desk.drafts().get(position)), now);
-      desk.growth().add(parts.staging().heldBytes() - held);
-    }
-  }
-
-  private void publish(Position position, Draft draft, long now) {
-    Revision revision = Objects.requireNonNull(draft.revision());
-    Revised stored = Objects.requireNonNull(desk.action(position, draft.created()));
-    Run before = stored.current();
-    var writes = new ArrayList<Write>(revision.run().writes().size());
-    for (Write write : revision.run().writes()) {
-      writes.add(
-          write.withBefore(
-              write.dormant() ? Cells.EMPTY : image(write, before.write(write.row()), position)));
-    }
-    Run after = revision.run().withWrites(writes);
-    Differences.forEachRow(before, after, (row, old, write) -> carry(row, old, write, position));
-    parts.history().revise(stored.plus(revision.with(after)));
-    parts.listings().add(stored.action(), stored.latest(), revision, !draft.forecasts().isEmpty());
-    if (!before.effects().equals(after.effects())) {
-      outbox.revised(
-          stored.action(), before.effects(), after.effects(), revision.repair(), desk.epoch(), now);
-    }
-    desk.drafts().markPublished(position);
-    desk.tallies().countPublished();
-  }
-
-  private Cells image(Write write, @Nullable Write old, Position position) {
-    return Cells.gather(
-        write.setMask() & parts.schema().cells(write.row().table()),
-        cell ->
-            old != null && old.sets(cell)
-                ? old.before().get(cell)
-                : parts.past().before(write.row(), cell, position));
-  }
+  /** The keys that no job has, by the position that the frontier must pass for their next step. */
+  private final TreeSet<OpenKey> due = new TreeSet<>(OpenKey.by(key -> key.dueAt));
 
   /**
-   * Carries a changed write to where its cells' values are next kept: a later set, or the live row.
+   * The clock when the epoch began here. A counter that has switched is dear to read in the past,
+   * so its key waits until no older damage can reach it.
    */
-  private void carry(RowRef row, @Nullable Write old, @Nullable Write write, Position position) {
-    long cells = Write.differences(old, write) & parts.schema().cells(row.table());
-    if (cells == 0) {
-      return;
+  private final Position began;
+
+  private final Register<Boolean> published;
+
+  Publisher(
+      Parts parts,
+      long epoch,
+      OpenKeys keys,
+      RepairQueue queue,
+      JobContexts contexts,
+      Outbox outbox,
+      Tallies tallies,
+      Forecasts forecasts,
+      Fence fence) {
+    this.parts = parts;
+    this.epoch = epoch;
+    this.keys = keys;
+    this.queue = queue;
+    this.contexts = contexts;
+    this.outbox = outbox;
+    this.tallies = tallies;
+    this.forecasts = forecasts;
+    this.fence = fence;
+    var opened = parts.staging().register(Spaces.ofEpoch(epoch), 'B', Codec.NUMBER, 0L);
+    if (opened.get() == 0) {
+      opened.setLazily(Math.max(1, parts.clock().read()));
     }
-    desk.values().republished(row, cells);
-    if ((cells & parts.schema().counters(row.table())) != 0) {
-      parts.counters().mark(row, desk.epoch(), guards.swing(row));
+    began = Position.before(opened.get());
+    published = parts.staging().register(Spaces.ofEpoch(epoch), 'H', Epoch.FLAG, false);
+    keys.all().forEach(this::review);
+  }
+
+  /** Whether history points into the epoch's blocks. */
+  boolean hasPublished() {
+    return published.get();
+  }
+
+  /** Call it whenever a key comes back from a job. */
+  void review(OpenKey key) {
+    if (key.status != null && key.dueAt == null) {
+      key.dueAt = Position.min(key.status.stageAt(), switchAt(key, key.status));
+      due.add(key);
     }
-    if (write != null
-        && write.isWholeRow()
-        && parts.history().next(Terms.row(row), Terms.writes(Cells.ALL), position) == null) {
-      // It is the row's last write and replaces all of it, so the stored row need not be read.
-      parts.rows().put(row, write.values());
-      return;
+  }
+
+  private Position switchAt(OpenKey key, Segment.Status status) {
+    if (key.progress.switching()) {
+      return Position.START;
     }
-    Position at = position;
-    while (cells != 0 && (at = parts.history().nextSet(row, cells, at)) != null) {
-      Revised later = Objects.requireNonNull(parts.history().get(at));
-      var writes = new ArrayList<Write>();
-      for (Write each : later.current().writes()) {
-        if (each.row().equals(row)) {
-          writes.add(each.withBefore(corrected(each.before(), cells & each.setMask(), old, write)));
-          cells &= ~each.setMask();
-        } else {
-          writes.add(each);
+    return status.counters() ? Position.max(status.last(), began) : status.last();
+  }
+
+  /** A job for the keys that the frontier has passed, if there are any. */
+  Jobs.@Nullable Job next(Position frontier, long through) {
+    int items = ITEMS_PER_SLICE_STEP * parts.settings().sliceSteps();
+    var leases = new ArrayList<OpenKeys.Lease>();
+    var steps = new ArrayList<Publication.Progress>();
+    for (int expected = 0; expected < items && isDue(frontier); ) {
+      OpenKey key = due.removeFirst();
+      key.dueAt = null;
+      Segment.Status status = Objects.requireNonNull(key.status);
+      boolean stages = status.stageAt().isBefore(frontier);
+      boolean passed = switchAt(key, status).isBefore(frontier);
+      boolean switches = key.progress.switching() || (!stages && passed && key.queue == null);
+      if (key.busy || !(stages || switches)) {
+        // A key that has a job, or will have, is reviewed when that is merged.
+        key.overdue |= !stages;
+        if (!key.busy && !passed) {
+          review(key);
+        }
+        continue;
+      }
+      steps.add(
+          new Publication.Progress(key.progress.stagedThrough(), switches, key.progress.lastRow()));
+      leases.add(keys.lend(key, through));
+      key.progress = steps.getLast();
+      queue.review(key);
+      expected += Math.max(2, key.draftSize);
+    }
+    return leases.isEmpty()
+        ? null
+        : new PublishJob(contexts.forJob(through), frontier, leases, steps, items);
+  }
+
+  private boolean isDue(Position frontier) {
+    return !due.isEmpty() && Objects.requireNonNull(due.first().dueAt).isBefore(frontier);
+  }
+
+  private final class PublishJob implements Jobs.Job {
+    private final Setting setting;
+    private final Position frontier;
+    private final List<OpenKeys.Lease> leases;
+    private final List<Publication.Progress> steps;
+    private final int items;
+    private final List<Publication> publications = new ArrayList<>();
+
+    PublishJob(
+        Setting setting,
+        Position frontier,
+        List<OpenKeys.Lease> leases,
+        List<Publication.Progress> steps,
+        int items) {
+      this.setting = setting;
+      this.frontier = frontier;
+      this.leases = leases;
+      this.steps = steps;
+      this.items = items;
+    }
+
+    @Override
+    public void run(StoreReader store) {
+      var bench = new Workbench(setting, store);
+      // It is a little more than was expected, so that few keys need a second step.
+      var quota = Quota.page(items + items / 4);
+      for (int index = 0; index < leases.size(); index++) {
+        var view = new KeyView(bench, leases.get(index).open());
+        if (!quota.isSpent()) {
+          publications.add(Publication.of(view, steps.get(index), frontier, quota));
         }
       }
-      parts.history().revise(new Revised(later.action(), later.revisions(), writes));
     }
-    if (cells != 0) {
-      parts.rows().put(row, corrected(parts.rows().get(row), cells, old, write));
-    }
-  }
 
-  /**
-   * Only adds lie between the changed write and these values, so a counter moves by a difference.
-   */
-  private static Cells corrected(
-      Cells kept, long cells, @Nullable Write old, @Nullable Write write) {
-    return Cells.gather(
-        cells | Cells.below(kept.width()),
-        cell -> {
-          Value value = kept.get(cell);
-          if (!Cells.has(cells, cell)) {
-            return value;
-          }
-          Write setter = old != null && old.sets(cell) ? old : write;
-          Value base = setter == null ? ABSENT : setter.before().get(cell);
-          Value was = old == null ? base : old.applyTo(cell, base);
-          Value is = write == null ? base : write.applyTo(cell, base);
-          boolean counter =
-              value instanceof Value.Count
-                  || was instanceof Value.Count
-                  || is instanceof Value.Count;
-          return counter ? value.plus(is.count() - was.count()) : is;
-        });
+    @Override
+    public void merge(long now) {
+      for (int index = 0; index < leases.size(); index++) {
+        OpenKeys.Lease lease = leases.get(index);
+        OpenKey key = lease.key;
+        key.progress = lease.progress;
+        if (index < publications.size()) {
+          publish(key, publications.get(index), now);
+        }
+        keys.takeBack(lease);
+        queue.review(key);
+        review(key);
+      }
+    }
+
+    private void publish(OpenKey key, Publication step, long now) {
+      step.entries().forEach(entry -> publish(entry, now));
+      step.rows().forEach(patch -> publish(patch, step.status().last()));
+      if (step.switched()) {
+        keys.switched(key);
+      } else {
+        keys.advance(key, step);
+      }
+    }
+
+    private void publish(Publication.Published entry, long now) {
+      Position position = entry.position();
+      parts.history().publish(position, entry.ref());
+      if (!published.get()) {
+        published.set(true);
+      }
+      if (entry.ref().revises()) {
+        tallies.countPublished();
+      }
+      if (entry.undecided() != null) {
+        parts.listings().setUndecided(position, entry.undecided());
+      }
+      if (entry.held()) {
+        forecasts.published(position);
+      }
+      Publication.Effects effects = entry.effects();
+      if (effects != null) {
+        long repair = setting.rulings().repair();
+        outbox.revised(effects.action(), effects.before(), effects.after(), repair, epoch, now);
+      }
+    }
+
+    private void publish(Publication.RowPatch patch, Position last) {
+      RowRef row = patch.row();
+      if (patch.change() != null) {
+        Position since = Position.after(setting.through());
+        boolean current =
+            parts.history().next(Terms.row(row), Terms.writes(Cells.ALL), since) == null;
+        Cells repaired = patch.change().applyTo(current ? patch.stored() : parts.rows().get(row));
+        parts.rows().put(row, repaired);
+        parts.staging().hold((int) repaired.chars());
+      }
+      if (patch.counters() != null) {
+        parts.counters().put(row, patch.counters().plus(parts.clock().read(), 0));
+      }
+      if (Cells.has(patch.changed(), 0)) {
+        parts.rows().remember(row);
+      }
+      fence.switched(row, patch.changed(), last);
+    }
   }
 }

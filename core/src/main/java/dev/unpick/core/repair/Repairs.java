@@ -7,6 +7,7 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Message;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -14,12 +15,13 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +35,7 @@ public final class Repairs {
   private final Outbox outbox;
   private final Register<Directive.Standing> standing;
   private final Register<List<Long>> epochs;
-  private final Map<Long, Workspace> open = new TreeMap<>();
+  private final Map<Long, Epoch> open = new TreeMap<>();
 
   public Repairs(Parts parts, Outbox outbox) {
     this.parts = parts;
@@ -49,26 +51,24 @@ public final class Repairs {
                 new Codec<>(
                     (out, list) -> out.list(list, Encoder::number), in -> in.list(Decoder::number)),
                 List.of());
-    epochs.get().forEach(epoch -> open.put(epoch, new Workspace(epoch, parts, outbox)));
+    epochs.get().forEach(epoch -> open.put(epoch, new Epoch(epoch, parts, outbox)));
   }
 
   public Directive.Standing standing() {
     return standing.get();
   }
 
-  /** The workspace that drafts a repair here, if there is one. */
-  public @Nullable Workspace of(long repair) {
-    return open.values().stream()
-        .filter(workspace -> workspace.repair() == repair)
-        .findFirst()
-        .orElse(null);
+  /** The epoch that drafts a repair here, if there is one. */
+  public @Nullable Epoch of(long repair) {
+    return open.values().stream().filter(each -> each.repair() == repair).findFirst().orElse(null);
   }
 
   /** Null if the epoch is closed. Peers may speak of an epoch before the coordinator does. */
-  private @Nullable Workspace epoch(long epoch) {
+  private @Nullable Epoch epoch(long epoch) {
     if (epoch > standing.get().lastEpoch() && !open.containsKey(epoch)) {
       parts.staging().begin(Spaces.ofEpoch(epoch));
-      open.put(epoch, new Workspace(epoch, parts, outbox));
+      parts.staging().begin(Spaces.ofRevisions(epoch));
+      open.put(epoch, new Epoch(epoch, parts, outbox));
       epochs.set(List.copyOf(open.keySet()));
     }
     return open.get(epoch);
@@ -84,8 +84,7 @@ public final class Repairs {
     }
     for (long epoch : epochs.get()) {
       if (epoch <= directive.standing().lastEpoch() && !driven.contains(epoch)) {
-        open.remove(epoch);
-        parts.staging().drop(Spaces.ofEpoch(epoch));
+        Objects.requireNonNull(open.remove(epoch)).close();
         epochs.set(List.copyOf(open.keySet()));
       }
     }
@@ -95,34 +94,34 @@ public final class Repairs {
   }
 
   public void receive(int from, Frame.Packet packet) {
-    Workspace workspace = epoch(packet.epoch());
-    if (workspace != null) {
-      workspace.receive(from, packet);
+    Epoch each = epoch(packet.epoch());
+    if (each != null) {
+      each.receive(from, packet);
     }
   }
 
   public void receive(int from, Frame.Ack ack, long now) {
-    Workspace workspace = open.get(ack.epoch());
-    if (workspace != null) {
-      workspace.acknowledged(from, ack.number(), now);
+    Epoch each = open.get(ack.epoch());
+    if (each != null) {
+      each.acknowledged(from, ack.number(), now);
     }
   }
 
   public void receive(int from, Frame.Hint hint, long now) {
-    Workspace workspace = open.get(hint.epoch());
-    if (workspace != null) {
-      workspace.receive(from, hint, now);
+    Epoch each = open.get(hint.epoch());
+    if (each != null) {
+      each.receive(from, hint, now);
     }
   }
 
   public boolean awaitsHint() {
-    return !open.isEmpty() && open.values().stream().anyMatch(Workspace::awaitsHint);
+    return !open.isEmpty() && open.values().stream().anyMatch(Epoch::awaitsHint);
   }
 
   public boolean work(long now) {
     boolean more = false;
-    for (Workspace workspace : open.values()) {
-      more |= workspace.work(now);
+    for (Epoch each : open.values()) {
+      more |= each.work(now);
     }
     return more;
   }
@@ -130,8 +129,8 @@ public final class Repairs {
   /** Returns whether there is news for the coordinator. */
   public boolean flush(long now) {
     boolean news = false;
-    for (Workspace workspace : open.values()) {
-      news |= workspace.flush(now);
+    for (Epoch each : open.values()) {
+      news |= each.flush(now);
     }
     return news;
   }
@@ -142,26 +141,25 @@ public final class Repairs {
 
   /** Whether the frontier waits for this partition's clock. */
   public boolean isBounding() {
-    return open.values().stream()
-        .anyMatch(workspace -> workspace.isApplying() && workspace.isActive());
+    return open.values().stream().anyMatch(each -> each.isApplying() && each.isActive());
   }
 
   public List<Report.Progress> progress(long now) {
-    return open.values().stream().map(workspace -> workspace.progress(now)).toList();
+    return open.values().stream().map(each -> each.progress(now)).toList();
   }
 
   /** See {@link Outbox.Host#holder}. */
   public long holder(Position action, long earlier) {
-    for (Workspace workspace : open.values()) {
-      if (workspace.holds(action)) {
+    for (Epoch each : open.values()) {
+      if (each.holds(action)) {
         // An epoch that has no brief yet is known only by its messages.
-        return workspace.repair() == 0 ? Long.MAX_VALUE : workspace.repair();
+        return each.repair() == 0 ? Long.MAX_VALUE : each.repair();
       }
     }
     if (earlier == 0 || !standing.get().openRepairs().contains(earlier)) {
       return 0;
     }
-    Workspace redrafting = of(earlier);
+    Epoch redrafting = of(earlier);
     return redrafting == null || redrafting.isBehind(action) || !redrafting.isApplying()
         ? earlier
         : 0;
@@ -171,7 +169,7 @@ public final class Repairs {
     return open.isEmpty()
         ? List.of()
         : open.values().stream()
-            .map(workspace -> workspace.suspicion(row, cells, point))
+            .map(each -> each.suspicion(row, cells, point))
             .filter(Objects::nonNull)
             .toList();
   }
@@ -196,36 +194,48 @@ public final class Repairs {
     if (open.isEmpty()) {
       return Admission.CLEAN;
     }
-    var taints = new ArrayList<Taint>(1);
-    for (Workspace workspace : open.values()) {
-      Taint taint = workspace.inspect(origin, run, told);
-      boolean awaited =
-          taint.isAwaited() || (taint.isBesieged() && origin instanceof Origin.Request);
-      if (workspace.isApplying() && (taint.isWrong() || awaited || amended)) {
-        if (taint.isWrong() && !workspace.isActive()) {
-          // The frontier may already have passed this partition's clock.
-          return new Admission(
-              taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR, List.of());
-        }
-        if (workspace.isFenced(now) || (origin instanceof Origin.Request && !run.isDone())) {
-          return new Admission(Problem.UNDER_REPAIR, List.of());
-        }
+    var taints = new LinkedHashMap<Epoch, @Nullable Taint>(4);
+    for (Epoch each : open.values()) {
+      Taint taint = each.inspect(run, told);
+      Problem refusal = each.isApplying() ? refusal(each, taint, origin, run, amended, now) : null;
+      if (refusal != null) {
+        return new Admission(refusal, Map.of());
       }
-      if (taint.joins()) {
-        taints.add(taint);
-      }
+      taints.put(each, taint.isWrong() ? taint : null);
     }
     return new Admission(null, taints);
   }
 
+  private @Nullable Problem refusal(
+      Epoch epoch, Taint taint, Origin origin, Run run, boolean amended, long now) {
+    if (taint.isWrong() && !epoch.isActive()) {
+      // The frontier may already have passed this partition's clock.
+      return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
+    }
+    boolean request = origin instanceof Origin.Request;
+    if (taint.meetsSwitch() || (request && taint.hasMisread() && !run.isDone())) {
+      return Problem.UNDER_REPAIR;
+    }
+    // The repair may need a call that a full inbox keeps out, so calls are let through until it has
+    // room.
+    if (!request && parts.waiting().isFull()) {
+      return null;
+    }
+    boolean fenced =
+        ((taint.delaysSwitch() || amended) && epoch.fence().isFrontierNear())
+            || ((taint.isWrong() || amended || (request && taint.isCirculating()))
+                && epoch.fence().isWide(now));
+    return fenced ? Problem.UNDER_REPAIR : null;
+  }
+
   /** The answer of {@link #admit}. */
   public static final class Admission {
-    private static final Admission CLEAN = new Admission(null, List.of());
+    private static final Admission CLEAN = new Admission(null, Map.of());
 
     private final @Nullable Problem refusal;
-    private final List<Taint> taints;
+    private final Map<Epoch, @Nullable Taint> taints;
 
-    private Admission(@Nullable Problem refusal, List<Taint> taints) {
+    private Admission(@Nullable Problem refusal, Map<Epoch, @Nullable Taint> taints) {
       this.refusal = refusal;
       this.taints = taints;
     }
@@ -234,9 +244,9 @@ public final class Repairs {
       return refusal;
     }
 
-    /** Queues the action in each epoch in which it saw wrong values. */
-    public void committed(Position position) {
-      taints.forEach(taint -> taint.join(position));
+    /** Queues the action in each epoch in which it met wrong values. */
+    public void committed(Action action) {
+      taints.forEach((epoch, taint) -> epoch.ran(action, taint));
     }
   }
 
@@ -250,11 +260,11 @@ public final class Repairs {
   public record Correction(boolean isFinal, @Nullable String input) {}
 
   public @Nullable Correction correction(Delivery delivery) {
-    for (Workspace workspace : open.values()) {
+    for (Epoch each : open.values()) {
       Message.Amendment amendment =
-          workspace.isApplying() ? workspace.amendments().latestFor(delivery) : null;
+          each.isApplying() ? each.amendments().latestFor(delivery) : null;
       if (amendment != null) {
-        return new Correction(workspace.isFinal(amendment.position()), amendment.input());
+        return new Correction(each.isFinal(amendment.position()), amendment.input());
       }
     }
     return null;
@@ -262,15 +272,15 @@ public final class Repairs {
 
   /** A call has run and left its lane. */
   public void callRan(Delivery delivery, boolean corrected) {
-    for (Workspace workspace : open.values()) {
-      if (corrected && workspace.isApplying()) {
-        workspace.amendments().settled(delivery);
+    for (Epoch each : open.values()) {
+      if (corrected && each.isApplying()) {
+        each.amendments().settled(delivery);
       }
-      workspace.callRan(delivery.lane());
+      each.callRan(delivery.lane());
     }
   }
 
   public void callsArrived() {
-    open.values().forEach(Workspace::callsArrived);
+    open.values().forEach(Epoch::callsArrived);
   }
 }

@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.replay.RulingSet;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
@@ -12,14 +13,14 @@ import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
-import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** The rulings under which one epoch replays, and the queueing of the actions that they name. */
 final class Rulings {
@@ -27,7 +28,7 @@ final class Rulings {
   private final Shelf<Position, Ruling.Verdict> verdicts;
   private final Register<Long> verdictCount;
   private final RevocationLog log;
-  private Revocations revocations = Revocations.NONE;
+  private RulingSet snapshot;
 
   Rulings(Staging staging, int space, RevocationLog log) {
     this.log = log;
@@ -52,23 +53,23 @@ final class Rulings {
   }
 
   /** Takes a brief. A later one only adds verdicts to the end. */
-  void take(Directive.Brief next, long horizon, WorkQueue queue) {
+  void take(Directive.Brief next, long horizon, Consumer<Sweep> sweeps) {
     if (next.rulings() <= count()) {
       return;
     }
     for (Ruling.Revoke revocation : count() == 0 ? next.changed() : List.<Ruling.Revoke>of()) {
       // An action's clock value is never below its wall time, so nothing earlier can be covered.
-      var sweep =
-          new Visit.Cursor(
-              Terms.principal(revocation.principal()), null, Terms.PRESENT, Visit.Cursor.ENDLESS);
-      queue.follow(sweep, Position.before(Math.max(horizon, revocation.earliestMicros())));
+      Position after = Position.before(Math.max(horizon, revocation.earliestMicros()));
+      sweeps.accept(
+          new Sweep(
+              Terms.principal(revocation.principal()), Terms.PRESENT, after, Long.MAX_VALUE, null));
     }
     for (Ruling.Verdict verdict :
         next.verdicts().subList(verdictCount.get().intValue(), next.verdicts().size())) {
       Position position = verdict.action().position();
       if (position.clock() >= horizon) {
-        verdicts.put(position, after(verdicts.get(position), verdict));
-        queue.add(position, Visit.PLAIN);
+        verdicts.put(position, RulingSet.after(verdicts.get(position), verdict));
+        sweeps.accept(Sweep.at(position));
       }
     }
     verdictCount.set((long) next.verdicts().size());
@@ -96,36 +97,21 @@ final class Rulings {
           .add(new PrincipalState.InForce(given.repair(), revocation));
     }
     Revocations others = given.principals() == null ? Revocations.NONE : log.current();
-    revocations =
+    Revocations revocations =
         others.with(
             inForce.entrySet().stream()
                 .map(each -> others.of(each.getKey()).with(each.getValue()))
                 .toList());
+    var decided = new HashMap<Position, Ruling.Verdict>();
+    if (verdictCount.get() > 0) {
+      verdicts
+          .all('v')
+          .forEach(found -> decided.put(found.value().action().position(), found.value()));
+    }
+    snapshot = new RulingSet(repair(), revocations, decided);
   }
 
-  /** Those that hold in this epoch. */
-  Revocations revocations() {
-    return revocations;
-  }
-
-  boolean revokes(Action action) {
-    return revocations.revokes(action);
-  }
-
-  /** The verdict in force on an action, given the one that was. */
-  Ruling.@Nullable Verdict verdict(Position position, Ruling.@Nullable Verdict earlier) {
-    Ruling.Verdict given = verdictCount.get() == 0 ? null : verdicts.get(position);
-    return given == null ? earlier : after(earlier, given);
-  }
-
-  boolean replaces(Position position) {
-    Ruling.Verdict given = verdictCount.get() == 0 ? null : verdicts.get(position);
-    return given != null && !given.input().isEmpty();
-  }
-
-  private static Ruling.Verdict after(Ruling.@Nullable Verdict earlier, Ruling.Verdict given) {
-    return earlier != null && given.choice() == Ruling.Choice.KEEP && given.input().isEmpty()
-        ? new Ruling.Verdict(given.action(), given.choice(), earlier.input(), given.seen())
-        : given;
+  RulingSet snapshot() {
+    return snapshot;
   }
 }

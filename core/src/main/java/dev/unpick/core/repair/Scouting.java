@@ -6,6 +6,7 @@ import dev.unpick.core.scout.Scout;
 import dev.unpick.core.scout.Signal;
 import dev.unpick.model.Position;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +21,14 @@ final class Scouting {
   private static final long SILENCE_MICROS = 250_000;
   private static final int STEPS_PER_VISIT = 4;
 
-  private final Desk desk;
+  private final Parts parts;
+  private final long epoch;
   private final Guesses guesses;
-  private final Surveyor surveyor;
+  private final Surveys surveys;
   private final ChainSigns signs;
+  private final Pace pace;
+  private final Tallies tallies;
+  private final Supplier<Position> queuedFrom;
   private @Nullable Scout own;
   private @Nullable Position followed;
 
@@ -35,11 +40,28 @@ final class Scouting {
   private Position safe = Position.START;
   private long heardAt;
 
-  Scouting(Desk desk, Guesses guesses, Surveyor surveyor) {
-    this.desk = desk;
+  Scouting(
+      Parts parts,
+      long epoch,
+      Guesses guesses,
+      Surveys surveys,
+      ChainSigns signs,
+      Pace pace,
+      Tallies tallies,
+      Supplier<Position> queuedFrom) {
+    this.parts = parts;
+    this.epoch = epoch;
     this.guesses = guesses;
-    this.surveyor = surveyor;
-    signs = desk.signs();
+    this.surveys = surveys;
+    this.signs = signs;
+    this.pace = pace;
+    this.tallies = tallies;
+    this.queuedFrom = queuedFrom;
+  }
+
+  /** How many amendments in a row led to a position, as far as that is remembered. */
+  int hopsTo(Position position) {
+    return signs.hopsTo(position);
   }
 
   Position lowMark() {
@@ -56,18 +78,23 @@ final class Scouting {
         : followed == null && !safe.isBefore(hold) && !hold.equals(Position.END);
   }
 
-  /** Whether the queue's first action may be visited now. */
-  boolean admits(Position position) {
-    if (!predictedThrough.isBefore(position)) {
-      return true;
-    }
-    return followed == null ? desk.pace().admits(position) : !safe.isBefore(position);
+  /** Visits may be made before this. */
+  Position end(RepairQueue queue) {
+    return Position.max(
+        predictedThrough.successor(), followed == null ? pace.end(queue) : safe.successor());
+  }
+
+  /** The most visits that one job should make. What a scout has predicted is seldom wasted. */
+  int width() {
+    return followed != null || !predictedThrough.isBefore(queuedFrom.get())
+        ? Integer.MAX_VALUE
+        : pace.width();
   }
 
   /** Notes a visit. One that had to ask for a cell is not complete. */
   void visited(Position position, boolean complete) {
     boolean predicted = !predictedThrough.isBefore(position);
-    if (!predicted && complete && desk.pace().visited(position)) {
+    if (!predicted && complete && pace.visited(position)) {
       signs.stuck();
     }
     if (followed != null || (signs.isChain() && !predicted)) {
@@ -81,7 +108,7 @@ final class Scouting {
       signs.frontierMoved();
     }
     safe = position;
-    desk.pace().safeUpTo(position);
+    pace.safeUpTo(position);
     if (own != null) {
       own.safeUpTo(position);
     }
@@ -95,8 +122,8 @@ final class Scouting {
   void receive(int from, Signal signal, long now) {
     boolean heeded = heed(signal.scout(), now);
     switch (signal) {
-      case Signal.NeedRow need -> send(from, surveyor.find(need));
-      case Signal.NeedCall need -> send(from, surveyor.find(need));
+      case Signal.NeedRow need -> surveys.find(need, (found, _) -> send(from, found));
+      case Signal.NeedCall need -> surveys.find(need, (found, _) -> send(from, found), now);
       case Signal.Found found -> {
         if (own != null) {
           own.receive(from, found);
@@ -126,7 +153,7 @@ final class Scouting {
 
   private void take(Signal.Predicted signal) {
     // Only a repair message may lower a mark, since the frontier may already have relied on it.
-    Position mark = Position.min(lowMark(), desk.queue().firstPosition());
+    Position mark = Position.min(lowMark(), queuedFrom.get());
     for (Signal.Prediction prediction : signal.predictions()) {
       if (!prediction.position().isBefore(mark)) {
         guesses.take(prediction);
@@ -158,23 +185,21 @@ final class Scouting {
       start(now);
     }
     if (own != null) {
-      desk.tallies().countExecutions(own.work(STEPS_PER_VISIT * visits, now));
+      tallies.countExecutions(own.work(STEPS_PER_VISIT * visits, now));
     }
   }
 
   private void start(long now) {
-    Parts parts = desk.parts();
     if (heed(hold, now)) {
-      own =
-          new Scout(
-              parts.id(),
-              surveyor.find(hold, 0, hold),
-              parts.catalog(),
-              parts.settings(),
-              this::send,
-              now);
+      surveys.findStart(hold, this::launch, now);
     } else {
       hold = Position.END;
+    }
+  }
+
+  private void launch(Signal.Found first, long now) {
+    if (first.scout().equals(followed)) {
+      own = new Scout(parts.id(), first, parts.catalog(), parts.settings(), this::send, now);
     }
   }
 
@@ -188,6 +213,6 @@ final class Scouting {
   }
 
   private void send(int partition, Signal signal) {
-    desk.parts().post().hint(partition, new Frame.Hint(desk.epoch(), Signal.CODEC.encode(signal)));
+    parts.post().hint(partition, new Frame.Hint(epoch, Signal.CODEC.encode(signal)));
   }
 }

@@ -2,76 +2,91 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.replay.Visit;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.Value;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** How the reads of a live action stand against one epoch. */
+/** How a live action stands against one epoch. */
 final class Taint {
-  private final Desk desk;
-  private final HandFixes handFixes;
-  private final boolean paired;
+  private final OpenKeys keys;
+  private final Fence fence;
+  private final Notices notices;
 
   /** The reads whose sources said that they are under repair, narrowed to those cells. */
   private final List<Reads.Remote> doubted = new ArrayList<>(0);
 
-  private boolean wrong;
-  private boolean awaited;
-  private boolean besieged;
+  private @Nullable OpenKey key;
+  private boolean misread;
+  private boolean circulating;
   private boolean staleReceipt;
 
   /** The function gives what the source of each remote read said against it. */
   Taint(
-      Desk desk,
-      Reads reads,
-      HandFixes handFixes,
-      List<Reads.Local> implied,
+      OpenKeys keys,
+      Fence fence,
+      Notices notices,
+      long epoch,
+      Position frontier,
+      Run run,
       Function<Reads.Remote, List<Frame.Suspicion>> told) {
-    this.desk = desk;
-    this.handFixes = handFixes;
-    paired = !implied.isEmpty();
-    implied.forEach(read -> inspect(read.row(), read.mask()));
+    this.keys = keys;
+    this.fence = fence;
+    this.notices = notices;
+    Reads reads = run.reads();
     for (Reads.Local read : reads.rows()) {
-      inspect(read.row(), read.mask());
+      read(read.row(), read.mask());
     }
     for (Reads.Guard guard : reads.guards()) {
-      inspect(guard.row(), Cells.bit(guard.cell()));
+      read(guard.row(), Cells.bit(guard.cell()));
     }
     for (Reads.Scan scan : reads.scans()) {
-      inspect(Terms.range(scan.table(), scan.from()), Cells.EXISTENCE);
+      read(Terms.range(scan.table(), scan.from()), Cells.EXISTENCE);
+    }
+    for (Write write : run.writes()) {
+      touches(write.row(), write.setMask());
     }
     for (Reads.Remote read : reads.remotes()) {
       for (Frame.Suspicion suspicion : told.apply(read)) {
-        heed(suspicion, read);
+        if (suspicion.epoch() == epoch) {
+          heed(suspicion, read);
+        }
       }
-      inspect(read);
+      inspect(read, frontier);
     }
   }
 
-  /** It saw a value that the draft has otherwise, so it must join the queue. */
+  /** It saw a value that the draft has otherwise. */
+  boolean hasMisread() {
+    return misread;
+  }
+
+  /** It saw or replaced such a value, so it must join the queue. */
   boolean isWrong() {
-    return wrong;
+    return misread || key != null;
   }
 
-  /** Whether the epoch must hear that it was committed. */
-  boolean joins() {
-    return wrong || paired;
+  /** It touches a cell that is about to be given its repaired value. */
+  boolean meetsSwitch() {
+    return key != null && key.progress.switching();
   }
 
-  /** It read a cell that queued actions still have to reread. */
-  boolean isAwaited() {
-    return awaited;
+  /** It would keep a key from switching once again. */
+  boolean delaysSwitch() {
+    return key != null && key.overdue;
   }
 
-  /** It read a cell under siege. That stops only requests: the repair may need a call to run. */
-  boolean isBesieged() {
-    return besieged;
+  /** It read a cell that the repair keeps changing. */
+  boolean isCirculating() {
+    return circulating;
   }
 
   /** A change that is final has overtaken one of its receipts. */
@@ -79,55 +94,42 @@ final class Taint {
     return staleReceipt;
   }
 
-  private void inspect(RowRef row, long cells) {
-    wrong = wrong || desk.drafts().wrongCells(row, cells, Position.END) != 0;
-    awaited |= (desk.queue().awaitedCells(row) & cells) != 0;
-    besieged |= desk.fencing().besiegedCells(row, cells) != 0;
+  private void read(RowRef row, long cells) {
+    misread |= touches(row, cells);
+    circulating |= fence.circulating(row, cells) != 0;
   }
 
-  private void inspect(Reads.Remote read) {
-    for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
-      var cell = new Cell(read.row(), Cells.first(rest));
-      Value seen = read.values().get(cell.number());
-      if (!seen.equals(desk.remote().at(read.partition(), cell, read.point(), seen))) {
-        wrong = true;
-        staleReceipt |=
-            read.cited()
-                && desk.remote()
-                    .isFinal(read.partition(), cell, read.point(), desk.frontier().get());
-      }
+  private boolean touches(RowRef row, long cells) {
+    OpenKeys.Marked mark = keys.mark(row);
+    if (mark == null || (mark.wrong() & cells) == 0) {
+      return false;
+    }
+    key = mark.key();
+    return true;
+  }
+
+  private void inspect(Reads.Remote read, Position frontier) {
+    for (long rest = notices.contradicted(read); rest != 0; rest &= rest - 1) {
+      misread = true;
+      staleReceipt |=
+          read.cited()
+              && notices
+                  .remote()
+                  .isFinal(read.partition(), read.row(), Cells.first(rest), read.point(), frontier);
     }
   }
 
   private void heed(Frame.Suspicion suspicion, Reads.Remote read) {
-    if (suspicion.epoch() == desk.epoch()) {
-      boolean named = (suspicion.awaited() & read.mask()) != 0;
-      besieged |= named && desk.fencing().isSiege();
-      awaited |= named && !desk.fencing().isSiege();
-      if ((suspicion.wrong() & read.mask()) != 0) {
-        wrong = true;
-        doubted.add(read.with(suspicion.wrong() & read.mask(), read.values()));
-      }
+    circulating |= (suspicion.circulating() & read.mask()) != 0;
+    if ((suspicion.wrong() & read.mask()) != 0) {
+      misread = true;
+      doubted.add(read.with(suspicion.wrong() & read.mask(), read.values()));
     }
   }
 
-  /** Takes the action into the epoch, now that it has been committed at a position. */
-  void join(Position position) {
-    if (!wrong) {
-      handFixes.pair(Objects.requireNonNull(desk.parts().history().get(position)).action());
-      return;
-    }
-    for (Reads.Remote read : doubted) {
-      for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
-        desk.remote()
-            .assign(
-                read.partition(),
-                new Cell(read.row(), Cells.first(rest)),
-                read.point(),
-                read.point(),
-                null);
-      }
-    }
-    desk.queue().add(position, Visit.PLAIN);
+  /** Takes the action into the epoch, now that it has been committed. */
+  void join(Action action, RepairQueue queue) {
+    doubted.forEach(notices::doubt);
+    queue.add(action.key(), action.position(), Visit.PLAIN);
   }
 }

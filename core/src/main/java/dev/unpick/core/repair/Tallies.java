@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.replay.Finding;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Tally;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The running counts behind a {@link Tally}. */
 final class Tallies {
+  private static final Tally.Actions NO_ACTIONS = new Tally.Actions(0, 0, 0);
+  private static final Tally.Outside NO_EFFECTS = new Tally.Outside(0, 0, 0, 0);
+
   private final Register<Tally> stored;
   private final Map<String, Tally.Actions> actions;
   private final Map<String, Tally.Outside> outside;
@@ -32,37 +36,38 @@ final class Tallies {
   }
 
   /** Adds a draft, with a sign of 1, or takes it out again, with -1. */
-  void count(String handler, @Nullable Draft draft, int sign) {
-    if (draft == null || draft.revision() == null) {
+  void count(String handler, Finding.@Nullable Counted draft, int sign) {
+    if (draft == null) {
       return;
     }
-    Status status = draft.revision().status();
-    Tally.Actions old = actions.getOrDefault(handler, new Tally.Actions(0, 0, 0));
+    Status status = draft.status();
+    Tally.Actions old = actions.getOrDefault(handler, NO_ACTIONS);
     actions.put(
         handler,
         new Tally.Actions(
             old.undone() + (status == Status.UNDONE ? sign : 0),
             old.reExecuted() + (status == Status.RE_EXECUTED ? sign : 0),
             old.awaitingDecision() + (status == Status.AWAITING_DECISION ? sign : 0)));
-    wouldSucceed += draft.revision().wouldSucceed() ? sign : 0;
-    for (Draft.Forecast forecast : draft.forecasts()) {
-      Tally.Outside sum = outside.getOrDefault(forecast.kind(), new Tally.Outside(0, 0, 0, 0));
-      Tally.Outside fate = forecast.fate();
-      outside.put(
-          forecast.kind(),
-          new Tally.Outside(
-              sum.dropped() + sign * fate.dropped(),
-              sum.sent() + sign * fate.sent(),
-              sum.compensated() + sign * fate.compensated(),
-              sum.awaitingDecision() + sign * fate.awaitingDecision()));
-    }
+    wouldSucceed += draft.wouldSucceed() ? sign : 0;
+  }
+
+  void count(Forecasts.Forecast forecast, int sign) {
+    Tally.Outside sum = outside.getOrDefault(forecast.kind(), NO_EFFECTS);
+    Tally.Outside fate = forecast.fate();
+    outside.put(
+        forecast.kind(),
+        new Tally.Outside(
+            sum.dropped() + sign * fate.dropped(),
+            sum.sent() + sign * fate.sent(),
+            sum.compensated() + sign * fate.compensated(),
+            sum.awaitingDecision() + sign * fate.awaitingDecision()));
   }
 
   void countMessage(int to) {
     messages.merge(to, 1L, Long::sum);
   }
 
-  void countExecutions(int count) {
+  void countExecutions(long count) {
     executions += count;
   }
 

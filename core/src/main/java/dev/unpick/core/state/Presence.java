@@ -5,8 +5,10 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.StoreReader;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored filter in front of a table that is mostly asked for keys that it lacks. Its pages are
@@ -21,43 +23,62 @@ public final class Presence {
   private static final int HELD_PAGES = 4096;
   private static final long[] EMPTY = new long[WORDS];
 
+  private static final Codec<long[]> CODEC = new Codec<>(Presence::write, Presence::read);
+
+  private final int space;
+  private final char tag;
   private final Shelf<Long, long[]> pages;
 
-  /** Every search of history asks here, so pages are held where finding one takes no hashing. */
-  private final long[][] held = new long[HELD_PAGES][];
+  /**
+   * Every search of history asks here, so pages are held where finding one takes no hashing. Only
+   * the partition's thread writes it, and a page never changes, so workers may read it.
+   */
+  private final @Nullable Page[] held = new Page[HELD_PAGES];
 
-  private final long[] heldNumbers = new long[HELD_PAGES];
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Page(long number, long[] words) {}
 
   public Presence(Staging staging, int space, char tag) {
-    pages =
-        staging.shelf(
-            space,
-            tag,
-            page -> Keys.of(page.longValue()),
-            new Codec<>(Presence::write, Presence::read));
+    this.space = space;
+    this.tag = tag;
+    pages = staging.shelf(space, tag, page -> Keys.of(page.longValue()), CODEC);
   }
 
   public boolean mayHold(long page, long hash) {
-    long bits = bits(hash);
-    return (words(page)[word(hash)] & bits) == bits;
+    return has(words(page), hash);
+  }
+
+  /** For a worker. It knows at least the keys that are committed. */
+  public boolean mayHold(StoreReader store, long page, long hash) {
+    Page known = held[slot(page)];
+    if (known != null && known.number == page) {
+      return has(known.words, hash);
+    }
+    byte[] bytes = store.get(space, Staging.tagged(tag, Keys.of(page)));
+    return bytes != null && has(CODEC.decode(bytes), hash);
   }
 
   public void add(long page, long hash) {
     if (!mayHold(page, hash)) {
       long[] words = words(page).clone();
       words[word(hash)] |= bits(hash);
-      held[slot(page)] = words;
+      held[slot(page)] = new Page(page, words);
       pages.put(page, words);
     }
   }
 
   private long[] words(long page) {
-    int slot = slot(page);
-    if (held[slot] == null || heldNumbers[slot] != page) {
-      held[slot] = Objects.requireNonNullElse(pages.get(page), EMPTY);
-      heldNumbers[slot] = page;
+    Page known = held[slot(page)];
+    if (known == null || known.number != page) {
+      known = new Page(page, Objects.requireNonNullElse(pages.get(page), EMPTY));
+      held[slot(page)] = known;
     }
-    return held[slot];
+    return known.words;
+  }
+
+  private static boolean has(long[] words, long hash) {
+    long bits = bits(hash);
+    return (words[word(hash)] & bits) == bits;
   }
 
   private static int slot(long page) {

@@ -19,14 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class Staging {
   private static final int BATCH_BITS = 40;
 
-  /** A packed shelf leaves caching to the store, which holds the same bytes. */
-  private static final int PACKED_SHARE = 8;
-
   private final Store store;
   private final int cacheEntries;
   private final List<Shelf<?, ?>> shelves = new ArrayList<>();
   private final Set<Integer> begunEmpty = new HashSet<>();
   private final Set<Tag> tags = new HashSet<>();
+  private List<Batch.Put> puts = new ArrayList<>();
   private List<Batch.Clear> clears = new ArrayList<>();
   private List<Batch.Append> records = new ArrayList<>();
   private final Encoder scratch = new Encoder();
@@ -64,19 +62,6 @@ public final class Staging {
             this, space, key, value -> codec.encode(value, scratch), codec::decode, cacheEntries));
   }
 
-  /** Like {@link #shelf}, for large values that are seldom read. */
-  public <K, V> PackedShelf<K, V> packedShelf(int space, Function<K, byte[]> key, Codec<V> codec) {
-    var packed =
-        new Shelf<K, byte[]>(
-            this, space, key, bytes -> bytes, bytes -> bytes, cacheEntries / PACKED_SHARE);
-    return new PackedShelf<>(this, add(packed), codec);
-  }
-
-  public <K, V> PackedShelf<K, V> packedShelf(
-      int space, char tag, Function<K, byte[]> key, Codec<V> codec) {
-    return packedShelf(space, claim(space, tag, key), codec);
-  }
-
   private <K, V> Shelf<K, V> add(Shelf<K, V> shelf) {
     shelves.add(shelf);
     return shelf;
@@ -96,15 +81,16 @@ public final class Staging {
 
   /** One of several tables in a space, told apart by a tag before each key. */
   public <K, V> Shelf<K, V> shelf(int space, char tag, Function<K, byte[]> key, Codec<V> codec) {
-    return shelf(space, claim(space, tag, key), codec);
+    claim(space, tag);
+    return shelf(space, k -> tagged(tag, key.apply(k)), codec);
   }
 
   /** Each class chooses its own tags, and two that chose alike would overwrite each other. */
-  private <K> Function<K, byte[]> claim(int space, char tag, Function<K, byte[]> key) {
+  char claim(int space, char tag) {
     if (!tags.add(new Tag(space, tag))) {
       throw new IllegalStateException("Two tables have the tag " + tag + " in space " + space);
     }
-    return k -> tagged(tag, key.apply(k));
+    return tag;
   }
 
   /** A single value. */
@@ -125,10 +111,22 @@ public final class Staging {
 
   /** Deletes a whole space. Its shelves must not be used again. */
   public void drop(int space) {
+    release(space);
+    clears.add(new Batch.Clear(space, null));
+    changed = true;
+  }
+
+  /** Forgets the shelves of a space, all of whose changes are committed. */
+  public void release(int space) {
     shelves.removeIf(shelf -> shelf.space() == space);
     begunEmpty.remove(space);
     tags.removeIf(tag -> tag.space == space);
-    clears.add(new Batch.Clear(space, null));
+  }
+
+  /** Sets or deletes a key that no shelf has, and that is not read until it is committed. */
+  public void put(int space, byte[] key, byte @Nullable [] value) {
+    puts.add(new Batch.Put(space, key, value));
+    hold(value == null ? 0 : value.length);
     changed = true;
   }
 
@@ -189,10 +187,11 @@ public final class Staging {
   public @Nullable Batch seal() {
     Batch batch = null;
     if (changed) {
-      var puts = new ArrayList<Batch.Put>();
+
       shelves.forEach(shelf -> shelf.flush(puts));
       batch = new Batch(open, sealed, puts, clears, records, expireBefore);
       sealed = open++;
+      puts = new ArrayList<>();
       clears = new ArrayList<>();
       records = new ArrayList<>();
       expireBefore = 0;

@@ -25,7 +25,7 @@ class ShelfTest {
 
   /** The first leader's filter fills a level, and the second has none. */
   @Property(tries = 20)
-  void aPackedShelfThatBeganEmptyAgreesWithAMapAcrossLateCommitsAndLeaders(@ForAll long seed) {
+  void aShelfThatBeganEmptyAgreesWithAMapAcrossLateCommitsAndLeaders(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var store = new MemoryStore();
     var expected = new HashMap<Long, Long>();
@@ -34,8 +34,7 @@ class ShelfTest {
       if (term == 1) {
         staging.begin(SPACE);
       }
-      PackedShelf<Long, Long> shelf =
-          staging.packedShelf(SPACE, key -> Keys.of(key.longValue()), Codec.NUMBER);
+      Shelf<Long, Long> shelf = staging.shelf(SPACE, key -> Keys.of(key.longValue()), Codec.NUMBER);
       var proposed = new ArrayDeque<Batch>();
       for (long step = 0; step < 4 * KEYS; step++) {
         long key = random.nextLong(random.nextLong(KEYS) + 1);

@@ -1,5 +1,6 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.lab.oracle.Forgery;
 import dev.unpick.lab.standin.Received;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
@@ -8,6 +9,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.terminal.CommandFailure;
@@ -108,9 +110,9 @@ public enum PlantedFault {
               Cells row = Codec.CELLS.decode(stored);
               Cells stale = first.getFirst().applyTo(row);
               if (right.applyTo(row).equals(row) && !stale.equals(row)) {
+                Batch.Put put = Forgery.forgetting(store, revised.action().position());
                 var unlisted =
-                    new PatchedStore(
-                        store, Spaces.REVISED, Keys.of(revised.action().position()), null);
+                    new PatchedStore(store, Spaces.REVISION_INDEX, put.key(), put.value());
                 found.set(new PatchedStore(unlisted, Spaces.ROWS, key, Codec.CELLS.encode(stale)));
               }
             });

@@ -45,7 +45,7 @@ final class Replicas {
           store.recordCount(),
           history.getValue(),
           digest(store, Spaces.ROWS),
-          digest(store, Spaces.REVISED),
+          digest(store, Spaces.REVISED) ^ digest(store, Spaces.REVISION_INDEX),
           digest(store, Spaces.REPAIRS));
     }
   }

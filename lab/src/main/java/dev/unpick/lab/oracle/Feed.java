@@ -1,15 +1,13 @@
 package dev.unpick.lab.oracle;
 
 import dev.unpick.model.Position;
-import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Archive;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -27,7 +25,7 @@ final class Feed implements Replay.Source {
 
   // The reader's side. Only one page is being read at a time.
   private final ArrayDeque<Revised> revised = new ArrayDeque<>();
-  private byte @Nullable [] revisedFrom = new byte[0];
+  private @Nullable Iterator<Revised> moreRevised;
   private long lastClock = -1;
   private long recordsRead;
 
@@ -119,11 +117,11 @@ final class Feed implements Replay.Source {
   }
 
   private @Nullable Revised peekRevised() {
-    if (revised.isEmpty() && revisedFrom != null) {
-      List<Store.Entry> entries = store.scan(Spaces.REVISED, revisedFrom, null, PAGE);
-      entries.forEach(entry -> revised.add(HistoryCodec.REVISED.decode(entry.value())));
-      byte[] last = entries.isEmpty() ? null : entries.getLast().key();
-      revisedFrom = last == null ? null : Arrays.copyOf(last, last.length + 1);
+    if (moreRevised == null) {
+      moreRevised = new Archive(store).revised();
+    }
+    if (revised.isEmpty() && moreRevised.hasNext()) {
+      revised.add(moreRevised.next());
     }
     return revised.peek();
   }

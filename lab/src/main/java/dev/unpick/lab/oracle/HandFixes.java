@@ -71,7 +71,8 @@ final class HandFixes {
 
   private boolean pays(Subject subject) {
     boolean pays = false;
-    if (!owed.isEmpty()
+    if (Boolean.getBoolean("handFixes")
+        && !owed.isEmpty()
         && subject.action().origin() instanceof Origin.Request request
         && !request.principal().equals(Caller.EFFECTS.principal())) {
       for (Amount amount : amounts(subject, subject.action().run())) {

@@ -76,6 +76,7 @@ final class Campaign {
     for (Set<Feature> features : Simulation.runsOf(seed)) {
       try {
         coverage = coverage.plus(new Simulation(seed, features).run());
+        WorkIsLinear.checkSome(seed, features);
       } catch (Violation e) {
         failed(seed, features, e.checker(), String.valueOf(e.getMessage()));
         return;

@@ -94,6 +94,7 @@ final class Simulation {
         List.of(
             new NoSavedWriteIsLost(cluster),
             new PublishedHistoryIsFinal(repairs),
+            new OnlyTheClosureChanges(replicas, repairs),
             new RevokedAgentsAreBlocked(repairs, replicas),
             new LiveWritesContinue(repairs, application.releases().getFirst()),
             new CausesSortFirst(),
@@ -160,8 +161,8 @@ final class Simulation {
           .committed(batch)
           .forEach(done -> checkers.forEach(checker -> checker.repairDone(done)));
     } else {
-      replicas.committed(group, batch);
-      checkers.forEach(checker -> checker.committed(group, batch));
+      Batch whole = replicas.committed(group, batch);
+      checkers.forEach(checker -> checker.committed(group, whole));
     }
   }
 

@@ -12,6 +12,8 @@ final class Weather implements Conditions {
   private final long[][] linkMicros;
   private final long[] commitMicros;
   private final long[] turnMicros;
+  private final long[] jobMicros;
+  private final int[] workers;
   private final long[][] lastArrivals;
   private final Timeline timeline;
   private final boolean reorders;
@@ -28,10 +30,14 @@ final class Weather implements Conditions {
     linkMicros = new long[groups][groups];
     commitMicros = new long[groups];
     turnMicros = new long[groups];
+    jobMicros = new long[groups];
+    workers = new int[groups];
     for (int from = 0; from < groups; from++) {
       Arrays.setAll(linkMicros[from], _ -> slow ? dice.oneOf(100, 300, 2000, 15_000) : 300);
       commitMicros[from] = slow ? dice.oneOf(200, 1000, 6000) : 1000;
       turnMicros[from] = slow ? dice.oneOf(50, 200, 1500) : 100;
+      jobMicros[from] = slow ? dice.oneOf(50, 200, 1500) : 100;
+      workers[from] = dice.oneOf(1, 2, 4);
     }
     lossPercent = features.contains(Feature.LOSS) ? dice.oneOf(2, 10, 25) : 0;
   }
@@ -67,6 +73,16 @@ final class Weather implements Conditions {
   @Override
   public long turnDelay(int group) {
     return dice.around(turnMicros[group]);
+  }
+
+  @Override
+  public long jobDelay(int group) {
+    return dice.around(jobMicros[group]);
+  }
+
+  @Override
+  public int workers(int group) {
+    return workers[group];
   }
 
   @Override

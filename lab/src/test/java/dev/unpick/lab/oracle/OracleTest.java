@@ -105,6 +105,8 @@ final class OracleTest {
 
   private void revise(ActionId action, Revision... revisions) {
     var revised = new Revised(recorded(action), List.of(revisions), null);
+    Batch.Put forgotten = Forgery.forgetting(store, action.position());
+    put(forgotten.space(), forgotten.key(), forgotten.value());
     put(Spaces.REVISED, Keys.of(action.position()), HistoryCodec.REVISED.encode(revised));
   }
 

@@ -6,10 +6,8 @@ import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Batch;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
@@ -80,7 +78,7 @@ final class ParallelReplayTest {
   }
 
   private void forgetRevision(Store store, Position action) {
-    var put = new Batch.Put(Spaces.REVISED, Keys.of(action), null);
+    var put = Forgery.forgetting(store, action);
     store.apply(
         new Batch(store.lastBatch() + 1, store.lastBatch(), List.of(put), List.of(), List.of(), 0));
   }

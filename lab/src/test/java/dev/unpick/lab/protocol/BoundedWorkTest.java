@@ -15,7 +15,6 @@ import dev.unpick.lab.simulate.WorkMeter.Work;
 import dev.unpick.testkit.TestCluster;
 import java.lang.management.ManagementFactory;
 import java.util.Map;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** A repair's work is linear in its closure, and none of its steps or log entries grows with it. */
@@ -29,7 +28,6 @@ final class BoundedWorkTest {
   private record Cost(Work work, long allocatedBytes) {}
 
   @Test
-  @Disabled("Each replayed scan passes over all that was deleted before it")
   void aQueueCostsItsLength() {
     Cost small = drainQueue(250);
     Cost large = drainQueue(1000);
@@ -62,7 +60,6 @@ final class BoundedWorkTest {
   }
 
   @Test
-  @Disabled("Each replayed scan passes over all the revoked rows, in one step")
   void scansBehindRevokedRowsDoNotEachPayForThem() {
     Work few = revokeLoader(1000, 10);
     Work moreScans = revokeLoader(1000, 100);
@@ -93,7 +90,6 @@ final class BoundedWorkTest {
   }
 
   @Test
-  @Disabled("The purge's record grows with each text that comes back, and is logged whole")
   void aPurgeOfWhatTheAgentHadBlankedFitsTheLog() {
     int books = 90;
     var meter = new WorkMeter(Shelves.catalog());
@@ -119,7 +115,6 @@ final class BoundedWorkTest {
   }
 
   @Test
-  @Disabled("Each repair logs all earlier revisions again")
   void theTenthRepairOfALargeActionCostsWhatTheFirstDid() {
     int repairs = 10;
     var meter = new WorkMeter(Shelves.catalog());

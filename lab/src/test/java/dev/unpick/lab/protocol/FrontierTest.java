@@ -44,6 +44,7 @@ final class FrontierTest extends ThreeDepots {
 
   @Test
   void aMessageInFlightHoldsTheFrontierAtItsPosition() {
+    bot.set(north.value, "b", 9L);
     bot.set(north.value, "a", 9L);
     ann.call(north.forward, via(south));
     bot.set(east.value, "a", 9L);
@@ -52,7 +53,8 @@ final class FrontierTest extends ThreeDepots {
     RepairView repair = unpick.startRevoking("bot");
     pass(2000);
 
-    assertThat(unpick.get(north.value, "a")).as("before the message").isEqualTo(1);
+    assertThat(unpick.get(north.value, "b")).as("before the message").isEqualTo(1);
+    assertThat(unpick.get(north.value, "a")).as("the key of the message").isEqualTo(9);
     assertThat(unpick.get(east.value, "a")).as("after the message").isEqualTo(9);
     amendments.release();
     unpick.finish(repair);

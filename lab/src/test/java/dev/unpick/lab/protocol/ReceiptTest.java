@@ -7,6 +7,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Status;
 import dev.unpick.testkit.Network;
 import dev.unpick.testkit.RefusedException;
@@ -66,9 +67,6 @@ final class ReceiptTest extends ThreeDepots {
     RepairView plan = unpick.plan("bot");
     Receipt suspect = unpick.as("reader").readRow(north.bin, "a", "value").receipt();
     unpick.settleAfterEachWrite(false);
-    // The south asks what the value should be, and is idle while it waits for the answer.
-    group(north).holdRepair(true);
-    ann.cite(suspect).set(south.value, "a", 9L);
     Network.Hold approval = cut(cluster.coordinator(), group(east));
     unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
     pass(500);
@@ -76,9 +74,28 @@ final class ReceiptTest extends ThreeDepots {
     assertRefused(Problem.UNDER_REPAIR, () -> ann.cite(suspect).set(south.value, "b", 9L));
 
     approval.release();
-    group(north).holdRepair(false);
     unpick.finish(plan);
     assertRefused(Problem.STALE_RECEIPT, () -> ann.cite(suspect).set(south.value, "b", 9L));
+  }
+
+  @Test
+  void aPartitionThatWaitsForAnAnswerTakesASuspectReceipt_andAsksAboutItsAction() {
+    bot.set(north.value, "a", 9L);
+    RepairView plan = unpick.plan("bot");
+    Receipt suspect = unpick.as("reader").readRow(north.bin, "a", "value").receipt();
+    unpick.settleAfterEachWrite(false);
+    group(north).holdRepair(true);
+    ann.cite(suspect).set(south.value, "a", 9L);
+    Network.Hold approval = cut(cluster.coordinator(), group(east));
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    pass(500);
+
+    Reply.Done second = ann.cite(suspect).set(south.value, "b", 9L);
+
+    approval.release();
+    group(north).holdRepair(false);
+    unpick.finish(plan);
+    assertThat(revisions(second)).singleElement().matches(Revision::awaitsDecision);
   }
 
   @Test

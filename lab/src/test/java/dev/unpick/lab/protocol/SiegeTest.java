@@ -19,14 +19,13 @@ import dev.unpick.testkit.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /**
  * Calls that a slow repair holds back fill the inbox, and the repair needs new calls of its own.
  */
 final class SiegeTest {
-  private static final int BUMPS = 3000;
+  private static final int BUMPS = 30_000;
   private static final int FLOODS = 110;
   private static final int CALLS_PER_FLOOD = 1000;
 
@@ -74,7 +73,6 @@ final class SiegeTest {
   }
 
   @Test
-  @Disabled("The repair waits for the inbox, which waits for the repair")
   void aRepairEndsAlthoughTheCallsThatItHoldsBackFillTheInbox() {
     unpick.settleAfterEachWrite(false);
     unpick.as("ann").insert(GAUGE, "hot", Map.of("level", 0));

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** An agent creates a row. Much later a handler, which would have created it too, sets a note. */
@@ -42,7 +41,6 @@ final class UnaffectedValuesTest {
   }
 
   @Test
-  @Disabled("Rows pass through every state between the recorded one and the repaired one")
   void theNoteIsThereAtEveryMomentOfTheRepair() {
     var seen = new ArrayList<Cells>();
     var get = new Command.Get(SHELF.name(), "shared", List.of());

@@ -25,7 +25,12 @@ public final class Decoder {
   private int offset;
 
   public Decoder(byte[] bytes) {
+    this(bytes, 0);
+  }
+
+  public Decoder(byte[] bytes, int offset) {
     this.bytes = bytes;
+    this.offset = offset;
   }
 
   public Decoder expectFormat(String what, int format) {

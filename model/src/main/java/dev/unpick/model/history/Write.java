@@ -19,6 +19,10 @@ public record Write(
     return Cells.has(setMask, cell);
   }
 
+  public boolean touches(int cell) {
+    return Cells.has(setMask | addMask, cell);
+  }
+
   public boolean isWholeRow() {
     return setMask == Cells.ALL;
   }

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class Entries implements Iterator<Store.Entry> {
   private static final int LEAST_LATER_PAGE = 64;
 
-  private final Store store;
+  private final StoreReader store;
   private final int space;
   private final byte @Nullable [] to;
   private byte @Nullable [] from;
   private int pageSize;
   private Iterator<Store.Entry> page = Collections.emptyIterator();
 
-  Entries(Store store, int space, byte[] from, byte @Nullable [] to, int expected) {
+  Entries(StoreReader store, int space, byte[] from, byte @Nullable [] to, int expected) {
     this.store = store;
     this.space = space;
     this.from = from;

@@ -11,7 +11,7 @@ public final class Spaces {
   /** Ordered. For scannable tables, the keys that are or may be rows at some other position. */
   public static final int GRAVES = 2;
 
-  /** Ordered. Actions that repairs have touched, by position. */
+  /** Ordered. Actions that repairs of 0.3.0 touched, by position: see {@link WholeRevisions}. */
   public static final int REVISED = 3;
 
   /** Postings that only a replay made, and the actions of each repair. */
@@ -32,15 +32,25 @@ public final class Spaces {
   /** The coordinator's idempotency keys, and the last idle report of each partition. */
   public static final int CONTROL = 9;
 
+  /** Ordered. Where the published revisions of each action are: see {@link RevisionPage}. */
+  public static final int REVISION_INDEX = 14;
+
   /** The first of eight spaces that belong to the outbox. */
   public static final int OUTBOX = 16;
 
   private static final int FIRST_DRAFT = 32;
 
+  private static final int FIRST_REVISIONS = 1 << 30;
+
   private Spaces() {}
 
-  /** Everything that one epoch of repair drafts. It is cleared whole, and never used again. */
+  /** The working state of one epoch of repair. It is cleared whole, and never used again. */
   public static int ofEpoch(long epoch) {
     return Math.toIntExact(FIRST_DRAFT + epoch);
+  }
+
+  /** An epoch's blocks and its listing, which stay for as long as history points into them. */
+  public static int ofRevisions(long epoch) {
+    return Math.toIntExact(FIRST_REVISIONS + epoch);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Machine;
+import dev.unpick.core.partition.Workers;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.MemoryStore;
@@ -93,6 +94,8 @@ final class HostedGroups implements Groups {
             courier,
             dispatcher,
             new LongAdder(),
+            new RepairWorkers(
+                Integer.getInteger("repair.threads", Runtime.getRuntime().availableProcessors())),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
@@ -184,6 +187,7 @@ final class HostedGroups implements Groups {
     closed.set(true);
     upkeep.shutdown();
     router.close();
+    services.workers().close();
     links.close();
     replicas.values().forEach(Replica::stop);
     long start = System.nanoTime();
@@ -222,7 +226,7 @@ final class HostedGroups implements Groups {
     try {
       Router.warmUp();
       for (int group : replicas.keySet().stream().limit(2).toList()) {
-        Machine machine = services.openMachine(group, new MemoryStore(), 1, now);
+        Machine machine = services.openMachine(group, new MemoryStore(), 1, now, Workers.INLINE);
         machine.tick(now);
         machine.work(now);
         machine.drain(now);

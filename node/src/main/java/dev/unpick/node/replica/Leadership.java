@@ -8,6 +8,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.storage.error.StoreException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -114,8 +115,14 @@ final class Leadership {
 
     void open() {
       Machine machine =
-          services.openMachine(replica.group(), replica.store(), term, services.clock().micros());
-      driver = new MachineDriver(machine, this, inbox, services.clock());
+          services.openMachine(
+              replica.group(),
+              replica.store(),
+              term,
+              services.clock().micros(),
+              services.workers().forMachine(() -> replica.post(() -> resume(this::jobFinished))));
+      driver =
+          new MachineDriver(machine, this, inbox, services.clock(), services.workers().budget());
       inbox.open();
       awaitsActivation = machine.awaitsActivation();
       serving = true;
@@ -130,6 +137,10 @@ final class Leadership {
             replica.name(),
             Catalog.releaseName(services.config().catalog().fingerprint()));
       }
+    }
+
+    private void jobFinished() {
+      Objects.requireNonNull(driver).jobFinished();
     }
 
     long step() {

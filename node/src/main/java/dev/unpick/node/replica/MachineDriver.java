@@ -61,7 +61,7 @@ final class MachineDriver {
   private final Host host;
   private final Inbox inbox;
   private final SteadyClock clock;
-  private final Tickets tickets = new Tickets();
+  private final Tickets tickets;
   private final Pacer pacer = new Pacer(System.nanoTime());
   private final Deque<Drain> unsettled = new ArrayDeque<>();
   private long unsettledBytes;
@@ -75,7 +75,8 @@ final class MachineDriver {
   private long nextTickNanos = System.nanoTime();
   private long lastOutputNanos = System.nanoTime();
 
-  MachineDriver(Machine machine, Host host, Inbox inbox, SteadyClock clock) {
+  MachineDriver(Machine machine, Host host, Inbox inbox, SteadyClock clock, RepairBudget budget) {
+    tickets = new Tickets(budget::served);
     this.machine = machine;
     this.host = host;
     this.inbox = inbox;
@@ -116,6 +117,11 @@ final class MachineDriver {
   void activate() {
     machine.activate(clock.micros());
     count(1, 0);
+  }
+
+  void jobFinished() {
+    mayHaveWork = true;
+    slices++;
   }
 
   /** Stops ticks and repair, so that the log can come to rest for a handover. */

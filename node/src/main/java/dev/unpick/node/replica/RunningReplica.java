@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.core.partition.Workers;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.node.replica.ReplicaStatus.State;
@@ -69,7 +70,8 @@ final class RunningReplica implements AutoCloseable {
     store =
         new ReplicaStore(GroupsConfig.storeFolder(config.data(), group), config.storeMemoryBytes());
     rot = new Rot(name(), store);
-    understudy = new Understudy(name(), now -> services.openMachine(group, store(), 1, now));
+    understudy =
+        new Understudy(name(), now -> services.openMachine(group, store(), 1, now, Workers.INLINE));
     // Replicas apply the same bytes, and should not all stop to take a snapshot at the same moment.
     snapshotBytes =
         (long) (config.snapshotBytes() * ThreadLocalRandom.current().nextDouble(0.75, 1));

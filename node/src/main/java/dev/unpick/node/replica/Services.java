@@ -2,6 +2,7 @@ package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Settings;
+import dev.unpick.core.partition.Workers;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.store.Store;
 import dev.unpick.node.transport.Courier;
@@ -26,15 +27,23 @@ record Services(
     Courier courier,
     Dispatcher dispatcher,
     LongAdder proposedBytes,
+    RepairWorkers workers,
     IntFunction<CompletableFuture<List<ReplicaStatus>>> survey) {
 
   /** {@link Machine#open}, or a test's stand-in. */
   interface Machines {
-    Machine open(int group, Catalog catalog, Settings settings, Store store, long term, long now);
+    Machine open(
+        int group,
+        Catalog catalog,
+        Settings settings,
+        Store store,
+        long term,
+        long now,
+        Workers workers);
   }
 
-  Machine openMachine(int group, Store store, long term, long now) {
-    return machines.open(group, config.catalog(), config.settings(), store, term, now);
+  Machine openMachine(int group, Store store, long term, long now, Workers jobs) {
+    return machines.open(group, config.catalog(), config.settings(), store, term, now, jobs);
   }
 
   String self() {

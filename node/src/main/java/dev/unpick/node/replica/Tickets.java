@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import java.time.Duration;
@@ -14,7 +15,17 @@ final class Tickets {
 
   private final TreeMap<Long, Request> byFirstTicket = new TreeMap<>();
   private final Deque<Request> unflushed = new ArrayDeque<>();
+  private final Observer observer;
   private long next = 1;
+
+  /** Is told how long the oldest request among some that were answered together has taken. */
+  interface Observer {
+    void served(long nanos, long nowNanos);
+  }
+
+  Tickets(Observer observer) {
+    this.observer = observer;
+  }
 
   /** Returns the ticket of the request's first command. */
   long issue(Request request) {
@@ -40,6 +51,10 @@ final class Tickets {
 
   /** Sends on the replies so far, so that none waits for a slower command of its request. */
   void flush() {
+    if (!unflushed.isEmpty() && unflushed.getFirst().commands.getFirst() instanceof Command.Write) {
+      long now = System.nanoTime();
+      observer.served(now - unflushed.getFirst().arrivedNanos, now);
+    }
     unflushed.forEach(Request::flush);
     unflushed.clear();
   }

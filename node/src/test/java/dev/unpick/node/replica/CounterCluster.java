@@ -86,7 +86,7 @@ final class CounterCluster implements AutoCloseable {
         name,
         new HostedGroups(
             config,
-            (_, _, _, store, term, _) -> new CounterMachine(store, term, () -> onHold.run())));
+            (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> onHold.run())));
   }
 
   HostedGroups node(String name) {

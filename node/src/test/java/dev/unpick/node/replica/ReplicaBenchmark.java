@@ -85,7 +85,7 @@ public final class ReplicaBenchmark {
             Settings.defaults("bench"),
             Map.of());
     return new HostedGroups(
-        config, (_, _, _, store, term, _) -> new CounterMachine(store, term, () -> {}));
+        config, (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> {}));
   }
 
   private void run(Groups driver) throws IOException, InterruptedException {

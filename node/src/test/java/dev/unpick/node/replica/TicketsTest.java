@@ -28,7 +28,7 @@ class TicketsTest {
           }
         };
     var request = new Request(Collections.nCopies(3, new Command.Get("t", "k", List.of())), sink);
-    var tickets = new Tickets();
+    var tickets = new Tickets((_, _) -> {});
     long first = tickets.issue(request);
     Reply reply = Reply.refuse(Problem.NOT_FOUND, "");
 

@@ -11,13 +11,19 @@ import java.util.concurrent.CompletableFuture;
  * share one thread, so a checkpoint holds exactly what was handed over before it.
  */
 final class Archive {
+  private static final int WARMING_THREADS = 2;
+
   final Shelf<Segment> segments;
   final Shelf<IndexRun> runs;
-  final RecordFinder records;
+
+  /** The owning thread's. */
+  final Lookups lookups;
+
+  final FileReaders others;
 
   private final Path folder;
   private final long filterBytes;
-  private final Lookups lookups;
+
   private final SegmentSealer sealer;
   private final Background.Lane sealing;
 
@@ -30,11 +36,13 @@ final class Archive {
   Archive(Path folder, HistoryState state, History.Budget budget, Background background) {
     this.folder = folder;
     filterBytes = budget.filterBytes();
-    lookups = new Lookups(budget.cacheBytes(), background);
-    records = new RecordFinder(lookups);
+    Background.Lane warming = background.lane("warm", WARMING_THREADS);
+    lookups = new Lookups(budget.cacheBytes(), warming);
     sealer = new SegmentSealer(folder, background.lane("train", 1));
     sealing = background.lane("seal", 1);
     upkeep = background.lane("upkeep", 1);
+    // Closing is quick while the file has a name. Freeing its blocks is what takes long.
+    others = new FileReaders(warming, file -> upkeep.run(() -> Folders.delete(file.path)));
     expireBefore = state.expireBefore();
     segments =
         new Shelf<>(
@@ -45,10 +53,10 @@ final class Archive {
             () -> {});
     runs =
         new Shelf<>(
-            state.runs().stream().map(part -> new IndexRun(folder, part, lookups)).toList(),
+            state.runs().stream().map(part -> new IndexRun(folder, part)).toList(),
             MergePolicy.RUNS,
             background.lane("merge", MergePolicy.RUNS.threads()),
-            inputs -> new IndexRun(folder, IndexRun.merge(folder, inputs, expireBefore), lookups),
+            inputs -> new IndexRun(folder, IndexRun.merge(folder, inputs, expireBefore)),
             this::loadFilters);
     if (!segments.files().isEmpty()) {
       sealing.run(() -> sealer.resume(segments.files().getLast()));
@@ -65,7 +73,7 @@ final class Archive {
           long last = buffer.lastClock();
           segments.add(new Segment(folder, sealer.seal(blocks, last, segments.files())));
           Part run = RunWriter.write(folder, buffer.postings.cursors(), first, last, 0);
-          runs.add(new IndexRun(folder, run, lookups));
+          runs.add(new IndexRun(folder, run));
           expire(expiry);
           loadFilters();
         });
@@ -96,7 +104,7 @@ final class Archive {
   /** Called by the owning thread between reads, when it holds no list of files. */
   void deleteRetired() {
     for (Segment file = segments.takeRetired(); file != null; file = segments.takeRetired()) {
-      records.forget(file);
+
       delete(file);
     }
     for (IndexRun file = runs.takeRetired(); file != null; file = runs.takeRetired()) {
@@ -104,9 +112,9 @@ final class Archive {
     }
   }
 
-  void releaseAll() {
-    segments.releaseAll();
-    runs.releaseAll();
+  void close() {
+    others.close();
+    lookups.close();
   }
 
   private void expire(long expiry) {
@@ -120,9 +128,7 @@ final class Archive {
   }
 
   private void delete(HistoryFile file) {
-    // Closing is quick while the file has a name. Freeing its blocks is what takes long.
-    file.release();
-    Path path = file.path;
-    upkeep.run(() -> Folders.delete(path));
+    lookups.forget(file);
+    others.retire(file);
   }
 }

@@ -4,10 +4,12 @@ import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.file.Background;
+import dev.unpick.storage.file.Gate;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ public final class History implements AutoCloseable {
 
   private final Archive archive;
   private final long bytesPerBuffer;
+  private final Gate gate;
 
   /** Oldest first. All but the last are frozen, and have their task in {@link #seals}. */
   private final List<HistoryBuffer> buffers = new ArrayList<>(List.of(new HistoryBuffer()));
@@ -43,10 +46,15 @@ public final class History implements AutoCloseable {
 
   private long recordCount;
   private long lastClock;
-  private long expireBefore;
+  private volatile long expireBefore;
+
+  /** The files have every record below this, so reading one of those takes no lock. */
+  private volatile long bufferedFrom;
 
   /** Opens the files that the state lists, which are in the folder. */
-  public History(Path folder, HistoryState state, Budget budget, Background background) {
+  public History(Path folder, HistoryState state, Budget budget, Background background, Gate gate) {
+    this.gate = gate;
+    bufferedFrom = state.lastClock() + 1;
     archive = new Archive(folder, state, budget, background);
     bytesPerBuffer = budget.bufferBytes() / (MAX_FROZEN_BUFFERS + 1);
     recordCount = state.recordCount();
@@ -78,11 +86,13 @@ public final class History implements AutoCloseable {
     while (!seals.isEmpty() && (seals.size() > MAX_FROZEN_BUFFERS || seals.element().isDone())) {
       Background.await(seals.element());
       var _ = seals.remove();
-      spare = buffers.removeFirst();
+      gate.change(() -> spare = buffers.removeFirst());
+      bufferedFrom = Objects.requireNonNull(spare).lastClock() + 1;
     }
     archive.deleteRetired();
   }
 
+  /** The caller holds the gate. */
   public void append(List<Batch.Append> records, long expiry) {
     HistoryBuffer buffer = buffers.getLast();
     for (Batch.Append record : records) {
@@ -98,18 +108,26 @@ public final class History implements AutoCloseable {
   }
 
   public byte @Nullable [] record(long clock) {
-    if (clock < expireBefore) {
-      return null;
-    }
-    for (int index = buffers.size() - 1; index >= 0; index--) {
+    byte[] buffered = clock < bufferedFrom ? null : bufferedRecord(clock);
+    return buffered != null ? buffered : filedRecord(clock, archive.lookups);
+  }
+
+  private byte @Nullable [] bufferedRecord(long clock) {
+    for (int index = buffers.size() - 1; index >= 0 && clock >= expireBefore; index--) {
       if (buffers.get(index).firstClock() <= clock) {
         return buffers.get(index).record(clock);
       }
     }
+    return null;
+  }
+
+  private byte @Nullable [] filedRecord(long clock, Lookups lookups) {
     List<Segment> segments = archive.segments.files();
     int index = Shelf.firstReaching(segments, clock);
-    return index < segments.size() && segments.get(index).part.firstClock() <= clock
-        ? archive.records.record(segments.get(index), clock)
+    return clock >= expireBefore
+            && index < segments.size()
+            && segments.get(index).part.firstClock() <= clock
+        ? lookups.records.record(segments.get(index), clock)
         : null;
   }
 
@@ -119,7 +137,7 @@ public final class History implements AutoCloseable {
     List<Segment> segments = archive.segments.files();
     int index = Shelf.firstReaching(segments, after);
     for (; index < segments.size() && !quota.isSpent(); index++) {
-      archive.records.collect(segments.get(index), after, quota, found);
+      archive.lookups.records.collect(segments.get(index), after, quota, found);
       after = Math.max(after, segments.get(index).part.lastClock());
     }
     for (HistoryBuffer buffer : buffers) {
@@ -131,13 +149,25 @@ public final class History implements AutoCloseable {
   public long next(long term, long mask, long afterClock) {
     long key = TermCursor.keyOf(term);
     long after = Math.max(afterClock, expireBefore - 1);
+    long found = nextFiled(archive.runs.files(), key, mask, after, archive.lookups);
+    return found != Store.NONE ? found : nextBuffered(key, mask, after);
+  }
+
+  private static long nextFiled(
+      List<IndexRun> runs, long key, long mask, long after, Lookups lookups) {
     long found = Store.NONE;
-    List<IndexRun> runs = archive.runs.files();
-    for (int index = 0; index < runs.size() && found == Store.NONE; index++) {
+    for (int index = Shelf.firstReaching(runs, after);
+        index < runs.size() && found == Store.NONE;
+        index++) {
       if (runs.get(index).part.lastClock() > after) {
-        found = runs.get(index).next(key, mask, after);
+        found = runs.get(index).next(key, mask, after, lookups);
       }
     }
+    return found;
+  }
+
+  private long nextBuffered(long key, long mask, long after) {
+    long found = Store.NONE;
     for (int index = 0; index < buffers.size() && found == Store.NONE; index++) {
       if (buffers.get(index).lastClock() > after) {
         found = buffers.get(index).postings.next(key, mask, after);
@@ -157,10 +187,44 @@ public final class History implements AutoCloseable {
     List<IndexRun> runs = archive.runs.files();
     for (int index = runs.size() - 1; index >= 0 && found == Store.NONE; index--) {
       if (runs.get(index).part.firstClock() < beforeClock) {
-        found = runs.get(index).previous(key, mask, beforeClock);
+        found = runs.get(index).previous(key, mask, beforeClock, archive.lookups);
       }
     }
     return found < expireBefore ? Store.NONE : found;
+  }
+
+  /** For another thread than the owner. It must be closed. */
+  public final class Reader implements AutoCloseable {
+    private final Lookups lookups = archive.others.lend();
+
+    public byte @Nullable [] record(long clock) {
+      byte[] buffered = clock < bufferedFrom ? null : gate.read(() -> bufferedRecord(clock));
+      return buffered != null ? buffered : filedRecord(clock, lookups);
+    }
+
+    /** A buffer may leave for the files at any moment, and then they are asked for the rest. */
+    public long next(long term, long mask, long afterClock) {
+      long key = TermCursor.keyOf(term);
+      for (long after = Math.max(afterClock, expireBefore - 1); ; ) {
+        List<IndexRun> runs = archive.runs.files();
+        long found = nextFiled(runs, key, mask, after, lookups);
+        if (found != Store.NONE) {
+          return found;
+        }
+        long searched = runs.isEmpty() ? after : Math.max(after, runs.getLast().part.lastClock());
+        found = gate.read(() -> nextBuffered(key, mask, searched));
+        List<IndexRun> since = archive.runs.files();
+        if (since.isEmpty() || since.getLast().part.lastClock() <= searched) {
+          return found;
+        }
+        after = searched;
+      }
+    }
+
+    @Override
+    public void close() {
+      archive.others.takeBack(lookups);
+    }
   }
 
   /** Links files that hold exactly the present history into a folder. They are not yet synced. */
@@ -180,13 +244,17 @@ public final class History implements AutoCloseable {
   /** Background work must have ended. */
   @Override
   public void close() {
-    archive.releaseAll();
+    archive.close();
   }
 
   private void freeze() {
     if (!buffers.getLast().isEmpty()) {
-      seals.add(archive.seal(buffers.getLast(), expireBefore));
-      buffers.add(spare == null ? new HistoryBuffer() : spare.emptied());
+      HistoryBuffer fresh = spare == null ? new HistoryBuffer() : spare.emptied();
+      gate.change(
+          () -> {
+            seals.add(archive.seal(buffers.getLast(), expireBefore));
+            buffers.add(fresh);
+          });
       spare = null;
     }
   }

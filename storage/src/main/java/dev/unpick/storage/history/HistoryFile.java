@@ -22,7 +22,4 @@ abstract sealed class HistoryFile permits IndexRun, Segment {
   FrameReader readThrough() {
     return FrameReader.sequential(path);
   }
-
-  /** Closes what the store's owning thread has opened. */
-  abstract void release();
 }

@@ -1,25 +1,20 @@
 package dev.unpick.storage.history;
 
+import dev.unpick.model.store.Store;
 import dev.unpick.storage.file.FrameReader;
 import dev.unpick.storage.file.Hashing;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The postings of one stretch of clock values. */
 final class IndexRun extends HistoryFile {
-  private final Lookups lookups;
-  private final LongFunction<Node> children = this::child;
-  private @Nullable RunReader reader;
-
   /** Set and dropped in the background by {@link RunFilters}. */
   volatile long @Nullable [] filter;
 
-  IndexRun(Path folder, Part part, Lookups lookups) {
+  IndexRun(Path folder, Part part) {
     super(folder, part);
-    this.lookups = lookups;
   }
 
   /** Writes one run in place of neighbouring ones, without their expired postings. */
@@ -45,48 +40,20 @@ final class IndexRun extends HistoryFile {
     }
   }
 
-  long next(long key, long mask, long afterClock) {
-    return root(key).next(mask, afterClock, children);
+  long next(long key, long mask, long afterClock, Lookups lookups) {
+    return mayHold(key)
+        ? lookups.root(this, key).next(mask, afterClock, at -> lookups.node(this, at))
+        : Store.NONE;
   }
 
-  long previous(long key, long mask, long beforeClock) {
-    return root(key).previous(mask, beforeClock, children);
+  long previous(long key, long mask, long beforeClock, Lookups lookups) {
+    return mayHold(key)
+        ? lookups.root(this, key).previous(mask, beforeClock, at -> lookups.node(this, at))
+        : Store.NONE;
   }
 
-  @Override
-  void release() {
-    if (reader != null) {
-      reader.close();
-      reader = null;
-    }
-  }
-
-  private Node root(long key) {
+  private boolean mayHold(long key) {
     long[] words = filter;
-    if (words != null && !Hashing.mayContain(words, TermCursor.hashOf(key))) {
-      return Node.EMPTY;
-    }
-    Node root = lookups.roots.get(id, key);
-    if (root == null) {
-      root = reader().find(key);
-      lookups.roots.put(id, key, root);
-    }
-    return root;
-  }
-
-  private Node child(long pointer) {
-    Node node = lookups.nodes.get(id, pointer);
-    if (node == null) {
-      node = reader().node(pointer);
-      lookups.nodes.put(id, pointer, node);
-    }
-    return node;
-  }
-
-  private RunReader reader() {
-    if (reader == null) {
-      reader = new RunReader(lookups.open(path));
-    }
-    return reader;
+    return words == null || Hashing.mayContain(words, TermCursor.hashOf(key));
   }
 }

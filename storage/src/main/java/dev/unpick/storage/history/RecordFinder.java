@@ -1,11 +1,11 @@
 package dev.unpick.storage.history;
 
 import dev.unpick.model.Quota;
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads records from segments for the store's owning thread, with few of them open at a time. */
+/** Reads records from segments for one thread, with few of them open at a time. */
 final class RecordFinder {
   private static final int MAX_OPEN_SEGMENTS = 64;
   private static final int CACHED_BLOCKS = 512;
@@ -13,7 +13,7 @@ final class RecordFinder {
 
   private final Lookups lookups;
   private final ReadCache<RecordBlock> blocks = new ReadCache<>(CACHED_BLOCKS);
-  private final ArrayDeque<Segment> open = new ArrayDeque<>();
+  private final LinkedHashMap<Segment, SegmentReader> open = new LinkedHashMap<>();
 
   RecordFinder(Lookups lookups) {
     this.lookups = lookups;
@@ -49,9 +49,16 @@ final class RecordFinder {
         });
   }
 
-  /** Gives up a segment, so that another thread may release it. */
   void forget(Segment segment) {
-    open.remove(segment);
+    SegmentReader reader = open.remove(segment);
+    if (reader != null) {
+      reader.close();
+    }
+  }
+
+  void close() {
+    open.values().forEach(SegmentReader::close);
+    open.clear();
   }
 
   private RecordBlock block(Segment segment, SegmentReader reader, long firstClock, long pointer) {
@@ -66,13 +73,14 @@ final class RecordFinder {
   }
 
   private SegmentReader open(Segment segment) {
-    if (segment.reader == null) {
+    SegmentReader reader = open.get(segment);
+    if (reader == null) {
       if (open.size() == MAX_OPEN_SEGMENTS) {
-        open.remove().release();
+        open.pollFirstEntry().getValue().close();
       }
-      segment.reader = new SegmentReader(lookups.open(segment.path));
-      open.add(segment);
+      reader = new SegmentReader(lookups.open(segment.path));
+      open.put(segment, reader);
     }
-    return segment.reader;
+    return reader;
   }
 }

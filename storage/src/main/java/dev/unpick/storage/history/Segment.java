@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of one stretch of clock values. */
 final class Segment extends HistoryFile {
-  /** Set by {@link RecordFinder}, which bounds how many segments are open. */
-  @Nullable SegmentReader reader;
-
   Segment(Path folder, Part part) {
     super(folder, part);
   }
@@ -67,14 +64,6 @@ final class Segment extends HistoryFile {
             return true;
           });
       return writer.finish(part.lastClock(), whole.dictionary, part.family());
-    }
-  }
-
-  @Override
-  void release() {
-    if (reader != null) {
-      reader.close();
-      reader = null;
     }
   }
 }

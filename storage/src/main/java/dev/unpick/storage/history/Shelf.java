@@ -104,12 +104,6 @@ final class Shelf<F extends HistoryFile> {
     return retired.poll();
   }
 
-  /** For when no other thread is left. */
-  void releaseAll() {
-    files.forEach(HistoryFile::release);
-    retired.forEach(HistoryFile::release);
-  }
-
   /** Each must be much smaller than those that run, so long merges never take every thread. */
   private void startMerges() {
     while (merges.size() < policy.threads()) {

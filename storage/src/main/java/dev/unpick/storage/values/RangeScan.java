@@ -2,10 +2,12 @@ package dev.unpick.storage.values;
 
 import dev.unpick.model.Quota;
 import dev.unpick.model.store.Store;
+import dev.unpick.storage.file.Gate;
 import dev.unpick.storage.values.SpaceBuffer.Change;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class RangeScan {
   private static final int MAX_PAGE = 1 << 20;
 
-  private final List<SpaceBuffer> newestFirst;
+  private final Supplier<List<SpaceBuffer>> newestFirst;
+  private final Gate gate;
   private final RocksValues rocks;
   private final int space;
   private final byte @Nullable [] to;
@@ -24,9 +27,15 @@ final class RangeScan {
   /** Where the present round stops being complete, or null if it reaches the end of the range. */
   private byte @Nullable [] resumeAt;
 
-  RangeScan(List<SpaceBuffer> newestFirst, RocksValues rocks, int space, byte @Nullable [] to) {
+  RangeScan(
+      Supplier<List<SpaceBuffer>> newestFirst,
+      RocksValues rocks,
+      Gate gate,
+      int space,
+      byte @Nullable [] to) {
     this.newestFirst = newestFirst;
     this.rocks = rocks;
+    this.gate = gate;
     this.space = space;
     this.to = to;
   }
@@ -50,20 +59,26 @@ final class RangeScan {
   private void readRound(byte[] start, int pageSize) {
     round.clear();
     resumeAt = null;
+    byte[] from = gate.read(() -> readLayers(start, pageSize));
+    byte[] end = end();
+    if (from != null && (end == null || Keys.isBelow(from, end))) {
+      var quota = Quota.page(pageSize);
+      take(gate.whileOpen(() -> rocks.page(space, from, end, quota)), quota);
+    }
+  }
+
+  /** Returns where RocksDB's entries count from, or null if none do. */
+  private byte @Nullable [] readLayers(byte[] start, int pageSize) {
     byte[] from = start;
-    for (SpaceBuffer layer : newestFirst) {
+    for (SpaceBuffer layer : newestFirst.get()) {
       var quota = Quota.page(pageSize);
       take(layer.page(from, end(), quota), quota);
       if (layer.clearedWhole) {
-        return;
+        return null;
       }
       from = Keys.max(from, layer.clearedBelow());
     }
-    byte[] end = end();
-    if (end == null || Keys.isBelow(from, end)) {
-      var quota = Quota.page(pageSize);
-      take(rocks.page(space, from, end, quota), quota);
-    }
+    return from;
   }
 
   private byte @Nullable [] end() {

@@ -83,7 +83,7 @@ final class SpaceBuffer {
   }
 
   /** The first entries of a range, deletions included. */
-  List<Change> page(byte[] from, byte @Nullable [] to, Quota quota) {
+  synchronized List<Change> page(byte[] from, byte @Nullable [] to, Quota quota) {
     sortSome();
     int limit = quota.itemsLeft();
     var keys = new TreeSet<>(Keys.ORDER);

@@ -5,6 +5,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.file.Background;
 import dev.unpick.storage.file.BytePages;
+import dev.unpick.storage.file.Gate;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Values implements AutoCloseable {
   private final RocksValues rocks;
   private final Background.Lane flushing;
   private final long bytesPerGeneration;
+  private final Gate gate;
 
   /** Newest first. All but the first are frozen. */
   private final List<Generation> generations = new ArrayList<>();
@@ -38,7 +40,8 @@ public final class Values implements AutoCloseable {
   private long cachedBytes;
 
   /** RocksDB's native library must have been loaded. */
-  public Values(Path folder, Budget budget, boolean readOnly, Background background) {
+  public Values(Path folder, Budget budget, boolean readOnly, Background background, Gate gate) {
+    this.gate = gate;
     rocks = new RocksValues(folder, budget, readOnly);
     flushing = background.lane("flush", 1);
     bytesPerGeneration = budget.cacheBytes() / GENERATIONS;
@@ -54,10 +57,11 @@ public final class Values implements AutoCloseable {
     }
     while (generations.size() > GENERATIONS) {
       Background.await(Objects.requireNonNull(generations.getLast().flush));
-      generations.removeLast().release();
+      gate.change(() -> generations.removeLast().release());
     }
   }
 
+  /** The caller holds the gate. */
   public void apply(List<Batch.Put> puts, List<Batch.Clear> clears) {
     Generation newest = generations.getFirst();
     for (Batch.Put put : puts) {
@@ -75,6 +79,28 @@ public final class Values implements AutoCloseable {
 
   public byte @Nullable [] get(int space, byte[] key) {
     long hash = Keys.hash(key);
+    Buffered found = find(space, key, hash);
+    if (found != null) {
+      return found.fading ? cache(space, key, hash, found.value) : found.value;
+    }
+    return rocks.mayHold(space, hash) ? cache(space, key, hash, rocks.get(space, key)) : null;
+  }
+
+  /** For another thread than the owner. It leaves the cache as it is. */
+  public byte @Nullable [] getShared(int space, byte[] key) {
+    long hash = Keys.hash(key);
+    Buffered found = gate.read(() -> find(space, key, hash));
+    if (found != null) {
+      return found.value;
+    }
+    return rocks.mayHold(space, hash) ? gate.whileOpen(() -> rocks.get(space, key)) : null;
+  }
+
+  /** What the generations know of a key. It is fading if it is in the one that goes next. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Buffered(byte @Nullable [] value, boolean fading) {}
+
+  private @Nullable Buffered find(int space, byte[] key, long hash) {
     for (int age = 0; age < generations.size(); age++) {
       SpaceBuffer buffer = generations.get(age).spaces.get(space);
       if (buffer == null) {
@@ -82,17 +108,21 @@ public final class Values implements AutoCloseable {
       }
       int entry = buffer.table.find(key, hash);
       if (entry != ValueTable.MISSING) {
-        byte[] value = buffer.table.value(entry);
-        return age < GENERATIONS - 1 ? value : cache(space, key, hash, value);
+        return new Buffered(buffer.table.value(entry), age >= GENERATIONS - 1);
       }
       if (buffer.hides(key)) {
-        return null;
+        return new Buffered(null, false);
       }
     }
-    return rocks.mayHold(space, hash) ? cache(space, key, hash, rocks.get(space, key)) : null;
+    return null;
   }
 
+  /** Any thread may scan. */
   public List<Store.Entry> scan(int space, byte[] from, byte @Nullable [] to, Quota quota) {
+    return new RangeScan(() -> unflushed(space), rocks, gate, space, to).run(from, quota);
+  }
+
+  private List<SpaceBuffer> unflushed(int space) {
     var layers = new ArrayList<SpaceBuffer>();
     for (Generation generation : generations) {
       if (generation.isFlushed()) {
@@ -103,7 +133,7 @@ public final class Values implements AutoCloseable {
         layers.add(buffer);
       }
     }
-    return new RangeScan(layers, rocks, space, to).run(from, quota);
+    return layers;
   }
 
   /** Creates a folder of durable RocksDB files that hold exactly the present values. */
@@ -119,7 +149,7 @@ public final class Values implements AutoCloseable {
   }
 
   private byte @Nullable [] cache(int space, byte[] key, long hash, byte @Nullable [] value) {
-    generations.getFirst().space(space).put(key, hash, value, false);
+    gate.changeIfFree(() -> generations.getFirst().space(space).put(key, hash, value, false));
     cachedBytes += key.length + (value == null ? 0 : value.length) + Long.BYTES;
     if (cachedBytes > bytesPerGeneration / 32) {
       makeRoom();
@@ -130,8 +160,11 @@ public final class Values implements AutoCloseable {
   private void freeze() {
     Generation frozen = generations.getFirst();
     if (!frozen.spaces.isEmpty()) {
-      frozen.flush = flushing.start(() -> rocks.write(frozen));
-      generations.addFirst(new Generation(pool));
+      gate.change(
+          () -> {
+            frozen.flush = flushing.start(() -> rocks.write(frozen));
+            generations.addFirst(new Generation(pool));
+          });
     }
   }
 }

@@ -1,0 +1,94 @@
+package dev.unpick.core.history;
+
+import dev.unpick.core.state.Presence;
+import dev.unpick.core.state.TimelineSearch;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.store.RevisionBlocks;
+import dev.unpick.model.store.RevisionPage;
+import dev.unpick.model.store.RevisionRef;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.StoreReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * History as one job on a worker sees it. It has all that was committed when the job began, and
+ * perhaps some of what came later.
+ */
+public final class CommittedHistory extends HistoryView {
+  private static final int CACHED_ACTIONS = 64;
+  private static final int CACHED_BYTES = 4096;
+
+  private final Presence revisedPositions;
+  private final Presence replayTerms;
+  private final TimelineSearch<Long, Boolean> replays;
+  private final @Nullable Action[] actions = new Action[CACHED_ACTIONS];
+  private @Nullable RevisionPage page;
+
+  /** Of the partition's own history it uses only what any thread may. */
+  public CommittedHistory(History history, StoreReader store, RevisionBlocks blocks) {
+    super(history.partition, store, blocks);
+    revisedPositions = history.revisedPositions;
+    replayTerms = history.replayTerms;
+    replays = History.replaysIn(store);
+  }
+
+  /** The keys from one on that are rows, or have been at any position, a page at a time. */
+  public Rows.Candidates pastKeys(int table, String from, String to, int limit) {
+    return Rows.candidates(store, table, from, to, limit);
+  }
+
+  @Override
+  @Nullable Action record(long clock) {
+    int slot = (int) Hashes.of(0, clock) & (CACHED_ACTIONS - 1);
+    Action known = actions[slot];
+    if (known != null && known.position().clock() == clock) {
+      return known;
+    }
+    byte[] bytes = store.record(clock);
+    Action action = bytes == null ? null : HistoryCodec.ACTION.decode(bytes);
+    actions[slot] = bytes != null && bytes.length <= CACHED_BYTES ? action : null;
+    return action;
+  }
+
+  @Override
+  long nextRecord(long term, long mask, long afterClock) {
+    return store.next(term, mask, afterClock);
+  }
+
+  @Override
+  boolean mayBeRevised(Position position) {
+    return revisedPositions.mayHold(store, position.clock() >> CLOCK_PAGE_SHIFT, position.hash());
+  }
+
+  @Override
+  List<RevisionRef> refs(Position position) {
+    if (page == null || !page.covers(position)) {
+      page = RevisionPage.of(store, position);
+    }
+    return page.refs(position);
+  }
+
+  @Override
+  @Nullable TimelineSearch<Long, Boolean> replays(long term) {
+    return replayTerms.mayHold(store, term >>> TERM_PAGE_SHIFT, term) ? replays : null;
+  }
+
+  @Override
+  public Cells row(RowRef row) {
+    byte[] bytes = store.get(Spaces.ROWS, Keys.of(row));
+    return bytes == null ? Cells.EMPTY : Codec.CELLS.decode(bytes);
+  }
+
+  @Override
+  public CounterMarks.Mark counterMark(RowRef row) {
+    return CounterMarks.of(store, row);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.history.HistoryView;
+import dev.unpick.core.link.Links;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Message;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.store.StoreReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes an epoch's messages, in order. A job first reads them and searches history for whom they
+ * concern, so that the partition's thread has only to look at what is not committed yet.
+ */
+final class Arrivals {
+  private static final int JOB_BYTES = 12 << 10;
+
+  private final Parts parts;
+  private final Links<Message> links;
+  private final Amendments amendments;
+  private final Notices notices;
+
+  /** The latest notice that the frontier has not passed, or the start. */
+  private final Register<Position> latestNotice;
+
+  private boolean busy;
+
+  /**
+   * A message and what was found for it.
+   *
+   * @param ran the action of an amended call
+   */
+  private record Read(Message message, @Nullable Action ran, boolean lookedUp, boolean cited) {}
+
+  Arrivals(Parts parts, int space, Links<Message> links, Amendments amendments, Notices notices) {
+    this.parts = parts;
+    this.links = links;
+    this.amendments = amendments;
+    this.notices = notices;
+    latestNotice = parts.staging().register(space, 'N', Codec.POSITION, Position.START);
+  }
+
+  /**
+   * A receipt may yet cite what a notice has overtaken, and it is stale only once that is final.
+   */
+  boolean hasFreshNotice() {
+    return !latestNotice.get().equals(Position.START);
+  }
+
+  /** Returns whether that has ended the wait for the last notice. */
+  boolean frontierAt(Position frontier) {
+    boolean passed = hasFreshNotice() && latestNotice.get().isBefore(frontier);
+    if (passed) {
+      latestNotice.set(Position.START);
+    }
+    return passed;
+  }
+
+  Jobs.@Nullable Job next(long through, long now) {
+    if (busy) {
+      return null;
+    }
+    var packets = new ArrayList<Links.Arrival>();
+    for (int bytes = 0; bytes < JOB_BYTES; ) {
+      links.loopBack(parts.id(), now);
+      if (!links.hasArrivals()) {
+        break;
+      }
+      packets.add(links.nextArrival());
+      bytes += packets.getLast().packet().messages().length;
+    }
+    busy = !packets.isEmpty();
+    return busy ? new ReadJob(packets, through) : null;
+  }
+
+  private final class ReadJob implements Jobs.Job {
+    private final List<Links.Arrival> packets;
+    private final long through;
+    private final List<List<Read>> reads = new ArrayList<>();
+
+    ReadJob(List<Links.Arrival> packets, long through) {
+      this.packets = packets;
+      this.through = through;
+    }
+
+    @Override
+    public void run(StoreReader store) {
+      HistoryView history = parts.history().committedIn(store);
+      for (Links.Arrival arrival : packets) {
+        var read = new ArrayList<Read>();
+        links.read(arrival, message -> read.add(search(arrival.from(), message, history)));
+        reads.add(read);
+      }
+    }
+
+    private Read search(int from, Message message, HistoryView history) {
+      return switch (message) {
+        case Message.Amendment amendment when amendment.call().wasSentLive() ->
+            new Read(
+                message,
+                history.call(amendment.position(), amendment.call().index(), 0),
+                false,
+                false);
+        case Message.Notice notice ->
+            new Read(
+                message,
+                null,
+                Notices.readers(from, notice, false, through).findsAny(history, Position.START),
+                Notices.readers(from, notice, true, through).findsAny(history, Position.START));
+        default -> new Read(message, null, false, false);
+      };
+    }
+
+    @Override
+    public void merge(long now) {
+      for (int index = 0; index < packets.size(); index++) {
+        Links.Arrival arrival = packets.get(index);
+        reads.get(index).forEach(read -> take(arrival.from(), read));
+        links.taken(arrival);
+      }
+      busy = false;
+    }
+
+    private void take(int from, Read read) {
+      parts.clock().advance(read.message.position().clock());
+      switch (read.message) {
+        case Message.Amendment amendment -> amendments.receive(from, amendment, read.ran, through);
+        case Message.Notice notice -> {
+          notices.receive(from, notice, read.lookedUp, read.cited, through);
+          latestNotice.set(Position.max(latestNotice.get(), notice.position()));
+        }
+        case Message.Ask ask -> notices.receive(from, ask);
+        case Message.Answer answer -> notices.receive(from, answer);
+      }
+    }
+  }
+}

@@ -1,0 +1,302 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.scout.Signal;
+import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at one repair in one partition. Until it is applied, it is a plan. It starts jobs and
+ * merges them, and the heavy work is all in those.
+ */
+public final class Epoch {
+  /** Set in an epoch that an earlier release began. */
+  public static final char INHERITED_TAG = 'I';
+
+  public static final Codec<Boolean> FLAG = new Codec<>(Encoder::flag, Decoder::flag);
+
+  private final long number;
+  private final Parts parts;
+  private final Register<Boolean> applying;
+  private final Register<Position> frontier;
+  private final Growth growth = new Growth();
+  private final Jobs jobs;
+  private final Rulings rulings;
+  private final Tallies tallies;
+  private final Messenger messenger;
+  private final Drafts drafts;
+  private final Forecasts forecasts;
+  private final OpenKeys keys;
+  private final RepairQueue queue;
+  private final Sweeps sweeps;
+  private final ReplaySerials serials;
+  private final Notices notices;
+  private final Fence fence;
+  private final Amendments amendments;
+  private final Arrivals arrivals;
+  private final Scouting scouting;
+  private final Surveys surveys;
+  private final Drafter drafter;
+  private final Publisher publisher;
+  private boolean news = true;
+
+  Epoch(long number, Parts parts, Outbox outbox) {
+    int space = Spaces.ofEpoch(number);
+    Staging staging = parts.staging();
+    this.number = number;
+    this.parts = parts;
+    applying = staging.register(space, 'y', FLAG, false);
+    frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
+    jobs = new Jobs(staging.store(), parts.workers());
+    rulings = new Rulings(staging, space, parts.revocations());
+    tallies = new Tallies(staging, space);
+    messenger = new Messenger(parts, space, number);
+    drafts = new Drafts(parts, number);
+    forecasts = new Forecasts(staging, space, outbox, tallies);
+    keys = new OpenKeys(staging, space, parts.clock(), parts.settings());
+    queue = new RepairQueue(staging, space, keys, parts.settings());
+    sweeps = new Sweeps(parts, space, queue, drafts);
+    serials = new ReplaySerials(parts, space, applying, drafts, queue);
+    notices = new Notices(parts, space, messenger, tallies, drafts, queue, sweeps);
+    fence = new Fence(parts, space, keys, frontier);
+    var contexts = new JobContexts(parts, space, number, rulings, notices.remote(), applying);
+    var signs = new ChainSigns();
+    var pace = new Pace(parts.settings().sliceSteps());
+    var guesses = new Guesses(parts, space, queue, drafts, signs);
+    amendments = new Amendments(parts, space, signs, guesses);
+    arrivals = new Arrivals(parts, space, messenger.links(), amendments, notices);
+    publisher =
+        new Publisher(parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence);
+    surveys = new Surveys(parts, keys, queue, drafts, contexts, publisher);
+    scouting =
+        new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
+    var findings =
+        new Findings(
+            parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting,
+            serials);
+    drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher, pace);
+  }
+
+  /** 0 until the coordinator's brief arrives. */
+  public long repair() {
+    return rulings.repair();
+  }
+
+  public Drafts drafts() {
+    return drafts;
+  }
+
+  Amendments amendments() {
+    return amendments;
+  }
+
+  public boolean isApplying() {
+    return applying.get();
+  }
+
+  boolean isFinal(Position position) {
+    return position.isBefore(frontier.get());
+  }
+
+  Fence fence() {
+    return fence;
+  }
+
+  /** Once a partition has been seen idle, only a repair message may make it active again. */
+  boolean isActive() {
+    return rulings.count() == 0
+        || !queuedFrom().equals(Position.END)
+        || !amendments.isEmpty()
+        || !scouting.lowMark().equals(Position.END)
+        || arrivals.hasFreshNotice()
+        || keys.hasDrafts();
+  }
+
+  private Position queuedFrom() {
+    return Position.min(queue.lowMark(), Position.min(sweeps.lowMark(), serials.lowMark()));
+  }
+
+  void drive(Directive.Drive drive, long horizon, long now) {
+    if (drive.brief() != null) {
+      rulings.take(drive.brief(), horizon, sweeps::add);
+      news = true;
+    }
+    messenger.forget(drive.reported());
+    scouting.safeUpTo(drive.drafted());
+    if (drive.applying() && !applying.get()) {
+      applying.set(true);
+      news = true;
+    }
+    if (frontier.get().isBefore(drive.frontier())) {
+      frontier.setLazily(drive.frontier());
+      news |= arrivals.frontierAt(drive.frontier());
+    }
+    if (drive.applying() && isActive()) {
+      parts.clock().advance(drive.clock());
+    }
+    fence.drive(drive, now);
+  }
+
+  void receive(int from, Frame.Packet packet) {
+    messenger.links().receive(from, packet);
+  }
+
+  void receive(int from, Frame.Hint hint, long now) {
+    scouting.receive(from, Signal.CODEC.decode(hint.signal()), now);
+    news = true;
+  }
+
+  boolean awaitsHint() {
+    return scouting.isUnderway();
+  }
+
+  void callRan(Delivery.Lane lane) {
+    if (!amendments.isEmpty()) {
+      amendments.callRan(lane);
+    }
+  }
+
+  void callsArrived() {
+    amendments.callsArrived();
+  }
+
+  void acknowledged(int by, long packet, long now) {
+    messenger.links().acknowledged(by, packet, now);
+  }
+
+  /** One slice. Returns whether there is more to do before the next drain. */
+  boolean work(long now) {
+    if (rulings.count() == 0 || growth.isFull()) {
+      return false;
+    }
+    if (jobs.hasFinished()) {
+      // A quiet partition's clock lags, and would make old notices look recent.
+      parts.clock().advance(now);
+      long held = parts.staging().heldBytes();
+      jobs.mergeOne(now);
+      growth.add(parts.staging().heldBytes() - held);
+      news = true;
+    }
+    if (scouting.hasWork()) {
+      scouting.work(parts.settings().sliceSteps(), now);
+      news = true;
+    }
+    serials.queueSome(parts.settings().sliceSteps());
+    for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
+      jobs.start(job);
+    }
+    return (jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
+  }
+
+  /** Messages go first: drafting without them would only have to be done again. */
+  private Jobs.@Nullable Job nextJob(long now) {
+    long through = parts.history().committedThrough(parts.clock().read());
+    Jobs.Job job = queue.isFull() ? null : arrivals.next(through, now);
+    job = job != null ? job : surveys.next(through);
+    job = job != null ? job : publisher.next(frontier.get(), through);
+    job = job != null || queue.isAmple(1) ? job : sweeps.next(Position.END, through);
+    if (job != null) {
+      return job;
+    }
+    Position end = queue.isFull() ? Position.END : scouting.end(queue);
+    job =
+        drafter.next(
+            end, queue.isFull() ? Integer.MAX_VALUE : scouting.width(), through, frontier.get());
+    // However much is queued, it may all be waiting for a sweep.
+    return job != null ? job : sweeps.next(queue.lowMark(), through);
+  }
+
+  /** Whether an action's outside effects must wait. */
+  boolean holds(Position position) {
+    return queue.holds(position) || forecasts.has(position);
+  }
+
+  /** Whether drafting has yet to get as far as a position. */
+  boolean isBehind(Position position) {
+    return !position.isBefore(queuedFrom());
+  }
+
+  /** What a reader elsewhere must be told about some cells at a read point, if anything. */
+  Frame.@Nullable Suspicion suspicion(RowRef row, long cells, Position point) {
+    long wrong;
+    if (row.table() == RowRef.ANSWERS) {
+      wrong = drafts.isUnpublished(Position.parse(row.key())) ? cells : 0;
+    } else {
+      wrong = cells & keys.suspectCells(row, point);
+    }
+    long circulating = fence.circulating(row, cells);
+    return (wrong | circulating) == 0 ? null : new Frame.Suspicion(number, wrong, circulating);
+  }
+
+  Taint inspect(Run run, Function<Reads.Remote, List<Frame.Suspicion>> told) {
+    return new Taint(keys, fence, notices, number, frontier.get(), run, told);
+  }
+
+  /** A live action has been committed. It has a taint if it has to be drafted. */
+  void ran(Action action, @Nullable Taint taint) {
+    if (taint != null) {
+      taint.join(action, queue);
+    }
+    keys.ran(action, parts.schema());
+  }
+
+  /** Returns whether the coordinator should hear of this epoch soon. */
+  boolean flush(long now) {
+    growth.drained();
+    scouting.tick(now);
+    messenger.links().flush(now);
+    keys.flush();
+    queue.flush();
+    sweeps.flush();
+    notices.flush();
+    if (news) {
+      tallies.flush();
+    }
+    return news;
+  }
+
+  /** Drops all of it but what history points into. */
+  void close() {
+    parts.staging().drop(Spaces.ofEpoch(number));
+    if (publisher.hasPublished()) {
+      parts.history().revisions().keep(number, repair(), parts.clock().read());
+    } else {
+      parts.staging().drop(Spaces.ofRevisions(number));
+    }
+  }
+
+  Report.Progress progress(long now) {
+    news = false;
+    Position lowMark =
+        Position.min(queuedFrom(), Position.min(amendments.lowMark(), scouting.lowMark()));
+    if (applying.get() && isActive()) {
+      lowMark = Position.min(lowMark, Position.before(parts.clock().advance(now) + 1));
+    }
+    return new Report.Progress(
+        number,
+        rulings.count(),
+        applying.get(),
+        lowMark,
+        messenger.sent(),
+        messenger.links().received(),
+        tallies.get());
+  }
+}

@@ -1,0 +1,146 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.history.Listings;
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Cursor;
+import dev.unpick.core.replay.Finding;
+import dev.unpick.core.replay.Message;
+import dev.unpick.core.replay.Segment;
+import dev.unpick.core.replay.Setting;
+import dev.unpick.core.replay.Visit;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+
+/** Acts, on the partition's thread, on what drafting has found. */
+final class Findings {
+  private final Parts parts;
+  private final RepairQueue queue;
+  private final Sweeps sweeps;
+  private final Drafts drafts;
+  private final Tallies tallies;
+  private final Forecasts forecasts;
+  private final Notices notices;
+  private final Messenger messenger;
+  private final Scouting scouting;
+  private final ReplaySerials serials;
+
+  Findings(
+      Parts parts,
+      RepairQueue queue,
+      Sweeps sweeps,
+      Drafts drafts,
+      Tallies tallies,
+      Forecasts forecasts,
+      Notices notices,
+      Messenger messenger,
+      Scouting scouting,
+      ReplaySerials serials) {
+    this.serials = serials;
+    this.parts = parts;
+    this.queue = queue;
+    this.sweeps = sweeps;
+    this.drafts = drafts;
+    this.tallies = tallies;
+    this.forecasts = forecasts;
+    this.notices = notices;
+    this.messenger = messenger;
+    this.scouting = scouting;
+  }
+
+  void executed(long count) {
+    tallies.countExecutions(count);
+  }
+
+  /** The job saw the actions up to a clock value. */
+  void take(OpenKey key, Finding finding, long through, long now) {
+    switch (finding) {
+      case Finding.Visited visited -> scouting.visited(visited.position(), visited.complete());
+      case Finding.Drafted draft -> drafted(key, draft, now);
+      case Finding.RanOut ranOut -> follow(key, ranOut, through);
+      case Finding.Amended amended -> amend(amended);
+      case Finding.Changed changed -> notices.tell(changed.notice(), through);
+      case Finding.Answered answered -> notices.answerChanged(answered.position(), answered.hash());
+      case Finding.Send send -> messenger.send(send.to(), send.message());
+      case Finding.NeedsSerial need ->
+          queue.add(key, need.action().position(), Visit.of(serials.grant(need)), false);
+    }
+  }
+
+  private void drafted(OpenKey key, Finding.Drafted draft, long now) {
+    Action action = draft.action();
+    Position position = action.position();
+    drafts.put(position, draft.listing(), draft.address());
+    tallies.count(action.handler(), draft.old(), -1);
+    tallies.count(action.handler(), draft.now(), 1);
+    forecasts.redrafted(draft, now);
+    if (serials.isOutdated(draft)) {
+      queue.add(key, position, Visit.PLAIN, false);
+    }
+    if (parts.history().index(position, draft.postings())) {
+      key.indexedIn = parts.staging().openBatch();
+      key.indexedThrough = Position.max(key.indexedThrough, position);
+    }
+    if (!draft.lookedUp().isEmpty()) {
+      sweeps.indexed();
+      // A notice that came while the job ran could not find this draft in the index.
+      if (draft.listing() != Listings.WAITING
+          && draft.lookedUp().stream().anyMatch(notices::contradict)) {
+        queue.add(key, position, Visit.PLAIN, false);
+      }
+    }
+  }
+
+  /** What was not committed when the job began is still in memory. */
+  private void follow(OpenKey key, Finding.RanOut ranOut, long through) {
+    Cursor cursor = ranOut.cursor().endingBy(parts.clock().read());
+    Position after = Position.max(ranOut.after(), Position.after(through));
+    Position next = parts.history().next(cursor.term(), cursor.stops(), after);
+    if (next != null && next.clock() <= cursor.lastClock()) {
+      queue.add(key, next, Visit.of(cursor), false);
+    }
+  }
+
+  private void amend(Finding.Amended amended) {
+    Action parent = amended.parent();
+    Call call = amended.call();
+    int target = parts.catalog().targetOf(call);
+    messenger.send(
+        target,
+        new Message.Amendment(
+            parent.position(),
+            parent.wallMicros(),
+            amended.withdrawn()
+                ? new Call(
+                    call.name(),
+                    call.service(),
+                    call.handler(),
+                    call.key(),
+                    "",
+                    call.index(),
+                    call.after())
+                : call,
+            amended.withdrawn(),
+            call.wasSentLive() ? scouting.hopsTo(parent.position()) + 1 : parent.depthOfCalls(),
+            parts.calls().lastPacketTo(target)));
+    tallies.countMessage(target);
+  }
+
+  /** A job makes no notices for a table without readers, and one may have registered meanwhile. */
+  void tellLateReaders(Segment segment, Position from, Setting setting) {
+    for (Segment.RowMark mark : segment.rows()) {
+      RowRef row = mark.row();
+      if (!setting.readTables().get(row.table())
+          && !parts.readers().of(row.table()).isEmpty()
+          && !Terms.isRange(row)) {
+        for (long rest = mark.changed(); rest != 0; rest &= rest - 1) {
+          var notice = new Message.Notice(from, row, Cells.first(rest), Position.END, null);
+          notices.tell(notice, setting.through());
+        }
+      }
+    }
+  }
+}

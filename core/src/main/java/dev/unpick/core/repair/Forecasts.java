@@ -1,0 +1,70 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.replay.Differences;
+import dev.unpick.core.replay.Finding;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Run;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The unpublished drafts of actions that have outside effects, and what will become of those. */
+public final class Forecasts {
+  public static final char TAG = 'e';
+
+  public static final Codec<List<Forecast>> CODEC =
+      new Codec<>(
+          (out, all) ->
+              out.list(all, (o, each) -> ControlCodec.writeOutside(o.text(each.kind), each.fate)),
+          in -> in.list(i -> new Forecast(i.text(), ControlCodec.readOutside(i))));
+
+  private final Shelf<Position, List<Forecast>> stored;
+  private final Outbox outbox;
+  private final Tallies tallies;
+
+  /** What will become of one changed outside effect. */
+  public record Forecast(String kind, Tally.Outside fate) {}
+
+  Forecasts(Staging staging, int space, Outbox outbox, Tallies tallies) {
+    stored = staging.shelf(space, TAG, Keys::of, CODEC);
+    this.outbox = outbox;
+    this.tallies = tallies;
+  }
+
+  boolean has(Position position) {
+    return stored.get(position) != null;
+  }
+
+  void redrafted(Finding.Drafted draft, long now) {
+    boolean hasEffects = !draft.published().isEmpty() || !draft.drafted().isEmpty();
+    if (!hasEffects && !draft.hadEffects()) {
+      return;
+    }
+    Position position = draft.action().position();
+    Objects.requireNonNullElse(stored.get(position), List.<Forecast>of())
+        .forEach(old -> tallies.count(old, -1));
+    var forecasts = new ArrayList<Forecast>(1);
+    Differences.forEach(
+        draft.published(),
+        draft.drafted(),
+        Run.Effect::name,
+        (before, after) -> {
+          Run.Effect either = Objects.requireNonNull(before == null ? after : before);
+          forecasts.add(
+              new Forecast(either.kind(), outbox.forecast(draft.action(), before, after, now)));
+          tallies.count(forecasts.getLast(), 1);
+        });
+    stored.put(position, hasEffects && draft.listing() != 0 ? forecasts : null);
+  }
+
+  void published(Position position) {
+    stored.put(position, null);
+  }
+}

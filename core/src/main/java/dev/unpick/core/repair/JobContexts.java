@@ -1,0 +1,59 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.RemoteValues;
+import dev.unpick.core.replay.Setting;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.codec.Codec;
+
+/** Tells each job of an epoch what it needs to know of the partition, as things stand. */
+final class JobContexts {
+  private final Parts parts;
+  private final long epoch;
+  private final Rulings rulings;
+  private final RemoteValues remote;
+  private final Register<Boolean> applying;
+  private final Register<Long> lastJob;
+  private final Register<Boolean> inherited;
+
+  JobContexts(
+      Parts parts,
+      int space,
+      long epoch,
+      Rulings rulings,
+      RemoteValues remote,
+      Register<Boolean> applying) {
+    this.applying = applying;
+    this.parts = parts;
+    this.epoch = epoch;
+    this.rulings = rulings;
+    this.remote = remote;
+    lastJob = parts.staging().register(space, 'j', Codec.NUMBER, 0L);
+    inherited = parts.staging().register(space, Epoch.INHERITED_TAG, Epoch.FLAG, false);
+  }
+
+  /** Whether an earlier release began this epoch. */
+  boolean isInherited() {
+    return inherited.get();
+  }
+
+  Setting forJob(long through) {
+    lastJob.setLazily(lastJob.get() + 1);
+    return new Setting(
+        parts.id(),
+        epoch,
+        lastJob.get(),
+        through,
+        parts.catalog(),
+        parts.schema(),
+        parts.executor(),
+        parts.code(),
+        parts.history(),
+        rulings.snapshot(),
+        remote,
+        parts.readers().tables(parts.schema().tableCount()),
+        parts.settings().sliceSteps(),
+        applying.get(),
+        !inherited.get());
+  }
+}

@@ -1,0 +1,139 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.history.HistoryView;
+import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Reads;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A walk over the actions after a position that are posted under a term.
+ *
+ * @param mask 0 if it is for just the action at the position
+ * @param reads if the term is that of another partition's row, the reads that are of interest
+ */
+public record Sweep(long term, long mask, Position after, long lastClock, @Nullable Window reads) {
+  public static final Codec<Sweep> CODEC =
+      new Codec<>(
+          (out, s) ->
+              out.fixed(s.term)
+                  .mask(s.mask)
+                  .position(s.after)
+                  .number(s.lastClock)
+                  .optional(s.reads, Window::write),
+          in ->
+              new Sweep(
+                  in.fixed(), in.mask(), in.position(), in.number(), in.optional(Window::read)));
+
+  /** The read points of a row from one to another, both included. */
+  record Window(int partition, RowRef row, boolean cited, Position first, Position last) {
+    /** A look-up that the first run did not make has the action's own position. */
+    boolean concerns(Action action) {
+      if (!cited) {
+        Position point = action.run().reads().lookupPoint(partition, row);
+        return holds(point == null ? action.position() : point);
+      }
+      for (Reads.Remote read : action.run().reads().remotes()) {
+        if (read.partition() == partition && read.row().equals(row) && holds(read.point())) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean holds(Position point) {
+      return !point.isBefore(first) && !last.isBefore(point);
+    }
+
+    private @Nullable Window hull(@Nullable Window other) {
+      return other != null
+              && partition == other.partition
+              && cited == other.cited
+              && row.equals(other.row)
+          ? new Window(
+              partition,
+              row,
+              cited,
+              Position.min(first, other.first),
+              Position.max(last, other.last))
+          : null;
+    }
+
+    private static void write(Encoder out, Window w) {
+      out.number(w.partition).row(w.row).flag(w.cited).position(w.first).position(w.last);
+    }
+
+    private static Window read(Decoder in) {
+      return new Window(in.count(), in.row(), in.flag(), in.position(), in.position());
+    }
+  }
+
+  /** Is told of each action. It is null if it did not run live. */
+  interface Visitor {
+    void visit(Position position, @Nullable Action action);
+  }
+
+  static Sweep at(Position position) {
+    return new Sweep(0, 0, position, position.clock(), null);
+  }
+
+  /** The two as one, or null if they do not overlap. */
+  @Nullable Sweep merge(Sweep other) {
+    if (mask == 0
+        || other.mask == 0
+        || after.clock() > other.lastClock
+        || other.after.clock() > lastClock) {
+      return null;
+    }
+    return new Sweep(
+        term,
+        mask | other.mask,
+        Position.min(after, other.after),
+        Math.max(lastClock, other.lastClock),
+        reads == null ? null : reads.hull(other.reads));
+  }
+
+  /** Walks up to a clock value. Returns what is left if the quota runs out first. */
+  @Nullable Sweep walk(HistoryView history, long through, Quota quota, Visitor visitor) {
+    for (Position reached = after; ; ) {
+      if (quota.isSpent()) {
+        return new Sweep(term, mask, reached, lastClock, reads);
+      }
+      Position next = mask == 0 ? after : history.next(term, mask, reached);
+      if (next == null || next.clock() > Math.min(lastClock, through)) {
+        quota.spend(0);
+        return null;
+      }
+      Action action = history.live(next);
+      quota.spend(action == null ? 0 : action.run().loadedChars() + action.run().outputChars());
+      if (action == null || reads == null || reads.concerns(action)) {
+        visitor.visit(next, action);
+      }
+      if (mask == 0) {
+        return null;
+      }
+      reached = next;
+    }
+  }
+
+  /** Whether the index has anything for it after a position. */
+  boolean findsAny(HistoryView history, Position from) {
+    Position start = Position.max(after, from);
+    Position next = start.clock() > lastClock ? null : history.next(term, mask, start);
+    return next != null && next.clock() <= lastClock;
+  }
+
+  /** Walks all that lies after a clock value. */
+  void walkAfter(HistoryView history, long through, Visitor visitor) {
+    if (lastClock > through) {
+      Position from = mask == 0 ? after : Position.max(after, Position.after(through));
+      new Sweep(term, mask, from, lastClock, reads)
+          .walk(history, Long.MAX_VALUE, Quota.ofBytes(Long.MAX_VALUE), visitor);
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.history.History;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Visit;
+import dev.unpick.core.state.PendingLog;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.store.StoreReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the actions that a ruling or a notice names, whose keys are not known until they are read,
+ * and queues them. Sweeps over the same term merge where they overlap.
+ */
+final class Sweeps {
+  private static final int SEEDS_PER_SLICE_STEP = 8;
+
+  private final History history;
+  private final Staging staging;
+  private final RepairQueue queue;
+  private final Drafts drafts;
+  private final PendingLog<Sweep> log;
+  private final int seedsPerJob;
+  private final TreeSet<Open> all = new TreeSet<>();
+  private final Map<Long, Open> latestIdle = new HashMap<>();
+  private long lastNumber;
+  private long indexedIn;
+
+  private static final class Open implements Comparable<Open> {
+    final PendingLog.Entry<Sweep> entry;
+    final long number;
+
+    /** The drafts that it must find are in the store from this batch on. */
+    final long notBefore;
+
+    boolean busy;
+
+    Open(PendingLog.Entry<Sweep> entry, long number, long notBefore) {
+      this.entry = entry;
+      this.number = number;
+      this.notBefore = notBefore;
+    }
+
+    @Override
+    public int compareTo(Open other) {
+      int order = entry.item().after().compareTo(other.entry.item().after());
+      return order != 0 ? order : Long.compare(number, other.number);
+    }
+  }
+
+  Sweeps(Parts parts, int space, RepairQueue queue, Drafts drafts) {
+    history = parts.history();
+    staging = parts.staging();
+    this.queue = queue;
+    this.drafts = drafts;
+    seedsPerJob = SEEDS_PER_SLICE_STEP * parts.settings().sliceSteps();
+    log = new PendingLog<>(staging, space, 'S', Sweep.CODEC);
+    log.recover(entry -> file(entry, 0));
+  }
+
+  void add(Sweep sweep) {
+    add(sweep, indexedIn);
+  }
+
+  private void add(Sweep sweep, long notBefore) {
+    Open other = latestIdle.get(sweep.term());
+    Sweep merged = other == null ? null : other.entry.item().merge(sweep);
+    if (other != null && merged != null) {
+      remove(other);
+      file(log.add(merged), Math.max(notBefore, other.notBefore));
+    } else {
+      file(log.add(sweep), notBefore);
+    }
+  }
+
+  private void file(PendingLog.Entry<Sweep> entry, long notBefore) {
+    var open = new Open(entry, ++lastNumber, notBefore);
+    all.add(open);
+    latestIdle.put(entry.item().term(), open);
+  }
+
+  private void remove(Open open) {
+    all.remove(open);
+    latestIdle.remove(open.entry.item().term(), open);
+    log.release(open.entry);
+  }
+
+  /** The open batch indexes a draft. */
+  void indexed() {
+    indexedIn = staging.openBatch();
+  }
+
+  /** The end if there are none. */
+  Position lowMark() {
+    return all.isEmpty() ? Position.END : all.first().entry.item().after();
+  }
+
+  /** A job for the earliest sweeps that have not got as far as a position, if any can go. */
+  Jobs.@Nullable Job next(Position end, long through) {
+    var taken = new ArrayList<Open>();
+    for (Open open : all) {
+      if (!open.entry.item().after().isBefore(end)
+          || open.notBefore > staging.committedBatch()
+          || taken.size() == seedsPerJob) {
+        break;
+      }
+      if (!open.busy) {
+        open.busy = true;
+        latestIdle.remove(open.entry.item().term(), open);
+        taken.add(open);
+      }
+    }
+    return taken.isEmpty() ? null : new SweepJob(taken, through);
+  }
+
+  /** Call it before each seal. */
+  void flush() {
+    log.flush();
+  }
+
+  private final class SweepJob implements Jobs.Job {
+    private final List<Open> taken;
+    private final long through;
+    private final List<Seed> seeds = new ArrayList<>();
+
+    /** For each sweep, what is left of it if the job's quota ran out, or null. */
+    private final List<@Nullable Sweep> rests = new ArrayList<>();
+
+    private record Seed(Position position, @Nullable Action action) {}
+
+    SweepJob(List<Open> taken, long through) {
+      this.taken = taken;
+      this.through = through;
+    }
+
+    @Override
+    public void run(StoreReader store) {
+      var committed = history.committedIn(store);
+      var quota = Quota.page(seedsPerJob);
+      for (Open open : taken) {
+        rests.add(open.entry.item().walk(committed, through, quota, this::seed));
+      }
+    }
+
+    private void seed(Position position, @Nullable Action action) {
+      seeds.add(new Seed(position, action));
+    }
+
+    @Override
+    public void merge(long now) {
+      for (int index = 0; index < taken.size(); index++) {
+        Open open = taken.get(index);
+        Sweep rest = rests.get(index);
+        remove(open);
+        if (rest != null) {
+          add(rest, open.notBefore);
+        } else {
+          // What was not committed when the job began is little, and still in memory.
+          open.entry.item().walkAfter(history, through, this::seed);
+        }
+      }
+      for (Seed seed : seeds) {
+        Action action = seed.action != null ? seed.action : drafts.action(seed.position);
+        if (action != null) {
+          queue.add(action.key(), seed.position, Visit.of(null, seed.action));
+        }
+      }
+    }
+  }
+}

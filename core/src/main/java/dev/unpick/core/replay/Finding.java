@@ -1,0 +1,67 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.core.history.Listings;
+import dev.unpick.model.Position;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Something that a job has found, for the partition's thread to act on. */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface Finding {
+  /**
+   * An action has another draft.
+   *
+   * @param listing its {@link Listings} mask, or 0 if it is no longer listed
+   * @param postings the terms that its first run did not have, each followed by its mask
+   * @param lookedUp the remote reads of a run with such terms
+   * @param published its outside effects as they stand
+   * @param drafted those of its draft
+   */
+  record Drafted(
+      Action action,
+      long address,
+      long listing,
+      @Nullable Counted old,
+      @Nullable Counted now,
+      long[] postings,
+      List<Reads.Remote> lookedUp,
+      List<Run.Effect> published,
+      List<Run.Effect> drafted,
+      boolean hadEffects)
+      implements Finding {}
+
+  /** What a revision counts as in a tally. */
+  record Counted(Status status, boolean wouldSucceed) {
+    public static @Nullable Counted of(@Nullable Revision revision) {
+      return revision == null ? null : new Counted(revision.status(), revision.wouldSucceed());
+    }
+  }
+
+  /** An action makes a call differently, newly, or no more. */
+  record Amended(Action parent, Call call, boolean withdrawn) implements Finding {}
+
+  /** For the readers of its table. If it has no end, the job saw no later set. */
+  record Changed(Message.Notice notice) implements Finding {}
+
+  /** A request has another answer, with this hash. */
+  record Answered(Position position, Value hash) implements Finding {}
+
+  record Send(int to, Message message) implements Finding {}
+
+  /** A cursor has no further stop among the actions that the job could see. */
+  record RanOut(Cursor cursor, Position after) implements Finding {}
+
+  /** The replay of an action takes a number that its first run did not. It waits for that. */
+  record NeedsSerial(Action action, String sequence, String name, SerialGrant.Kind kind)
+      implements Finding {}
+
+  /** One that had to ask for a cell is not complete. */
+  record Visited(Position position, boolean complete) implements Finding {}
+}

@@ -1,0 +1,366 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.core.exec.Program;
+import dev.unpick.core.exec.Reproduction;
+import dev.unpick.core.exec.Source;
+import dev.unpick.core.history.Add;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Value;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.RunCodec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Trigger;
+import dev.unpick.model.history.Write;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what one action becomes in a replay: unchanged, cancelled, re-executed, or kept under a
+ * doubt. It changes nothing, so it can be suspended at any read and started again.
+ */
+final class Judge {
+  private final Workbench bench;
+  private final Setting setting;
+  private final Revised stored;
+  private final Action action;
+  private final Revision published;
+  private final @Nullable String offered;
+  private final Ruling.@Nullable Verdict verdict;
+  private final DraftSource source;
+  private Trigger trigger = new Trigger.Ruled();
+  private Trigger.@Nullable Read blamed;
+
+  /** The offered input is null if the action is a call that its parent has withdrawn. */
+  Judge(Workbench bench, Revised stored, @Nullable String offered, DraftSource source) {
+    this.bench = bench;
+    setting = bench.setting;
+    this.source = source;
+    this.stored = stored;
+    this.offered = offered;
+    action = stored.action();
+    published =
+        Objects.requireNonNullElseGet(
+            stored.latest(),
+            () ->
+                new Revision(
+                    0, stored.offered(), null, action.run(), null, false, new Trigger.Ruled()));
+    verdict = setting.rulings().verdict(action.position(), published.verdict());
+  }
+
+  /**
+   * Null if the action stands as published. The earlier draft is returned if it still holds.
+   *
+   * @param takenBack an add that this repair takes back, of which the action added the opposite
+   */
+  @Nullable Revision judge(@Nullable Revision drafted, Trigger.@Nullable Read takenBack) {
+    // A pairing is not among a draft's reads, so they cannot tell whether it still holds.
+    Revision replayed = reconsider(isHandFix(drafted) ? null : drafted);
+    trigger =
+        replayed != null ? replayed.trigger() : Objects.requireNonNullElse(takenBack, trigger);
+    return takenBack != null || isHandFix(published) ? unlessFixedByHand(replayed) : replayed;
+  }
+
+  private static boolean isHandFix(@Nullable Revision revision) {
+    Doubt doubt = revision == null ? null : revision.doubt();
+    return doubt != null && doubt.cause() == Doubt.Cause.FIXED_BY_HAND;
+  }
+
+  /**
+   * Asks if the action would add the same again, to a counter that is not as its author found it.
+   */
+  private @Nullable Revision unlessFixedByHand(@Nullable Revision replayed) {
+    Revision outcome = Objects.requireNonNullElse(replayed, published);
+    if (outcome.doubt() != null || isReplaced()) {
+      return replayed;
+    }
+    var repeated = new HashSet<>(Add.of(outcome.run()));
+    for (Write write : action.run().writes()) {
+      for (Add add : Add.of(write)) {
+        if (!repeated.contains(add)) {
+          continue;
+        }
+        Value right = source.cell(add.row(), add.cell());
+        Value found = write.before().get(add.cell());
+        if (!right.equals(found)) {
+          blamed = new Trigger.Read(setting.partition(), add.row(), add.cell(), action.position());
+          var counter = List.of(add.read(Cells.EMPTY.with(add.cell(), right)));
+          return doubt(
+              Doubt.Cause.FIXED_BY_HAND,
+              ("It added %d to %s, which may have been to make up for an add that is now taken"
+                      + " back. If so, undo it, or the correction counts twice")
+                  .formatted(add.amount(), subject()),
+              outcome.run().input(),
+              outcome.run().reads().plus(new Reads(counter, List.of(), List.of(), List.of())));
+        }
+      }
+    }
+    return replayed;
+  }
+
+  private boolean isReplaced() {
+    return verdict != null && !verdict.input().isEmpty();
+  }
+
+  private @Nullable Revision reconsider(@Nullable Revision drafted) {
+    if (!Objects.equals(offered, published.offered())) {
+      trigger = new Trigger.Amended();
+    }
+    if (offered == null
+        || setting.rulings().revokes(action)
+        || (verdict != null && verdict.choice() == Ruling.Choice.UNDO)) {
+      return hasSameOrders(published) && published.run().isCancelled()
+          ? null
+          : revision(Run.CANCELLED, null, false);
+    }
+    if (hasSameOrders(published) && !published.run().isCancelled()) {
+      Trigger change = source.firstChange(published.run().reads());
+      if (change == null) {
+        return null;
+      }
+      trigger = change;
+    }
+    if (drafted != null
+        && hasSameOrders(drafted)
+        && !drafted.run().isCancelled()
+        && source.firstChange(drafted.run().reads()) == null) {
+      // The difference that first brought it in may since have been drafted away.
+      return trigger instanceof Trigger.Read && !trigger.equals(drafted.trigger())
+          ? revision(drafted.run(), drafted.doubt(), drafted.wouldSucceed())
+          : drafted;
+    }
+    boolean replaced = isReplaced();
+    String input = verdict != null && replaced ? verdict.input() : offered;
+    Revision kept = keptAsShown(input);
+    return kept != null ? kept : replay(input, replaced);
+  }
+
+  /** A replay could raise another doubt than the one that was answered, and so ask again. */
+  private @Nullable Revision keptAsShown(String input) {
+    Doubt shown = published.doubt();
+    if (shown == null
+        || verdict == null
+        || verdict.choice() != Ruling.Choice.KEEP
+        || verdict.seen() != shown.seen()
+        || !published.run().input().equals(input)
+        || source.firstChange(published.run().reads()) != null) {
+      return null;
+    }
+    return revision(
+        KeptWrites.kept(published.run()),
+        new Doubt(shown.cause(), shown.subject(), shown.detail(), shown.seen(), true),
+        false);
+  }
+
+  private boolean hasSameOrders(Revision revision) {
+    return Objects.equals(revision.offered(), offered)
+        && Objects.equals(revision.verdict(), verdict);
+  }
+
+  private boolean isLetRun() {
+    return verdict != null && verdict.choice() == Ruling.Choice.REPLACE;
+  }
+
+  private Revision replay(String input, boolean replaced) {
+    if (!replaced && action.origin() instanceof Origin.Request && !action.run().isDone()) {
+      return stayRefused();
+    }
+    Run last = stored.lastExecuted();
+    List<Reads.Remote> citations = citations();
+    boolean knownChanged = trigger instanceof Trigger.Read && stored.revisions().isEmpty();
+    // A request that only stayed refused has the reads under which it would succeed.
+    if (!knownChanged
+        && (replaced ? last.isDone() : !last.isCancelled())
+        && last.input().equals(input)) {
+      Reads reads = withCitations(last.reads(), citations);
+      if (source.firstChange(reads) == null) {
+        return revision(last.withReads(input, reads), null, false);
+      }
+    }
+    if (!replaced && action.origin() instanceof Origin.Called call && isTooDeep(call)) {
+      return doubt(
+          Doubt.Cause.TOO_DEEP,
+          "Over " + (call.depth() - 1) + " calls in a row exist only in the replay",
+          input,
+          Reads.NONE);
+    }
+    Trigger.Read cited = source.firstChange(citations);
+    if (cited != null) {
+      blamed = cited;
+      // After an earlier repair, the citation may have been wrong long before this one.
+      trigger = stored.revisions().isEmpty() ? cited : trigger;
+      return doubt(
+          Doubt.Cause.CITED_READ_CHANGED,
+          "Its author had read " + subject() + ", which has changed",
+          input,
+          Reads.NONE);
+    }
+    Program program = load(input);
+    if (program instanceof Program.Missing(String reason)) {
+      return doubt(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
+    }
+    if (program.isFact() && last.isDone() && !setting.rulings().replaces(action.position())) {
+      return doubt(
+          Doubt.Cause.FACT_CHANGED,
+          "It records a fact, and what it saw has changed",
+          input,
+          Reads.NONE);
+    }
+    Run run = execute(program, input, source);
+    if (run.status() == Run.Status.FAILED && (last.isDone() || last.isCancelled())) {
+      return doubt(Doubt.Cause.NOW_THROWS, run.answer(), input, run.reads());
+    }
+    if (run.status() == Run.Status.REJECTED && last.isDone()) {
+      boolean missing =
+          program instanceof Program.Edit edit && edit.kind() != EditInput.Kind.INSERT;
+      return doubt(
+          missing ? Doubt.Cause.ROW_MISSING : Doubt.Cause.NOW_REJECTED,
+          run.answer(),
+          input,
+          run.reads());
+    }
+    return revision(
+        run.placedAfter(action.run()).withReads(input, run.reads().citing(citations)), null, false);
+  }
+
+  private Program load(String input) {
+    return setting
+        .code()
+        .forReplay(
+            action,
+            action.position().clock(),
+            input,
+            release -> !Reproduction.fails(setting.executor(), release, stored, source));
+  }
+
+  /** A chain stops at the limit, and at each double of it, until somebody lets it run on. */
+  private boolean isTooDeep(Origin.Called call) {
+    int above = call.depth() - 1;
+    return above >= Limits.REPLAY_DEPTH
+        && (Integer.bitCount(above) == 1 || above > Limits.REPLAY_DEPTH_DOUBLED)
+        && !isLetRun();
+  }
+
+  /** Its client was told no, and has acted on that. */
+  private Revision stayRefused() {
+    Run first = action.run();
+    Program program = load(first.input());
+    Run run =
+        program instanceof Program.Missing
+            ? null
+            : execute(program, first.input(), source.forThrowaway());
+    Reads reads = run == null ? source.refresh(first.reads()) : run.reads();
+    return revision(first.withReads(first.input(), reads), null, run != null && run.isDone());
+  }
+
+  private Run execute(Program program, String input, Source from) {
+    Run run = setting.executor().run(action, input, program, from);
+    bench.executions++;
+    return run;
+  }
+
+  /**
+   * Keeps the last real results. The reads become all that could settle the doubt: what that run
+   * saw, what the failed attempt saw, and whether the rows that it writes exist.
+   */
+  private Revision doubt(Doubt.Cause cause, String detail, String input, Reads attempted) {
+    Run last = stored.lastExecuted();
+    var writes = new ArrayList<Write>();
+    var existence = new ArrayList<Reads.Local>();
+    for (Write write : last.writes()) {
+      Cells cells = Cells.EMPTY;
+      if (KeptWrites.dependsOnExistence(write)) {
+        cells = Cells.of(source.cell(write.row(), 0));
+        existence.add(new Reads.Local(write.row(), Cells.EXISTENCE, cells));
+      }
+      Write undecided = KeptWrites.undecided(write, cells.exists());
+      if (undecided != null) {
+        writes.add(undecided);
+      }
+    }
+    Reads reads =
+        source
+            .refresh(withCitations(last.reads(), citations()))
+            .plus(attempted)
+            .plus(new Reads(existence, List.of(), List.of(), List.of()));
+    Run results = last.withWrites(writes).withReads(input, reads);
+    long seen = seen(results);
+    boolean kept = keeps(seen);
+    Reads answered = kept ? null : answeredEarlier(cause, results);
+    if (answered != null) {
+      kept = true;
+      reads = reads.plus(answered);
+      results = results.withReads(input, reads);
+    }
+    Run run = last.isCancelled() ? Run.refused(Run.Status.FAILED, input, detail, reads) : results;
+    return revision(
+        kept ? KeptWrites.kept(run) : run, new Doubt(cause, subject(), detail, seen, kept), false);
+  }
+
+  /** The results count too: a keep must not cover others than those that the decider saw. */
+  private static long seen(Run results) {
+    var bytes = new Encoder();
+    RunCodec.write(bytes, results);
+    return Hashes.of(0, new String(bytes.toBytes(), StandardCharsets.ISO_8859_1));
+  }
+
+  private boolean keeps(long seen) {
+    return verdict != null && verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == seen;
+  }
+
+  /** The reads of a doubt that was kept and has come back, after a run that read other cells. */
+  private @Nullable Reads answeredEarlier(Doubt.Cause cause, Run results) {
+    for (Revision shown : stored.revisions()) {
+      Reads reads = shown.run().reads();
+      if (shown.doubt() != null
+          && shown.doubt().cause() == cause
+          && keeps(shown.doubt().seen())
+          && keeps(seen(results.withReads(results.input(), reads)))
+          && reads.citations().size() == citations().size()
+          && source.firstChange(reads) == null) {
+        return reads;
+      }
+    }
+    return null;
+  }
+
+  /** Whoever replaces an input vouches for it, so nothing is cited any more. */
+  private List<Reads.Remote> citations() {
+    return isReplaced() ? List.of() : action.run().reads().citations();
+  }
+
+  private static Reads withCitations(Reads reads, List<Reads.Remote> citations) {
+    List<Reads.Remote> lookedUp = reads.remotes().stream().filter(read -> !read.cited()).toList();
+    return new Reads(reads.rows(), reads.guards(), reads.scans(), lookedUp).citing(citations);
+  }
+
+  private String subject() {
+    if ((blamed == null ? trigger : blamed) instanceof Trigger.Read read) {
+      return setting
+          .catalog()
+          .ofPartition(read.partition())
+          .cellName(read.row().table(), read.cell());
+    }
+    return trigger instanceof Trigger.Ruled && published.doubt() != null
+        ? published.doubt().subject()
+        : "";
+  }
+
+  private Revision revision(Run run, @Nullable Doubt doubt, boolean wouldSucceed) {
+    return new Revision(
+        setting.rulings().repair(), offered, verdict, run, doubt, wouldSucceed, trigger);
+  }
+}

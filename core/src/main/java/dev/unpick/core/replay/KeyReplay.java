@@ -1,0 +1,301 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.core.exec.Suspended;
+import dev.unpick.core.history.Listings;
+import dev.unpick.core.history.Postings;
+import dev.unpick.core.history.Schema;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.store.RevisionEntry;
+import dev.unpick.model.store.RevisionRef;
+import dev.unpick.model.store.StoredAction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Visits one key's queue in position order: judges each action, and drafts what changes. */
+public final class KeyReplay {
+  private static final long[] NO_POSTINGS = {};
+
+  private final KeyView view;
+  private final Workbench bench;
+  private final Setting setting;
+  private final KeyDraft draft;
+  private final NavigableMap<Position, Visit> queue;
+  private final Spread spread;
+  private final Encoder changes = new Encoder();
+
+  /** Afterwards the queue holds what is left, and the later stops that it has found. */
+  public KeyReplay(Workbench bench, KeyDraft draft, NavigableMap<Position, Visit> queue) {
+    this.bench = bench;
+    this.draft = draft;
+    this.queue = queue;
+    setting = bench.setting;
+    view = new KeyView(bench, draft);
+    spread = new Spread(view, queue);
+  }
+
+  /** Makes up to a number of visits before a position, and returns how many. */
+  public int run(Position end, int limit) {
+    int visits = 0;
+    while (visits < limit && !queue.isEmpty() && queue.firstKey().isBefore(end)) {
+      if (bench.isSpent() || !visit(queue.firstKey())) {
+        break;
+      }
+      visits++;
+    }
+    spread.flush();
+    return visits;
+  }
+
+  /** What it has changed, or null if nothing. */
+  public @Nullable Segment segment(Position stagedThrough) {
+    return changes.size() == 0
+        ? null
+        : new Segment(
+            draft.key,
+            draft.status(stagedThrough, setting.stageEntries()),
+            spread.marks(),
+            changes.toBytes());
+  }
+
+  /** False if it was paused. The visit then stays queued. */
+  private boolean visit(Position position) {
+    Visit visit = Objects.requireNonNull(queue.get(position));
+    try {
+      if (!visit.asks().isEmpty()) {
+        visit.asks().stream().map(this::answer).toList().forEach(bench.findings::add);
+        queue.put(position, visit.answered());
+      }
+      if (visit.judged()) {
+        judge(position, visit);
+      }
+    } catch (Suspended e) {
+      view.takePause();
+      return false;
+    }
+    queue.remove(position);
+    return true;
+  }
+
+  /** Answers with every cell that is cheap to find, to save the asker a round trip for each. */
+  private Finding answer(Visit.Asked asked) {
+    Message.Ask ask = asked.ask();
+    RowRef row = ask.row();
+    Schema schema = setting.schema();
+    long cells = ask.cells() | (schema.cells(row.table()) & ~schema.counters(row.table()));
+    Cells values = Cells.gather(cells, cell -> view.value(row, cell, ask.point()));
+    bench.spend(values.chars());
+    return new Finding.Send(
+        asked.from(), new Message.Answer(ask.position(), row, cells, ask.point(), values));
+  }
+
+  private void judge(Position position, Visit visit) {
+    StoredAction history = view.stored(position, visit.recorded());
+    Revised stored = history.revised();
+    RevisionRef ref = view.ref(position);
+    RevisionEntry earlier =
+        ref == null ? null : history.blocks().entry(ref, stored == null ? null : stored.action());
+    Visit.Offer offer = visit.offer();
+    Action created =
+        stored != null
+            ? null
+            : earlier != null ? earlier.created() : offer == null ? null : offer.created();
+    stored = created == null ? stored : Revised.never(created);
+    // The index is a hint, and may lead to another key's action or to none.
+    if (stored == null || !stored.action().key().equals(draft.key) || isSettled(stored)) {
+      visit.cursors().forEach(cursor -> spread.follow(cursor, position));
+      return;
+    }
+    Revision was = earlier != null ? earlier.revision() : visit.inherited();
+    String offered = offer != null ? offer.input() : offered(stored, earlier);
+    KeyDraft.Entry old = draft.entries.get(position);
+    boolean previewed = old != null && old.is(KeyDraft.Entry.PREVIEWS);
+    Revision reusable = previewed && setting.applying() ? null : was;
+    var kind = setting.applying() ? SerialGrant.Kind.ISSUED : SerialGrant.Kind.PREVIEWED;
+    var source = new DraftSource(view, stored, kind, serials(visit, reusable, kind));
+    Revision revision;
+    RevisionEntry.Waiting waiting = null;
+    try {
+      revision = new Judge(bench, stored, offered, source).judge(reusable, null);
+    } catch (Suspended e) {
+      if (view.takePause()) {
+        throw e;
+      }
+      // It has asked another partition for a cell, and keeps the draft that it had.
+      revision = was;
+      waiting = new RevisionEntry.Waiting(offered);
+    }
+    Run published = stored.current();
+    Run run = revision == null ? published : revision.run();
+    var footprint = new Footprint(view, source, position, published, run);
+    RevisionEntry entry = entry(created, revision, footprint, waiting);
+    long[] postings =
+        revision == null
+            ? NO_POSTINGS
+            : Postings.added(
+                stored.action().run(), run, guard -> source.cell(guard.row(), guard.cell()));
+    Run before = was == null ? published : was.run();
+    List<Step> told = old == null ? List.of() : old.steps();
+    if (old == null && was != null && !before.writes().equals(run.writes())) {
+      told = new Footprint(view, source, position, published, before).steps;
+    }
+    List<Finding> notices = spread.notices(position, told, footprint.steps, source);
+
+    // Nothing below can be paused.
+    long address = old == null ? KeyDraft.Entry.NO_ADDRESS : old.address();
+    boolean previews =
+        waiting != null
+            ? previewed
+            : !setting.applying() && revision != null && takesNewSerial(stored, run);
+    if (!Objects.equals(entry, earlier) || visit.inherited() != null || previews != previewed) {
+      Action action = stored.action();
+      address =
+          entry == null
+              ? KeyDraft.Entry.NO_ADDRESS
+              : bench.writer.add(out -> entry.write(out, action));
+      report(stored, old, was, entry, address, postings, previews);
+      spread.calls(action, before, run);
+    }
+    var next =
+        address == KeyDraft.Entry.NO_ADDRESS && footprint.steps.isEmpty()
+            ? null
+            : new KeyDraft.Entry(
+                address,
+                flags(stored, entry) | (previews ? KeyDraft.Entry.PREVIEWS : 0),
+                footprint.steps);
+    if (!Objects.equals(next, old)) {
+      draft.put(position, next);
+      changes.position(position).optional(next, KeyDraft.Entry.CODEC.writer());
+    }
+    bench.findings.addAll(notices);
+    spread.cells(position, told, footprint.steps);
+    spread.pass(visit.cursors(), position, source, run);
+    bench.findings.add(new Finding.Visited(position, waiting == null));
+  }
+
+  /** An earlier release has published it, so a change that is told again cannot move it. */
+  private boolean isSettled(Revised stored) {
+    Revision latest =
+        setting.trustsReads()
+            ? null
+            : Objects.requireNonNullElse(bench.history.get(stored.action().position()), stored)
+                .latest();
+    return latest != null && latest.repair() == setting.rulings().repair();
+  }
+
+  /** The input that an action was given last. */
+  public static @Nullable String offered(Revised stored, @Nullable RevisionEntry entry) {
+    if (entry != null && entry.waiting() != null) {
+      return entry.waiting().offered();
+    }
+    return entry != null && entry.revision() != null
+        ? entry.revision().offered()
+        : stored.offered();
+  }
+
+  private static List<SerialGrant> serials(
+      Visit visit, @Nullable Revision was, SerialGrant.Kind kind) {
+    return was == null || was.run().serials().isEmpty()
+        ? visit.serials()
+        : Stream.concat(
+                visit.serials().stream(),
+                was.run().serials().stream().map(serial -> new SerialGrant(serial, kind)))
+            .toList();
+  }
+
+  /** Only an applied repair renews a claim, so even a number that it had before is drawn again. */
+  private static boolean takesNewSerial(Revised stored, Run run) {
+    Run first = stored.action().run();
+    return !run.serials().isEmpty()
+        && run.serials().stream()
+            .anyMatch(serial -> first.serial(serial.sequence(), serial.name()) == null);
+  }
+
+  private static @Nullable RevisionEntry entry(
+      @Nullable Action created,
+      @Nullable Revision revision,
+      Footprint footprint,
+      RevisionEntry.@Nullable Waiting waiting) {
+    if (revision == null) {
+      return waiting == null && !footprint.imagesDiffer
+          ? null
+          : new RevisionEntry(created, null, footprint.images, footprint.far, waiting);
+    }
+    var writes = new ArrayList<Write>(footprint.images.size());
+    for (Write write : revision.run().writes()) {
+      writes.add(write.withBefore(footprint.images.get(writes.size())));
+    }
+    Revision imaged = revision.with(revision.run().withWrites(writes));
+    return new RevisionEntry(created, imaged, List.of(), footprint.far, waiting);
+  }
+
+  private static int flags(Revised stored, @Nullable RevisionEntry entry) {
+    if (entry == null || (entry.revision() == null && entry.waiting() == null)) {
+      return 0;
+    }
+    Revision revision = entry.revision();
+    Revision latest = stored.latest();
+    List<Run.Effect> published = stored.current().effects();
+    List<Run.Effect> drafted = revision == null ? published : revision.run().effects();
+    return (revision == null ? 0 : KeyDraft.Entry.REVISES)
+        | (entry.waiting() == null ? 0 : KeyDraft.Entry.WAITS)
+        | (published.equals(drafted) ? 0 : KeyDraft.Entry.CHANGES_EFFECTS)
+        | (published.isEmpty() && drafted.isEmpty() ? 0 : KeyDraft.Entry.HAS_EFFECTS)
+        | (revision != null && revision.awaitsDecision() ? KeyDraft.Entry.UNDECIDED : 0)
+        | (latest != null && latest.awaitsDecision() ? KeyDraft.Entry.WAS_UNDECIDED : 0);
+  }
+
+  /** Tells the partition's thread of a draft that is listed, or was. */
+  private void report(
+      Revised stored,
+      KeyDraft.@Nullable Entry old,
+      @Nullable Revision was,
+      @Nullable RevisionEntry entry,
+      long address,
+      long[] postings,
+      boolean previews) {
+    Revision revision = entry == null ? null : entry.revision();
+    boolean waits = entry != null && entry.waiting() != null;
+    if (revision == null
+        && !waits
+        && was == null
+        && (old == null || !old.is(KeyDraft.Entry.WAITS))) {
+      return;
+    }
+    Run published = stored.current();
+    Run run = revision == null ? published : revision.run();
+    long listing =
+        revision != null
+            ? Listings.mask(stored.action(), revision, differ(published.effects(), run.effects()))
+            : waits ? Listings.WAITING : 0;
+    bench.spend(run.outputChars() + published.outputChars());
+    bench.findings.add(
+        new Finding.Drafted(
+            stored.action(),
+            address,
+            listing | (previews && !waits ? Listings.PREVIEWS : 0),
+            Finding.Counted.of(was),
+            Finding.Counted.of(revision),
+            postings,
+            postings.length == 0 ? List.of() : run.reads().remotes(),
+            published.effects(),
+            run.effects(),
+            was != null && !was.run().effects().isEmpty()));
+  }
+
+  private static boolean differ(List<Run.Effect> one, List<Run.Effect> other) {
+    return !one.equals(other) && !Set.copyOf(one).equals(Set.copyOf(other));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.RunCodec;
+import dev.unpick.model.history.Call;
+import org.jspecify.annotations.Nullable;
+
+/** A repair message. It can cause redrafting at its position or later, and never earlier. */
+public sealed interface Message {
+  Codec<Message> CODEC = new Codec<>(Message::write, Message::read);
+
+  Position position();
+
+  /**
+   * The action at the position now makes a call differently, newly, or not at all.
+   *
+   * @param depth of the call, if it was not sent live; otherwise about how many amendments in a row
+   *     led to it
+   * @param callPackets once the receiver has this many packets of calls, it has all earlier calls
+   */
+  record Amendment(
+      Position position, long wallMicros, Call call, boolean withdrawn, int depth, long callPackets)
+      implements Message {
+    /** Null if the call is withdrawn. */
+    public @Nullable String input() {
+      return withdrawn ? null : call.input();
+    }
+  }
+
+  /**
+   * A cell has another value at the read points after the position, up to another.
+   *
+   * @param value null for a counter, which varies in between: its readers ask
+   */
+  record Notice(Position position, RowRef row, int cell, Position until, @Nullable Value value)
+      implements Message {}
+
+  /** The action at the position needs some cells at a read point. */
+  record Ask(Position position, RowRef row, long cells, Position point) implements Message {}
+
+  record Answer(Position position, RowRef row, long cells, Position point, Cells values)
+      implements Message {}
+
+  private static void write(Encoder out, Message message) {
+    out.position(message.position());
+    switch (message) {
+      case Amendment m -> {
+        RunCodec.writeCall(out.number(0).number(m.wallMicros), m.call);
+        out.flag(m.withdrawn).number(m.depth).number(m.callPackets);
+      }
+      case Notice m ->
+          out.number(1)
+              .row(m.row)
+              .number(m.cell)
+              .position(m.until)
+              .optional(m.value, Encoder::value);
+      case Ask m -> out.number(2).row(m.row).mask(m.cells).position(m.point);
+      case Answer m -> out.number(3).row(m.row).mask(m.cells).position(m.point).cells(m.values);
+    }
+  }
+
+  private static Message read(Decoder in) {
+    Position position = in.position();
+    int tag = in.count();
+    return switch (tag) {
+      case 0 ->
+          new Amendment(
+              position, in.number(), RunCodec.readCall(in), in.flag(), in.count(), in.number());
+      case 1 ->
+          new Notice(position, in.row(), in.count(), in.position(), in.optional(Decoder::value));
+      case 2 -> new Ask(position, in.row(), in.mask(), in.position());
+      case 3 -> new Answer(position, in.row(), in.mask(), in.position(), in.cells());
+      default -> throw Decoder.unknown("repair message", tag);
+    };
+  }
+}

@@ -1,0 +1,173 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.core.history.CounterMarks;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.store.RevisionRef;
+import dev.unpick.model.store.StoredAction;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bounded step of making a key's draft history: its entries first, oldest first, and then its
+ * rows. The entries of a large key go ahead, while it is still drafted, as they become final.
+ *
+ * @param rows empty unless the key is switching
+ * @param progress how far the key has got with this
+ * @param switched whether that is all of it
+ */
+public record Publication(
+    List<Published> entries,
+    List<RowPatch> rows,
+    Progress progress,
+    Segment.Status status,
+    boolean switched) {
+  private static final Comparator<RowRef> ROW_ORDER =
+      Comparator.comparingInt(RowRef::table).thenComparing(RowRef::key);
+
+  /**
+   * How much of a key's draft is history.
+   *
+   * @param switching the draft is complete, and nothing may touch its cells until it has switched
+   * @param lastRow in the order of tables and keys
+   */
+  public record Progress(Position stagedThrough, boolean switching, @Nullable RowRef lastRow) {
+    public static final Progress NONE = new Progress(Position.START, false, null);
+
+    public static final Codec<Progress> CODEC =
+        new Codec<>(
+            (out, p) ->
+                out.position(p.stagedThrough).flag(p.switching).optional(p.lastRow, Encoder::row),
+            in -> new Progress(in.position(), in.flag(), in.optional(Decoder::row)));
+  }
+
+  /**
+   * An entry that becomes history.
+   *
+   * @param undecided whether the action awaits a decision now, if that has changed or may have
+   * @param held whether its outside effects were held for it
+   */
+  public record Published(
+      Position position,
+      RevisionRef ref,
+      @Nullable Boolean undecided,
+      boolean held,
+      @Nullable Effects effects) {}
+
+  /** An action's outside effects have changed. */
+  public record Effects(Action action, List<Run.Effect> before, List<Run.Effect> after) {}
+
+  /**
+   * Takes a row from its recorded values to its repaired ones.
+   *
+   * @param change null if its live values are right
+   * @param stored the row as the job found it
+   * @param counters if any of its counters has differed anywhere: its mark, with the draft's swing
+   * @param changed the cells that have differed anywhere
+   */
+  public record RowPatch(
+      RowRef row,
+      @Nullable Write change,
+      Cells stored,
+      CounterMarks.@Nullable Mark counters,
+      long changed) {}
+
+  /** Unless the key is switching, only entries before the frontier go. */
+  public static Publication of(KeyView view, Progress from, Position frontier, Quota quota) {
+    var entries = new ArrayList<Published>();
+    Position through = from.stagedThrough;
+    boolean complete = from.switching;
+    for (var next : view.draft.entries.tailMap(through, false).entrySet()) {
+      if (quota.isSpent() || !(from.switching || next.getKey().isBefore(frontier))) {
+        complete = false;
+        break;
+      }
+      through = next.getKey();
+      RevisionRef ref = next.getValue().ref(view.setting.epoch());
+      quota.spend(ref == null ? 0 : publish(view, through, next.getValue(), ref, entries));
+    }
+    var rows = new ArrayList<RowPatch>();
+    RowRef lastRow = from.lastRow;
+    if (complete) {
+      for (KeyDraft.Row row : view.draft.rowsAfter(lastRow, ROW_ORDER)) {
+        if (quota.isSpent()) {
+          complete = false;
+          break;
+        }
+        RowPatch patch = patch(view, row);
+        quota.spend(
+            patch.stored.chars() + (patch.change == null ? 0 : patch.change.values().chars()));
+        rows.add(patch);
+        lastRow = row.ref;
+      }
+    }
+    return new Publication(
+        entries,
+        rows,
+        new Progress(through, from.switching, lastRow),
+        view.draft.status(through, view.setting.stageEntries()),
+        complete);
+  }
+
+  /** Returns about how many bytes it holds. */
+  private static long publish(
+      KeyView view, Position position, KeyDraft.Entry entry, RevisionRef ref, List<Published> to) {
+    if (entry.is(KeyDraft.Entry.WAITS)) {
+      throw new IllegalStateException(position + " is published while it waits for an answer");
+    }
+    Effects effects = null;
+    long bytes = 0;
+    if (entry.is(KeyDraft.Entry.CHANGES_EFFECTS)) {
+      StoredAction stored = view.stored(position, null);
+      Revised before = stored.revised();
+      Revised after = Objects.requireNonNull(stored.plus(ref).revised());
+      Run old = before == null ? Run.CANCELLED : before.current();
+      effects = new Effects(after.action(), old.effects(), after.current().effects());
+      bytes = old.outputChars() + after.current().outputChars();
+    }
+    Boolean undecided =
+        entry.is(KeyDraft.Entry.UNDECIDED | KeyDraft.Entry.WAS_UNDECIDED)
+            ? entry.is(KeyDraft.Entry.UNDECIDED)
+            : null;
+    to.add(new Published(position, ref, undecided, entry.is(KeyDraft.Entry.HAS_EFFECTS), effects));
+    return bytes;
+  }
+
+  private static RowPatch patch(KeyView view, KeyDraft.Row row) {
+    long counters = row.changed & view.setting.schema().counters(row.ref.table());
+    long wrong = row.mark().wrong();
+    Cells values =
+        Cells.gather(
+            wrong,
+            cell ->
+                Cells.has(counters, cell)
+                    ? Value.ofCount(row.chain(cell).shiftBefore(Position.END))
+                    : view.valueOf(Objects.requireNonNull(row.chain(cell).before(Position.END))));
+    CounterMarks.Mark mark = counters == 0 ? null : view.counterMark(row.ref);
+    long swing = 0;
+    for (long rest = counters; rest != 0; rest &= rest - 1) {
+      swing = Math.max(swing, row.chain(Cells.first(rest)).swing());
+    }
+    return new RowPatch(
+        row.ref,
+        wrong == 0
+            ? null
+            : new Write(row.ref, wrong & ~counters, wrong & counters, values, Cells.EMPTY, false),
+        wrong == 0 ? Cells.EMPTY : view.history().row(row.ref),
+        mark == null ? null : mark.plus(0, swing),
+        row.changed);
+  }
+}

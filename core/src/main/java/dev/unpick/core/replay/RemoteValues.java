@@ -1,0 +1,109 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What notices and answers have said about other partitions' cells: a step function for each.
+ *
+ * <p>The partition's thread changes it while workers read it. A worker may then see either value at
+ * the read points that are being assigned, and their readers are visited again afterwards.
+ */
+public final class RemoteValues {
+  private static final Said UNCHANGED = new Said(false, null);
+
+  private final Map<Key, NavigableMap<Position, Said>> steps = new ConcurrentHashMap<>();
+
+  /** A cell has a value at the read points from one to another, both included. Null is unknown. */
+  public record Assignment(
+      int partition, RowRef row, int cell, Position first, Position last, @Nullable Value value) {
+    public static final Codec<Assignment> CODEC =
+        new Codec<>(
+            (out, a) ->
+                out.number(a.partition)
+                    .row(a.row)
+                    .number(a.cell)
+                    .position(a.first)
+                    .position(a.last)
+                    .optional(a.value, Encoder::value),
+            in ->
+                new Assignment(
+                    in.count(),
+                    in.row(),
+                    in.count(),
+                    in.position(),
+                    in.position(),
+                    in.optional(Decoder::value)));
+  }
+
+  private record Said(boolean changed, @Nullable Value value) {}
+
+  private record Key(int partition, RowRef row, int cell) {
+    // Written out: a record's own versions are slow until compiled, and a first repair is cold.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key that
+          && partition == that.partition
+          && cell == that.cell
+          && row.equals(that.row);
+    }
+
+    @Override
+    public int hashCode() {
+      return (row.hashCode() * 31 + cell) * 31 + partition;
+    }
+  }
+
+  /**
+   * The value at a read point, or null if its source must be asked.
+   *
+   * @param recorded what a published run saw there, which holds unless a notice says otherwise
+   */
+  public @Nullable Value at(
+      int partition, RowRef row, int cell, Position point, @Nullable Value recorded) {
+    var step = floor(partition, row, cell, point);
+    return step == null || !step.getValue().changed ? recorded : step.getValue().value;
+  }
+
+  /** Whether what was said about a read point took effect before the frontier. */
+  public boolean isFinal(int partition, RowRef row, int cell, Position point, Position frontier) {
+    var step = floor(partition, row, cell, point);
+    return step != null && !frontier.isBefore(step.getKey());
+  }
+
+  /** Whether anything has been said about any of an assignment's read points. */
+  public boolean mentions(Assignment other) {
+    var step = floor(other.partition, other.row, other.cell, other.last);
+    return step != null && (step.getValue().changed || other.first.isBefore(step.getKey()));
+  }
+
+  public void assign(Assignment next) {
+    if (next.last.isBefore(next.first)) {
+      return;
+    }
+    var function =
+        steps.computeIfAbsent(
+            new Key(next.partition, next.row, next.cell), _ -> new ConcurrentSkipListMap<>());
+    Position end = next.last.successor();
+    var beyond = function.floorEntry(end);
+    // In this order, the read points outside it keep their values throughout.
+    function.put(end, beyond == null ? UNCHANGED : beyond.getValue());
+    function.put(next.first, new Said(true, next.value));
+    function.subMap(next.first, false, end, false).clear();
+  }
+
+  private Map.@Nullable Entry<Position, Said> floor(
+      int partition, RowRef row, int cell, Position point) {
+    var function = steps.isEmpty() ? null : steps.get(new Key(partition, row, cell));
+    return function == null ? null : function.floorEntry(point);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revision;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is to be done at one position of a key.
+ *
+ * @param judged whether the action there is to be looked at
+ * @param cursors those that go on to later actions afterwards
+ * @param offer a new input from its parent
+ * @param asks other actions' questions about the key's rows
+ * @param inherited what an earlier release had made of it, and told others
+ * @param recorded the action, if it has been loaded anyway; this is not stored
+ * @param serials the new numbers that its replay has been granted; nor are these
+ */
+public record Visit(
+    boolean judged,
+    List<Cursor> cursors,
+    @Nullable Offer offer,
+    List<Asked> asks,
+    @Nullable Revision inherited,
+    @Nullable Action recorded,
+    List<SerialGrant> serials) {
+  public static final Visit PLAIN = of(null, null);
+
+  public static final Codec<Visit> CODEC =
+      new Codec<>(
+          (out, visit) ->
+              out.flag(visit.judged)
+                  .list(visit.cursors, Cursor.CODEC.writer())
+                  .optional(visit.offer, Offer.CODEC.writer())
+                  .list(visit.asks, Asked::write)
+                  .optional(visit.inherited, HistoryCodec.REVISION.writer()),
+          in ->
+              new Visit(
+                  in.flag(),
+                  in.list(Cursor.CODEC.reader()),
+                  in.optional(Offer.CODEC.reader()),
+                  in.list(Asked::read),
+                  in.optional(HistoryCodec.REVISION.reader()),
+                  null,
+                  List.of()));
+
+  /**
+   * A call's input, or null if it is withdrawn.
+   *
+   * @param created the action, for a call that was not sent live
+   */
+  public record Offer(@Nullable String input, @Nullable Action created) {
+    public static final Codec<Offer> CODEC =
+        new Codec<>(
+            (out, offer) ->
+                out.optional(offer.input, Encoder::text)
+                    .optional(offer.created, HistoryCodec.ACTION.writer()),
+            in -> new Offer(in.optional(Decoder::text), in.optional(HistoryCodec.ACTION.reader())));
+  }
+
+  /** An ask, and the partition that waits for its answer. */
+  public record Asked(int from, Message.Ask ask) {
+    private static void write(Encoder out, Asked asked) {
+      Message.CODEC.writer().accept(out.number(asked.from), asked.ask);
+    }
+
+    private static Asked read(Decoder in) {
+      return new Asked(in.count(), (Message.Ask) Message.CODEC.reader().apply(in));
+    }
+  }
+
+  public static Visit of(@Nullable Offer offer, @Nullable Action recorded) {
+    return new Visit(true, List.of(), offer, List.of(), null, recorded, List.of());
+  }
+
+  public static Visit of(Cursor cursor) {
+    return new Visit(true, List.of(cursor), null, List.of(), null, null, List.of());
+  }
+
+  public static Visit of(Asked asked) {
+    return new Visit(false, List.of(), null, List.of(asked), null, null, List.of());
+  }
+
+  public static Visit of(SerialGrant granted) {
+    return new Visit(true, List.of(), null, List.of(), null, null, List.of(granted));
+  }
+
+  public Visit plus(Visit later) {
+    var all = new ArrayList<>(cursors);
+    later.cursors.forEach(cursor -> addTo(all, cursor));
+    return new Visit(
+        judged || later.judged,
+        all,
+        later.offer == null ? offer : later.offer,
+        join(asks, later.asks),
+        inherited == null ? later.inherited : inherited,
+        recorded == null ? later.recorded : recorded,
+        join(serials, later.serials));
+  }
+
+  /** The same, with no cursor going on past a clock value. */
+  public Visit endingBy(long clock) {
+    if (cursors.isEmpty()) {
+      return this;
+    }
+    var ending = new ArrayList<>(cursors);
+    ending.replaceAll(cursor -> cursor.endingBy(clock));
+    return new Visit(judged, ending, offer, asks, inherited, recorded, serials);
+  }
+
+  /** The same, without the action. */
+  public Visit unloaded() {
+    return recorded == null
+        ? this
+        : new Visit(judged, cursors, offer, asks, inherited, null, serials);
+  }
+
+  /** What is left once the asks have been answered. */
+  Visit answered() {
+    return new Visit(judged, cursors, offer, List.of(), inherited, recorded, serials);
+  }
+
+  /** About how much memory it takes. */
+  public int weight() {
+    return 256 + (offer == null || offer.input == null ? 0 : offer.input.length());
+  }
+
+  private static <T> List<T> join(List<T> one, List<T> other) {
+    return other.isEmpty() ? one : Stream.concat(one.stream(), other.stream()).toList();
+  }
+
+  private static void addTo(List<Cursor> all, Cursor cursor) {
+    for (int i = 0; i < all.size(); i++) {
+      Cursor merged = all.get(i).merge(cursor);
+      if (merged != null) {
+        all.set(i, merged);
+        return;
+      }
+    }
+    all.add(cursor);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.core.history.CommittedHistory;
+import dev.unpick.core.history.RevisionStore;
+import dev.unpick.core.state.Growth;
+import dev.unpick.model.Quota;
+import dev.unpick.model.store.RevisionBlocks;
+import dev.unpick.model.store.StoreReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the keys of one job share: its view of history, its blocks, and its limits. */
+public final class Workbench {
+  private static final int WALK_STEPS_PER_SLICE_STEP = 64;
+
+  final Setting setting;
+  final CommittedHistory history;
+  final BlockWriter writer;
+  final List<Finding> findings = new ArrayList<>();
+  private final Quota output = Quota.ofBytes(Growth.LIMIT);
+  private long countedBytes;
+  private int stepsLeft;
+  long executions;
+
+  public Workbench(Setting setting, StoreReader store) {
+    this.setting = setting;
+    writer = new BlockWriter(setting.job());
+    stepsLeft = WALK_STEPS_PER_SLICE_STEP * setting.sliceSteps();
+    RevisionStore revisions = setting.history().revisions();
+    history =
+        new CommittedHistory(
+            setting.history(),
+            store,
+            new RevisionBlocks(
+                store,
+                (epoch, block) -> {
+                  byte[] own = epoch == setting.epoch() ? writer.find(block) : null;
+                  return own != null ? own : revisions.uncommitted(epoch, block);
+                }));
+  }
+
+  public CommittedHistory history() {
+    return history;
+  }
+
+  public BlockWriter writer() {
+    return writer;
+  }
+
+  /** What the partition's thread has to act on, in order. */
+  public List<Finding> findings() {
+    return findings;
+  }
+
+  public long executions() {
+    return executions;
+  }
+
+  /** Whether the job has done enough, and should leave the rest to the next. */
+  public boolean isSpent() {
+    spend(writer.bytes() - countedBytes);
+    countedBytes = writer.bytes();
+    return stepsLeft <= 0 || output.isSpent();
+  }
+
+  /** Counts bytes that stay in memory until the job is merged. */
+  void spend(long bytes) {
+    output.spend(bytes);
+  }
+
+  /** Counts a step of a search, and returns whether the search may go on. */
+  boolean step() {
+    return --stepsLeft > 0;
+  }
+}

@@ -1,0 +1,86 @@
+package dev.unpick.node.replica;
+
+/**
+ * How many cores a node's repairs may use. It follows the time that live requests take in the
+ * node's leaders: while that is longer than it was with no repair, the budget shrinks, and
+ * otherwise it grows. All else that a repair costs, in log entries, merges and flushes, comes from
+ * its jobs, and so shrinks with it. There is a floor, so a repair always ends.
+ */
+final class RepairBudget {
+  static final double FLOOR_CORES = Double.parseDouble(System.getProperty("repair.floor", "0.25"));
+  static final long PERIOD_NANOS = 25_000_000;
+
+  /** With no job for this long, what requests take is what they take without a repair. */
+  static final long QUIET_NANOS = 1_000_000_000;
+
+  private static final double TOLERATED_RATIO = 1.25;
+  private static final long TOLERATED_NANOS = Long.getLong("repair.tolerated", 5) * 1_000_000;
+  private static final double SHRINK = 0.7;
+  private static final double GROW = 1.15;
+
+  /** The usual delay follows a rise quickly and a fall slowly, so it is near the tail. */
+  private static final double RISE = 8;
+
+  private static final double FALL = 64;
+
+  /** Jobs may run ahead of the budget by this much of one core's time. */
+  private static final long BURST_NANOS = 10_000_000;
+
+  private final int mostCores;
+  private volatile double cores;
+  private long periodEnd;
+  private long lastJobAt;
+  private long worstNanos;
+  private double usualNanos;
+
+  /** When the jobs so far would have been done, on as many cores as were allowed. */
+  private long paidUntil;
+
+  RepairBudget(int mostCores, long now) {
+    this.mostCores = mostCores;
+    cores = mostCores;
+    periodEnd = now + PERIOD_NANOS;
+    lastJobAt = now - QUIET_NANOS;
+    paidUntil = now;
+  }
+
+  double cores() {
+    return cores;
+  }
+
+  /** A live request has been answered after this long in the leader. */
+  synchronized void served(long nanos, long now) {
+    adapt(now);
+    worstNanos = Math.max(worstNanos, nanos);
+  }
+
+  /** When a job that is ready now may start. */
+  synchronized long startAt(long now) {
+    adapt(now);
+    lastJobAt = now;
+    paidUntil = now - paidUntil > BURST_NANOS ? now - BURST_NANOS : paidUntil;
+    return cores >= mostCores || paidUntil - now < 0 ? now : paidUntil;
+  }
+
+  synchronized void spent(long nanos) {
+    // A job that the machine has held up for long must not silence the next for longer.
+    paidUntil += cores >= mostCores ? 0 : (long) (Math.min(nanos, PERIOD_NANOS) / cores);
+  }
+
+  private void adapt(long now) {
+    if (now - periodEnd < 0) {
+      return;
+    }
+    if (now - lastJobAt >= QUIET_NANOS) {
+      usualNanos += (worstNanos - usualNanos) / (worstNanos > usualNanos ? RISE : FALL);
+      cores = mostCores;
+    } else {
+      boolean delayed = worstNanos > TOLERATED_RATIO * usualNanos + TOLERATED_NANOS;
+      cores =
+          Math.clamp(
+              cores * (delayed ? SHRINK : GROW), Math.min(FLOOR_CORES, mostCores), mostCores);
+    }
+    worstNanos = 0;
+    periodEnd = now + PERIOD_NANOS;
+  }
+}
