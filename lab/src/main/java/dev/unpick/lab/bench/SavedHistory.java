@@ -3,6 +3,8 @@ package dev.unpick.lab.bench;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.standin.DirectStandIns;
 import dev.unpick.model.Json;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.services.KeptCode;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
@@ -88,6 +90,8 @@ final class SavedHistory {
       }
     }
     PathUtils.deleteDirectory(stores);
+    var jars = layout.jars().stream().map(jar -> new Cluster.Jar(jar.path(), jar.settings()));
+    code().keep(layout.catalog().fingerprint(), jars.toList());
     double seconds = Span.since(start).seconds();
     label = new Label(FORMAT, label.recipe(), label.seed(), label.endMicros(), seconds, refusals);
     Files.writeString(folder.resolve(LABEL), Json.write(label));
@@ -95,6 +99,11 @@ final class SavedHistory {
 
   List<Checkpoint> checkpoints(int groups) {
     return IntStream.range(0, groups).mapToObj(this::groupFolder).map(Checkpoint::read).toList();
+  }
+
+  /** The jars that ran it, which repairs need even if the nodes are of another build. */
+  KeptCode code() {
+    return new KeptCode(folder);
   }
 
   /** What the stand-ins got during the history. */

@@ -18,9 +18,11 @@ import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
 import dev.unpick.node.replica.GroupsConfig;
+import dev.unpick.node.services.KeptCode;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.DiskStore;
 import dev.unpick.terminal.Terminal;
@@ -185,6 +187,11 @@ public final class Testbed implements AutoCloseable {
   /** The same as a load, with a history that has already been played. */
   void restore(SavedHistory saved) throws IOException {
     install(saved.checkpoints(cluster.groups().size()));
+    for (NodeSpec node : cluster.nodes()) {
+      for (long release : saved.code().list()) {
+        new KeptCode(node.data()).store(release, Files.readAllBytes(saved.code().fileOf(release)));
+      }
+    }
     PathUtils.copyDirectory(saved.receivers(), receivers());
     startStandIns();
   }
