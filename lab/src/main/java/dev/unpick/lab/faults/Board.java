@@ -2,7 +2,6 @@ package dev.unpick.lab.faults;
 
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
-import dev.unpick.lab.bench.RepairClock;
 import dev.unpick.lab.load.Span;
 import dev.unpick.model.api.RepairView;
 import java.util.HashMap;
@@ -47,7 +46,7 @@ final class Board {
   }
 
   int doneCount() {
-    return (int) repairs.values().stream().filter(RepairClock::isDone).count();
+    return (int) repairs.values().stream().filter(repair -> repair.doneMicros() != 0).count();
   }
 
   void update(RepairView repair) {

@@ -34,7 +34,7 @@ public final class UnaffectedValues {
    * Some cells of a row, as they were seen.
    *
    * @param point after every live action that had been recorded by then, and before all others
-   * @param done how many repairs were certainly done by then
+   * @param done how many repairs had certainly published everything by then, stopped ones included
    * @param begun how many can have begun to publish by then, those that were done included
    */
   public record Sighting(
@@ -69,7 +69,7 @@ public final class UnaffectedValues {
   public synchronized List<String> wrong(List<? extends Store> stores, List<RepairView> repairs) {
     List<Long> ranked =
         repairs.stream()
-            .filter(repair -> repair.state() == RepairView.State.DONE)
+            .filter(repair -> repair.doneMicros() != 0)
             .sorted(Comparator.comparingLong(RepairView::order))
             .map(RepairView::id)
             .toList();

@@ -64,7 +64,8 @@ final class OnlyTheClosureChanges implements Checker {
 
   private int begun() {
     boolean publishing =
-        repairs.all().stream().anyMatch(life -> life.isOpen() && life.appliedAt != Repairs.NEVER);
+        repairs.all().stream()
+            .anyMatch(life -> life.doneAt == Repairs.NEVER && life.appliedAt != Repairs.NEVER);
     return done + (publishing ? 1 : 0);
   }
 }
