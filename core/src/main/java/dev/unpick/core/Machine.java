@@ -10,7 +10,6 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.store.Store;
 import java.util.List;
-import java.util.function.LongFunction;
 
 /**
  * The leader's side of one group. It has no threads, sockets, files or clocks: one thread of its
@@ -43,17 +42,15 @@ public interface Machine {
       long term,
       long now,
       Workers workers) {
-    LongFunction<Machine> openAt =
-        start ->
-            group == Catalog.COORDINATOR
-                ? new Coordinator(catalog, settings, store, term, start)
-                : new Partition(Parts.open(group, term, catalog, settings, store, workers));
     if (!ValueFormat.isOutdated(store)) {
-      return openAt.apply(now);
+      return group == Catalog.COORDINATOR
+          ? new Coordinator(catalog, settings, store, term, now)
+          : new Partition(Parts.open(group, term, catalog, settings, store, workers));
     }
     var conversion = new Staging(store, term, settings.cacheEntries());
     Upgrade.stage(group, catalog, conversion);
-    return new Upgrading(conversion, openAt);
+    return new Upgrading(
+        conversion, start -> open(group, catalog, settings, store, term, start, workers));
   }
 
   /** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */

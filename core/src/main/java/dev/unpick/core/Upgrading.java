@@ -9,8 +9,8 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first leader of a store that an earlier release wrote. It commits the conversion, and then
- * opens the group's own machine, which therefore only ever sees the current format.
+ * The first leader of a store that an earlier release wrote. It commits a step of the conversion,
+ * and then opens the next machine. The group's own therefore only ever sees the current format.
  */
 final class Upgrading implements Machine {
   private final Staging conversion;

@@ -28,10 +28,7 @@ import org.jspecify.annotations.Nullable;
  * merges them, and the heavy work is all in those.
  */
 public final class Epoch {
-  /** Set in an epoch that an earlier release began. */
-  public static final char INHERITED_TAG = 'I';
-
-  public static final Codec<Boolean> FLAG = new Codec<>(Encoder::flag, Decoder::flag);
+  static final Codec<Boolean> FLAG = new Codec<>(Encoder::flag, Decoder::flag);
 
   private final long number;
   private final Parts parts;

@@ -16,10 +16,8 @@ import java.util.List;
 import java.util.Objects;
 
 /** The unpublished drafts of actions that have outside effects, and what will become of those. */
-public final class Forecasts {
-  public static final char TAG = 'e';
-
-  public static final Codec<List<Forecast>> CODEC =
+final class Forecasts {
+  static final Codec<List<Forecast>> CODEC =
       new Codec<>(
           (out, all) ->
               out.list(all, (o, each) -> ControlCodec.writeOutside(o.text(each.kind), each.fate)),
@@ -30,12 +28,16 @@ public final class Forecasts {
   private final Tallies tallies;
 
   /** What will become of one changed outside effect. */
-  public record Forecast(String kind, Tally.Outside fate) {}
+  record Forecast(String kind, Tally.Outside fate) {}
 
   Forecasts(Staging staging, int space, Outbox outbox, Tallies tallies) {
-    stored = staging.shelf(space, TAG, Keys::of, CODEC);
+    stored = shelf(staging, space);
     this.outbox = outbox;
     this.tallies = tallies;
+  }
+
+  static Shelf<Position, List<Forecast>> shelf(Staging staging, int space) {
+    return staging.shelf(space, 'e', Keys::of, CODEC);
   }
 
   boolean has(Position position) {

@@ -4,6 +4,7 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 
 /** Tells each job of an epoch what it needs to know of the partition, as things stand. */
@@ -14,7 +15,7 @@ final class JobContexts {
   private final RemoteValues remote;
   private final Register<Boolean> applying;
   private final Register<Long> lastJob;
-  private final Register<Boolean> inherited;
+  private final boolean inherited;
 
   JobContexts(
       Parts parts,
@@ -29,12 +30,16 @@ final class JobContexts {
     this.rulings = rulings;
     this.remote = remote;
     lastJob = parts.staging().register(space, 'j', Codec.NUMBER, 0L);
-    inherited = parts.staging().register(space, Epoch.INHERITED_TAG, Epoch.FLAG, false);
+    inherited = inheritedBatches(parts.staging(), space).get() > 0;
+  }
+
+  static Register<Long> inheritedBatches(Staging staging, int space) {
+    return staging.register(space, 'I', Codec.NUMBER, 0L);
   }
 
   /** Whether an earlier release began this epoch. */
   boolean isInherited() {
-    return inherited.get();
+    return inherited;
   }
 
   Setting forJob(long through) {
@@ -54,6 +59,6 @@ final class JobContexts {
         parts.readers().tables(parts.schema().tableCount()),
         parts.settings().sliceSteps(),
         applying.get(),
-        !inherited.get());
+        !inherited);
   }
 }

@@ -6,6 +6,7 @@ import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.PendingLog;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
@@ -43,7 +44,7 @@ final class Notices {
     this.queue = queue;
     this.sweeps = sweeps;
     remote = new RemoteValues();
-    log = new PendingLog<>(parts.staging(), space, 'R', RemoteValues.Assignment.CODEC);
+    log = log(parts.staging(), space);
     log.recover(entry -> remote.assign(entry.item()));
   }
 
@@ -187,6 +188,10 @@ final class Notices {
   private void assign(RemoteValues.Assignment said) {
     remote.assign(said);
     log.add(said);
+  }
+
+  static PendingLog<RemoteValues.Assignment> log(Staging staging, int space) {
+    return new PendingLog<>(staging, space, 'R', RemoteValues.Assignment.CODEC);
   }
 
   /** Call it before each seal. */

@@ -64,7 +64,7 @@ final class RepairQueue {
     this.staging = staging;
     this.keys = keys;
     ample = AMPLE_PER_SLICE_STEP * settings.sliceSteps();
-    log = new PendingLog<>(staging, space, 'Q', CODEC);
+    log = log(staging, space);
     var recovered = new ArrayList<PendingLog.Entry<Queued>>();
     log.recover(recovered::add);
     for (PendingLog.Entry<Queued> entry : recovered) {
@@ -199,6 +199,10 @@ final class RepairQueue {
 
   boolean isFull() {
     return weight >= FULL_BYTES;
+  }
+
+  static PendingLog<Queued> log(Staging staging, int space) {
+    return new PendingLog<>(staging, space, 'Q', CODEC);
   }
 
   /** Call it before each seal. */

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param mask 0 if it is for just the action at the position
  * @param reads if the term is that of another partition's row, the reads that are of interest
  */
-public record Sweep(long term, long mask, Position after, long lastClock, @Nullable Window reads) {
-  public static final Codec<Sweep> CODEC =
+record Sweep(long term, long mask, Position after, long lastClock, @Nullable Window reads) {
+  static final Codec<Sweep> CODEC =
       new Codec<>(
           (out, s) ->
               out.fixed(s.term)

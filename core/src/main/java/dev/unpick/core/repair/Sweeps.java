@@ -62,7 +62,7 @@ final class Sweeps {
     this.queue = queue;
     this.drafts = drafts;
     seedsPerJob = SEEDS_PER_SLICE_STEP * parts.settings().sliceSteps();
-    log = new PendingLog<>(staging, space, 'S', Sweep.CODEC);
+    log = log(staging, space);
     log.recover(entry -> file(entry, 0));
   }
 
@@ -119,6 +119,10 @@ final class Sweeps {
       }
     }
     return taken.isEmpty() ? null : new SweepJob(taken, through);
+  }
+
+  static PendingLog<Sweep> log(Staging staging, int space) {
+    return new PendingLog<>(staging, space, 'S', Sweep.CODEC);
   }
 
   /** Call it before each seal. */

@@ -79,6 +79,10 @@ public record Visit(
     return new Visit(true, List.of(), offer, List.of(), null, recorded, List.of());
   }
 
+  public static Visit inheriting(Offer offer, @Nullable Revision draft) {
+    return new Visit(true, List.of(), offer, List.of(), draft, null, List.of());
+  }
+
   public static Visit of(Cursor cursor) {
     return new Visit(true, List.of(cursor), null, List.of(), null, null, List.of());
   }

@@ -8,12 +8,15 @@ import java.util.List;
 /** Converts a store of format 1. Its first leader commits this before it does anything else. */
 public final class Upgrade {
   private static final List<Conversion> CONVERSIONS =
-      List.of(new EarlierCode(), new RevocationLists());
+      List.of(new EarlierCode(), new RevocationLists(), new PublishedVerdicts());
 
   private Upgrade() {}
 
-  /** Adds the whole conversion to the open batch. */
+  /** Adds the next step to the open batch. The last one marks the store as converted. */
   public static void stage(int group, Catalog catalog, Staging staging) {
+    if (OpenEpochs.convertSome(group, staging)) {
+      return;
+    }
     CONVERSIONS.forEach(conversion -> conversion.convert(group, catalog, staging));
     ValueFormat.markConverted(staging);
   }
