@@ -114,6 +114,11 @@ class CommandsTest {
     ok("decision", "reopen", undoing, "--reason=Too hasty");
     assertThat(ok("decision", "list", "--principal=waiter").out())
         .contains("1 decision in 1 group");
+    String named = "--group=" + group.get("id").asText();
+    Ran cascade = ok("decision", "undo", named, "--cascade", "--reason=All of them", "--json");
+    assertThat(cascade.err()).contains("planned", "unpick repair apply");
+    assertThat(ok("repair", "stop", cascade.json().get("repair").asText(), "--reason=No").out())
+        .contains("discarded", "stop by");
 
     Path audit = folder.resolve("audit.csv");
     ok("export", "audit", id, audit.toString());

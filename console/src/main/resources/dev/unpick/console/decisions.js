@@ -55,8 +55,19 @@ function inputEditor({ action, input }) {
 /** Confirms a choice for `size` decisions. `target` names them, and `example` is one of them. */
 function decide({ plan, decided }, option, size, target, example) {
   const editor = option.choice === "replace" && inputEditor(example);
+  const cascade =
+    option.choice === "undo" &&
+    target.group &&
+    session.mayOperate &&
+    h("input", { name: "cascade", type: "checkbox" });
   const body = [
     h("p", {}, option.consequence),
+    cascade &&
+      field(
+        "Follow the cascade",
+        cascade,
+        "Also undo each new member of this group that this causes. That is drafted as a plan, for you to apply.",
+      ),
     editor && [
       size > 1 &&
         h(
@@ -84,8 +95,11 @@ function decide({ plan, decided }, option, size, target, example) {
         plan,
         ...target,
         input: editor ? editor.patch() : undefined,
+        cascade: cascade?.checked || undefined,
       };
-      decided(await post("decisions", order, key));
+      const result = await post("decisions", order, key);
+      if (order.cascade && !plan) location.hash = link("repair", { id: result.repair });
+      else decided(result);
     },
   );
 }

@@ -1,6 +1,7 @@
 package dev.unpick.core;
 
 import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.history.Sweeper;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Envelope;
@@ -14,6 +15,7 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.query.Queries;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.AuditCommand;
@@ -162,12 +164,18 @@ final class Partition implements Machine, Outbox.Host {
           liaison.obey(ControlCodec.DIRECTIVE.decode(control.bytes()), now);
           letIn(now);
         }
+        case Frame.Inquiry inquiry -> answer(Inquiry.CODEC.decode(inquiry.bytes()), now);
         case Frame.Gossip gossip -> {
           liaison.hear(from, gossip, now);
           letIn(now);
         }
       }
     }
+  }
+
+  private void answer(Inquiry inquiry, long now) {
+    Inquiry answered = inquiry.answered((Query.Opens) queries.answer(inquiry.question(), now));
+    parts.post().send(Catalog.COORDINATOR, new Frame.Inquiry(Inquiry.CODEC.encode(answered)));
   }
 
   @Override

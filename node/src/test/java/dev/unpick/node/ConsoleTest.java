@@ -41,6 +41,18 @@ class ConsoleTest {
       };
       """;
 
+  /** A repair this small is done before anybody could stop it, so a plan poses as one. */
+  private static final String WITH_PLANS_APPLYING =
+      """
+      const real = fetch;
+      window.fetch = async (url, options) => {
+        const answer = await real(url, options);
+        if (!String(url).includes("/summary")) return answer;
+        const text = (await answer.text()).replace('"state":"planned"', '"state":"applying"');
+        return new Response(text, answer);
+      };
+      """;
+
   private static void badNight(ShopCluster shop, UnpickClient client) {
     String pricer = shop.token("pricer", Role.AGENT);
     client.write(pricer, Request.insert("shop", "items", "tea", json("{\"price\":1.10}"))).join();
@@ -125,6 +137,38 @@ class ConsoleTest {
           .hasToString("{\"amount\":1.10}");
       assertThat(client.get(admin, Request.get("shop", "items", "memo-2", "note")).join().fields())
           .hasToString("{\"note\":\"cheap after all\"}");
+    }
+  }
+
+  @Test
+  void anOperatorPlansACascadeAndStopsARepair(@TempDir Path folder) throws Exception {
+    try (var browser = new Browser();
+        var shop = new ShopCluster(folder, 1, "").start();
+        var client = shop.client()) {
+      badNight(shop, client);
+      String olga = shop.token("olga", Role.OPERATOR);
+      var order = new Orders.Revoke(List.of(Orders.Target.of("pricer")), "a test", true);
+      client.operator(olga).revoke(order).join();
+      browser.open(shop.cluster.urls().getFirst());
+      browser.type("token", olga);
+      browser.click("Sign in");
+      browser.click("Repairs");
+      browser.click("Revoke pricer");
+      browser.sees("Every stored value was right");
+
+      browser.click("Decisions");
+      browser.click("Undo all 2…");
+      browser.run("document.querySelector('[name=cascade]').click()");
+      browser.type("reason", "and all that follows");
+      browser.click("Decide");
+      browser.sees("The plan is ready");
+
+      browser.run(WITH_PLANS_APPLYING);
+      browser.click("Stop…");
+      browser.type("reason", "too much");
+      browser.click("Stop");
+      browser.sees("Discarded. It changed nothing.");
+      assertThat(browser.complaints()).isEmpty();
     }
   }
 

@@ -109,6 +109,10 @@ public final class DecisionCommand {
 
     @Mixin private ReasonOption reason = new ReasonOption();
 
+    boolean cascades() {
+      return false;
+    }
+
     Decided decide(Terminal terminal, Connection connection, String choice, @Nullable String input)
         throws InterruptedException {
       if (ids.isEmpty() == (group == null)) {
@@ -124,7 +128,8 @@ public final class DecisionCommand {
               group == null ? ids : null,
               input == null ? null : Json.read(input, ObjectNode.class),
               seen,
-              null);
+              null,
+              cascades() ? true : null);
       Decided decided = connection.inspector().decide(order);
       terminal.say(
           "Saved \"" + choice + "\" for " + Words.count(decided.count(), "decision") + ".");
@@ -148,6 +153,18 @@ public final class DecisionCommand {
 
   @Command(name = "undo", description = "Cancel actions, and repair what followed from them.")
   static final class Undo extends Deciding {
+    @Option(
+        names = "--cascade",
+        description =
+            "With --group: also undo each new member that this causes, to the end. It drafts a"
+                + " plan, for you to apply.")
+    private boolean cascade;
+
+    @Override
+    boolean cascades() {
+      return cascade;
+    }
+
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
       return decide(terminal, connection, "undo", null);

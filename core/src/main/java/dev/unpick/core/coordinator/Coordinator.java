@@ -4,6 +4,7 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
 import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
@@ -49,6 +50,9 @@ public final class Coordinator implements Machine {
 
   /** By epoch. */
   private final Map<Long, Course> courses = new TreeMap<>();
+
+  /** By plan, the round that is under way. */
+  private final Map<Long, Cascade> cascades = new TreeMap<>();
 
   private long steppedAt;
   private boolean news;
@@ -197,6 +201,9 @@ public final class Coordinator implements Machine {
       if (frame instanceof Frame.Control control) {
         reports.take(envelope.from(), ControlCodec.REPORT.decode(control.bytes()), now);
         news = true;
+      } else if (frame instanceof Frame.Inquiry answer) {
+        Inquiry inquiry = Inquiry.CODEC.decode(answer.bytes());
+        cascades.values().forEach(cascade -> cascade.take(envelope.from(), inquiry));
       }
     }
   }
@@ -253,8 +260,26 @@ public final class Coordinator implements Machine {
       // Only now is the count whole: a new leader's starts from nothing.
       docket.release(repair);
     }
+    if (!repair.cascades.isEmpty() && course.hasCaughtUp()) {
+      followCascade(repair, now);
+    }
     if (published) {
       reversals.finish(repair, course.shares(), now);
+    }
+  }
+
+  private void followCascade(Repair plan, long now) {
+    Cascade round =
+        cascades.computeIfAbsent(
+            plan.id, _ -> new Cascade(plan, plan.cascades.getFirst(), catalog, post));
+    if (round.advance(now)) {
+      List<Ruling.Verdict> verdicts = round.verdicts();
+      if (verdicts.isEmpty()) {
+        plan.cascades.removeFirst();
+      }
+      plan.rulings.addAll(verdicts);
+      docket.save(plan);
+      cascades.remove(plan.id);
     }
   }
 
@@ -282,6 +307,9 @@ public final class Coordinator implements Machine {
       }
     }
     courses.keySet().retainAll(epochs);
+    cascades
+        .entrySet()
+        .removeIf(each -> docket.open().stream().noneMatch(each.getValue()::isAbout));
   }
 
   @Override

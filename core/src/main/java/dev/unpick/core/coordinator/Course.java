@@ -78,6 +78,10 @@ final class Course {
     return false;
   }
 
+  boolean hasCaughtUp() {
+    return caughtUpRulings == repair.rulings.size();
+  }
+
   boolean isOverLimit() {
     return overLimit;
   }
@@ -105,7 +109,7 @@ final class Course {
     if (isApplying()) {
       return overLimit ? RepairView.State.NEEDS_APPROVAL : RepairView.State.APPLYING;
     }
-    return caughtUpRulings == repair.rulings.size()
+    return hasCaughtUp() && repair.cascades.isEmpty()
         ? RepairView.State.PLANNED
         : RepairView.State.DRAFTING;
   }

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.query.GroupKey;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and records operators' commands. Each takes effect once, however often it is sent. */
 final class Orders {
-  private static final int MAX_RULINGS = 200_000;
+  static final int MAX_RULINGS = 200_000;
   private static final int REASON_CHARS = 2000;
 
   private final Docket docket;
@@ -181,6 +182,10 @@ final class Orders {
   }
 
   private Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
+    require(
+        repair.cascades.isEmpty(),
+        Problem.CONFLICT,
+        "Plan " + repair.id + " is still following a cascade. Apply it once it is planned");
     for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
       long revoked = docket.stateOf(reinstated.principal()).blockedBy();
       require(
@@ -274,9 +279,15 @@ final class Orders {
         Problem.BAD_REQUEST,
         "Decide from 1 to " + MAX_RULINGS + " items at once");
     command.verdicts().forEach(this::check);
+    List<String> cascade =
+        command.cascade() == null ? List.of() : List.of(checked(command.cascade()));
     if (command.plan() == null) {
       Repair repair = docket.create(command.verdicts(), "decide", command.author(), now);
-      docket.approve(repair);
+      if (cascade.isEmpty()) {
+        docket.approve(repair);
+      }
+      repair.cascades.addAll(cascade);
+      docket.save(repair);
       return repair;
     }
     Repair plan = findOrThrow(command.plan());
@@ -285,9 +296,20 @@ final class Orders {
         Problem.CONFLICT,
         "Repair " + plan.id + " is no longer a plan");
     plan.rulings.addAll(command.verdicts());
+    plan.cascades.addAll(cascade);
     plan.record("decide", command.author(), now);
     docket.save(plan);
     return plan;
+  }
+
+  private static String checked(String group) {
+    try {
+      require(
+          !GroupKey.parse(group).cause().isOutside(), Problem.BAD_REQUEST, "Only actions cascade");
+      return group;
+    } catch (IllegalArgumentException e) {
+      throw new Refusal(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
+    }
   }
 
   private void check(Ruling.Verdict verdict) {

@@ -37,6 +37,9 @@ final class Repair {
   /** The earlier rulings that it ended or replaced. Kept only if it may yet be taken back. */
   List<Ruling> overruled = new ArrayList<>();
 
+  /** The groups of decisions whose members this plan has yet to finish undoing. */
+  List<String> cascades = new ArrayList<>();
+
   int fences;
   List<RepairView.Share> shares = new ArrayList<>();
 

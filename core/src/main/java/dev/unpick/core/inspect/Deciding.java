@@ -107,6 +107,12 @@ final class Deciding {
         "Only replace takes an input, and happened for one effect: its receiver's answer");
     require(
         !outside || order.plan() == null, "Outside effects are resolved after the plan is applied");
+    require(
+        !cascades() || (choice.equals("undo") && order.group() != null),
+        "Only the undo of a group can cascade");
+    if (cascades() && inbox.viewer.ownOnly()) {
+      throw new Refusal(Problem.FORBIDDEN, "Only an operator follows a cascade");
+    }
     if (ids != null) {
       require(
           !ids.isEmpty() && ids.size() <= OutboxCommand.Resolve.MAX_EFFECTS,
@@ -125,6 +131,10 @@ final class Deciding {
     if (outside && inbox.viewer.ownOnly()) {
       throw new Refusal(Problem.FORBIDDEN, "Only an operator resolves outside effects");
     }
+  }
+
+  private boolean cascades() {
+    return Boolean.TRUE.equals(order.cascade());
   }
 
   private static void require(boolean condition, String otherwise) {
@@ -219,7 +229,9 @@ final class Deciding {
   /** With no verdicts, this asks which repair took an earlier try of the same order. */
   private Decided submit(List<Ruling.Verdict> verdicts, long remaining, Supplier<Refusal> ifNew) {
     var decide =
-        new Leaders.Ask(Catalog.COORDINATOR, new Control.Decide(author, order.plan(), verdicts));
+        new Leaders.Ask(
+            Catalog.COORDINATOR,
+            new Control.Decide(author, order.plan(), verdicts, cascades() ? order.group() : null));
     return switch (partitions.tryAll(List.of(decide)).getFirst()) {
       case Reply.Refused refused when verdicts.isEmpty() && !refused.problem().retryable() ->
           throw ifNew.get();

@@ -37,6 +37,7 @@ public record Envelope(int from, List<Frame> frames) {
                   (o, s) -> o.number(s.epoch()).mask(s.wrong()).mask(s.circulating()));
       case Frame.Control f -> out.number(4).bytes(f.bytes());
       case Frame.Gossip f -> out.number(6).bytes(f.bytes());
+      case Frame.Inquiry f -> out.number(7).bytes(f.bytes());
       case Frame.Hint f -> out.number(5).number(f.epoch()).bytes(f.signal());
     }
   }
@@ -56,6 +57,7 @@ public record Envelope(int from, List<Frame> frames) {
       case 4 -> new Frame.Control(in.bytes());
       case 5 -> new Frame.Hint(in.number(), in.bytes());
       case 6 -> new Frame.Gossip(in.bytes());
+      case 7 -> new Frame.Inquiry(in.bytes());
       default -> throw Decoder.unknown("frame", tag);
     };
   }

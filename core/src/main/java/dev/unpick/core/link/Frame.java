@@ -38,6 +38,9 @@ public sealed interface Frame {
   /** A question or an answer between partitions about who is revoked. */
   record Gossip(byte[] bytes) implements Frame {}
 
+  /** The coordinator's question about a plan's open decisions, or its answer. */
+  record Inquiry(byte[] bytes) implements Frame {}
+
   /** A report to the coordinator, or its directive. */
   record Control(byte[] bytes) implements Frame {}
 }

@@ -66,7 +66,7 @@ public enum DecisionCause {
     this.question = question;
   }
 
-  static DecisionCause of(Doubt.Cause cause) {
+  public static DecisionCause of(Doubt.Cause cause) {
     return valueOf(cause.name());
   }
 

@@ -1,6 +1,8 @@
 package dev.unpick.lab.simulate;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.query.DecisionCause;
+import dev.unpick.core.query.GroupKey;
 import dev.unpick.lab.simulate.Blueprint.Job;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
@@ -151,6 +153,7 @@ final class Operator {
 
   private void decide(@Nullable Long plan) {
     var verdicts = new LinkedHashMap<ActionId, Ruling.Verdict>();
+    var groups = new ArrayList<GroupKey>();
     int eagerness = dice.oneOf(10, 50, 100);
     for (Group partition : cluster.partitions()) {
       new Archive(partition.store())
@@ -161,6 +164,9 @@ final class Operator {
                 if (dice.percent(open ? eagerness : 1)) {
                   Ruling.Verdict verdict = verdict(partition.number(), revised);
                   verdicts.put(verdict.action(), verdict);
+                  if (latest != null && latest.doubt() != null) {
+                    groups.add(groupOf(partition, revised.action(), latest.doubt()));
+                  }
                 }
               });
     }
@@ -168,10 +174,21 @@ final class Operator {
       ActionId any = dice.pick(clients.saved()).action();
       verdicts.put(any, new Ruling.Verdict(any, Ruling.Choice.UNDO, "", 0));
     }
-    if (!verdicts.isEmpty()) {
+    if (!groups.isEmpty() && features.contains(Feature.PLANS) && dice.percent(25)) {
+      String group = dice.pick(groups).toString();
+      order(
+          new Control.Decide(author(), plan, List.copyOf(verdicts.values()), group),
+          repair -> follow(repair, plan != null));
+    } else if (!verdicts.isEmpty()) {
       order(
           new Control.Decide(author(), plan, List.copyOf(verdicts.values())), this::perhapsRegret);
     }
+  }
+
+  private GroupKey groupOf(Group partition, Action action, Doubt doubt) {
+    String service = cluster.catalog().ofPartition(partition.number()).name();
+    return new GroupKey(
+        DecisionCause.of(doubt.cause()), service, action.handler(), doubt.subject());
   }
 
   private void perhapsRegret(RepairView repair) {

@@ -96,6 +96,7 @@ final class Simulation {
             new PublishedHistoryIsFinal(repairs),
             new OnlyTheClosureChanges(replicas, repairs),
             new RevokedAgentsAreBlocked(repairs, replicas),
+            new LimitsHold(cluster, repairs),
             new LiveWritesContinue(repairs, application.releases().getFirst()),
             new CausesSortFirst(),
             rollout,

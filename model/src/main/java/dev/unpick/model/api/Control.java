@@ -42,9 +42,16 @@ public sealed interface Control extends Command {
    * Decides about actions.
    *
    * @param plan the unapplied plan to add the verdicts to; null to apply them in a follow-up repair
+   * @param cascade a group of decisions, of which the plan goes on undoing every member that it
+   *     raises. Without a plan, the order then makes one
    */
-  record Decide(Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts)
-      implements Control {}
+  record Decide(
+      Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts, @Nullable String cascade)
+      implements Control {
+    public Decide(Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts) {
+      this(author, plan, verdicts, null);
+    }
+  }
 
   record Show(long repair) implements Control {}
 

@@ -1,0 +1,44 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Batch;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.MemoryCluster;
+
+/** A repair compensates no more outside effects than the limit that it was approved with. */
+final class LimitsHold implements Checker {
+  private final MemoryCluster cluster;
+  private final Repairs repairs;
+
+  LimitsHold(MemoryCluster cluster, Repairs repairs) {
+    this.cluster = cluster;
+    this.repairs = repairs;
+  }
+
+  @Override
+  public void committed(int partition, Batch batch) {
+    for (RepairView repair : repairs.views()) {
+      Long limit = repair.outsideLimit();
+      // A limit that came with a second approval may be lower than what had gone out by then.
+      if (limit != null
+          && repair.state() == RepairView.State.NEEDS_APPROVAL
+          && repair.orders().stream().filter(order -> order.command().equals("apply")).count()
+              == 1) {
+        long compensated =
+            cluster.partitions().stream().mapToLong(each -> compensated(each, repair)).sum();
+        require(compensated <= limit, () -> compensated + " are compensated in " + repair);
+      }
+    }
+  }
+
+  private long compensated(Group partition, RepairView repair) {
+    return Outbox.reading(partition.store(), cluster.catalog(), partition.number())
+        .counts(repair.id())
+        .values()
+        .stream()
+        .mapToLong(statuses -> statuses.getOrDefault(Status.COMPENSATED, 0L))
+        .sum();
+  }
+}
