@@ -185,7 +185,7 @@ final class Dispatcher {
     if (operation == null) {
       operation = operations.open(kind, entry, now);
     }
-    Retries.choose(kind, operation, now);
+    Retries.choose(kind, operation, clock, now);
     return operation.cause == null;
   }
 
@@ -244,7 +244,7 @@ final class Dispatcher {
     Operation operation = Objects.requireNonNull(entry.operation);
     Retries.learn(operation, outcome, lanes.isInside(entry.lane), now);
     if (reconciler.causeOf(entry) == null) {
-      Retries.choose(reconciler.kindOrThrow(entry), operation, now);
+      Retries.choose(reconciler.kindOrThrow(entry), operation, clock, now);
     }
     reconciler.land(entry);
     reconciler.reconcile(entry, now);

@@ -43,12 +43,13 @@ final class Retries {
    * deduplication licenses a repeat. A look-up that found nothing never does: the search may lag,
    * and a leader that was paused may yet send the first attempt.
    */
-  static void choose(EffectKind<?> kind, Operation operation, long now) {
+  static void choose(EffectKind<?> kind, Operation operation, SteadyClock clock, long now) {
     if (!operation.mayHaveArrived()) {
       operation.lookingUp = false;
       return;
     }
-    boolean mayRepeat = now < lastSafeRepeat(kind, operation);
+    boolean mayRepeat =
+        clock.hasCountedSince(operation.firstSeenMicros) && now < lastSafeRepeat(kind, operation);
     operation.lookingUp = kind.isSearchable() && (operation.lookingUp || !mayRepeat);
     if (!operation.lookingUp && !mayRepeat) {
       operation.park(Cause.OUTCOME_UNKNOWN, operation.note);

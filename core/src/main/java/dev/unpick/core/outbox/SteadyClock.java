@@ -2,6 +2,7 @@ package dev.unpick.core.outbox;
 
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Attempt;
 import dev.unpick.model.codec.Codec;
 
 /**
@@ -11,23 +12,38 @@ import dev.unpick.model.codec.Codec;
  * that seem a day younger than they are.
  */
 final class SteadyClock {
+  /** What a repeat leaves of a key's lifetime, so a smaller step back does no harm. */
+  private static final long HARMLESS_MICROS = Attempt.MAX_DURATION_MICROS;
+
   private final Register<Long> last;
   private final Register<Long> ahead;
+
+  /** The last reading before the clock was found well behind. Any time may have passed then. */
+  private final Register<Long> lostTrackAt;
 
   SteadyClock(Staging staging) {
     last = staging.register(Book.QUEUES, 'n', Codec.NUMBER, 0L);
     ahead = staging.register(Book.QUEUES, 'o', Codec.NUMBER, 0L);
+    lostTrackAt = staging.register(Book.QUEUES, 'T', Codec.NUMBER, 0L);
   }
 
   /** Whatever is stored with a reading commits with it, so no stored time is in the future. */
   long read(long wallMicros) {
     long now = wallMicros + ahead.get();
     if (now < last.get()) {
+      if (last.get() - now > HARMLESS_MICROS) {
+        lostTrackAt.setLazily(last.get());
+      }
       ahead.setLazily(last.get() - wallMicros);
     } else {
       last.setLazily(now);
     }
     return last.get();
+  }
+
+  /** Whether all the time since a reading has been counted. */
+  boolean hasCountedSince(long steadyMicros) {
+    return steadyMicros > lostTrackAt.get();
   }
 
   long toWall(long steadyMicros) {

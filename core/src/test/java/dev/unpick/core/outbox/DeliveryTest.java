@@ -141,6 +141,19 @@ class DeliveryTest {
   }
 
   @Test
+  void aKeyIsNotRepeatedAfterAnOutageThatEndsUnderAClockThatIsBehind() {
+    rig.request(effect(CHARGE, "ann", "10"));
+    rig.answer(rig.next(), LOST);
+    // The outage may have taken a second or a week: this clock cannot say.
+    rig.now -= Duration.ofDays(1).toNanos() / 1000;
+    rig.restart();
+
+    assertThat(rig.after(Duration.ofMinutes(1))).isEmpty();
+    assertThat(rig.after(Duration.ofMinutes(1))).isEmpty();
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void aKeyIsRepeatedWithinItsLifetimeAndNeverAfter() {
     rig.request(effect(CHARGE, "ann", "10"));
     Attempt first = rig.next();
