@@ -77,10 +77,17 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     return jars.stream().flatMap(jar -> jar.provider().services(jar.settings()).stream()).toList();
   }
 
+  /** Several providers may be in one file. */
+  private List<Cluster.Jar> files() {
+    return jars.stream()
+        .map(jar -> new Cluster.Jar(jar.path(), jar.settings()))
+        .distinct()
+        .toList();
+  }
+
   /** The catalog that the cluster file will give. */
   public Catalog catalog() {
-    var files = jars.stream().map(jar -> new Cluster.Jar(jar.path(), jar.settings())).toList();
-    var catalog = new Catalog().withFingerprint(Fingerprint.of(files));
+    var catalog = new Catalog().withFingerprint(Fingerprint.of(files()));
     services().forEach(one -> catalog.add(one, partitions.getOrDefault(one.name(), 1)));
     return catalog;
   }
@@ -95,7 +102,7 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     int port = freeRun(site.port, STAND_IN_PORTS + site.replicas * portsPerNode);
     var text =
         new StringBuilder("name: " + CLUSTER + "\n" + (site.tls ? "tls: true\n" : "") + "jars:\n");
-    for (Jar jar : jars) {
+    for (Cluster.Jar jar : files()) {
       text.append(
           "  - {path: %s, settings: %s}\n"
               .formatted(Json.write(jar.path().toString()), Json.write(jar.settings())));

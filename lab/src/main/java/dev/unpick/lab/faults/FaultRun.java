@@ -203,6 +203,7 @@ final class FaultRun implements AutoCloseable {
         Schedule.all(
             new Everyday(workload.firm(), "live").live(options.rate, now),
             workload.onDamage(options.rate, now).onDamage(),
+            machines == null ? Schedule.all() : Couriers.live(options.seed, now),
             estimates(now));
     return new LoadGenerator(gateway, acknowledgements).start(schedule, now, threads());
   }

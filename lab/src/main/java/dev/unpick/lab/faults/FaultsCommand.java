@@ -3,6 +3,7 @@ package dev.unpick.lab.faults;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.Layout;
 import dev.unpick.lab.bench.NightWorkload;
+import dev.unpick.lab.bench.Phase;
 import dev.unpick.lab.bench.Stores;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Span;
@@ -15,6 +16,7 @@ import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,6 +41,12 @@ public final class FaultsCommand extends TerminalCommand {
     var workload =
         new NightWorkload(firm, night, night.ordinaryActionsIn(options.history), Span.nowMicros());
     Layout layout = Layout.tidewell(options.shape, null);
+    List<Phase> phases = workload.history();
+    // Nodes on other machines have only Tidewell's jar, and may be of an earlier release.
+    if (!options.site.isElsewhere()) {
+      layout = layout.with(new Layout.Jar(new Couriers(), Map.of()), Couriers.PARTITIONS);
+      phases = Couriers.addedTo(phases, options.seed);
+    }
     // A coordinator whose history knew the late service would hold up every repair for it.
     Catalog founded = layout.catalog();
     if (options.faults().contains(Fault.ADD_SERVICE)) {
@@ -48,7 +56,7 @@ public final class FaultsCommand extends TerminalCommand {
     try (var bed = new Testbed(layout, options.site, QUIRKS)) {
       boolean right = false;
       try {
-        Figures figures = run(bed, founded, workload, terminal);
+        Figures figures = run(bed, founded, phases, workload, terminal);
         right = figures.exitCode() == 0;
         terminal.say(figures.lines());
         terminal.say(right ? "The run is right." : "The run is WRONG.");
@@ -62,9 +70,10 @@ public final class FaultsCommand extends TerminalCommand {
     }
   }
 
-  private Figures run(Testbed bed, Catalog founded, NightWorkload workload, Terminal terminal)
+  private Figures run(
+      Testbed bed, Catalog founded, List<Phase> phases, NightWorkload workload, Terminal terminal)
       throws IOException, InterruptedException {
-    bed.load(founded, workload.history(), false, terminal::progress);
+    bed.load(founded, phases, false, terminal::progress);
     long history;
     try (var stores = new Stores(bed, founded.partitionCount())) {
       history = stores.all().stream().mapToLong(Store::recordCount).sum();

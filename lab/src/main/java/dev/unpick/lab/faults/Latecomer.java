@@ -20,9 +20,9 @@ public final class Latecomer implements ServiceProvider {
   static final Endpoint<Estimate> ESTIMATE =
       new Endpoint<>(NAME, "estimate", Estimate.class, "enquiry");
 
-  private static final Table TARIFFS = Table.of("carrier", "tariffs");
+  static final Table TARIFFS = Table.of("carrier", "tariffs");
   private static final Field<Long> BASE = TARIFFS.integer("base");
-  private static final Field<Long> PER_KILO = TARIFFS.integer("perKilo");
+  static final Field<Long> PER_KILO = TARIFFS.integer("perKilo");
   private static final Table ENQUIRIES = Table.of(NAME, "enquiries");
   private static final Field<String> ZONE = ENQUIRIES.text("zone");
   private static final Field<Long> PENCE = ENQUIRIES.integer("pence");
