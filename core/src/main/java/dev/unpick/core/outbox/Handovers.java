@@ -37,15 +37,15 @@ final class Handovers {
   }
 
   /** What an entry has and does not want, if anything. */
-  Run.@Nullable Effect surplus(Entry entry, Round round) {
-    Run.Effect had = had(entry, round);
-    return entry.left || fits(had, wanted(entry, round), round) ? null : had;
+  Run.@Nullable Effect surplus(Entry entry, Round round, boolean byPayload) {
+    Run.Effect had = had(entry, byPayload);
+    return entry.left || fits(had, wanted(entry, round), byPayload) ? null : had;
   }
 
   /** What an entry wants and does not have, if anything. */
-  Run.@Nullable Effect need(Entry entry, Round round) {
+  Run.@Nullable Effect need(Entry entry, Round round, boolean byPayload) {
     Run.Effect wanted = wanted(entry, round);
-    return entry.left || fits(had(entry, round), wanted, round) ? null : wanted;
+    return entry.left || fits(had(entry, byPayload), wanted, byPayload) ? null : wanted;
   }
 
   /** A later epoch may have changed it again, and is not done yet. */
@@ -55,20 +55,21 @@ final class Handovers {
   }
 
   /** What is being taken back can be nobody's twin, but it must go before another is sent. */
-  private Run.@Nullable Effect had(Entry entry, Round round) {
+  private Run.@Nullable Effect had(Entry entry, boolean byPayload) {
     Operation operation = entry.operation;
     if (operation == null || !reconciler.carrierOf(entry).isUnderWay()) {
       return entry.held;
     }
-    return round.byPayload || operation.target != null ? operation.target : entry.held;
+    return byPayload || operation.target != null ? operation.target : entry.held;
   }
 
-  private static boolean fits(Run.@Nullable Effect had, Run.@Nullable Effect wanted, Round round) {
+  private static boolean fits(
+      Run.@Nullable Effect had, Run.@Nullable Effect wanted, boolean byPayload) {
     return had != null
         && wanted != null
         && had.kind().equals(wanted.kind())
         && had.reference().equals(wanted.reference())
-        && (!round.byPayload || had.payload().equals(wanted.payload()));
+        && (!byPayload || had.payload().equals(wanted.payload()));
   }
 
   /** Whether the outcome of an attempt, or the run of a result, is still to be reported to it. */
@@ -81,7 +82,7 @@ final class Handovers {
   /** Null if there is nothing to give any more. */
   @Nullable Entry give(Match match, Round round, long now) {
     Entry giver = book.get(match.giver());
-    if (surplus(giver, round) == null || !detach(giver, now)) {
+    if (surplus(giver, round, round.byPayload) == null || !detach(giver, now)) {
       return null;
     }
     Entry taker = book.find(match.taker());
@@ -100,7 +101,9 @@ final class Handovers {
     Entry holding = handover.holding();
     Entry taker = book.get(handover.taker());
     // A person may have settled the taker's question since it was offered.
-    if (need(taker, round) == null || taker.stage == Stage.SETTLED || !detach(taker, now)) {
+    if (need(taker, round, round.byPayload) == null
+        || taker.stage == Stage.SETTLED
+        || !detach(taker, now)) {
       results.disown(holding);
       setAside(holding, taker, round, now);
       return;

@@ -95,8 +95,10 @@ final class Netting {
     for (EffectId id : page) {
       Entry entry = Objects.requireNonNullElseGet(book.find(id), () -> Entry.delivered(id));
       if (!parked || Handovers.isLeftOver(entry, round)) {
-        offer(round, entry, handovers.surplus(entry, round), true);
-        offer(round, entry, handovers.need(entry, round), false);
+        offer(round, entry, false);
+        if (round.byPayload) {
+          offer(round, entry, true);
+        }
       }
       round.cursor = id;
       budget--;
@@ -116,7 +118,13 @@ final class Netting {
     return true;
   }
 
-  private void offer(Round round, Entry entry, Run.@Nullable Effect effect, boolean isSurplus) {
+  private void offer(Round round, Entry entry, boolean byPayload) {
+    offer(round, entry, handovers.surplus(entry, round, byPayload), true, byPayload);
+    offer(round, entry, handovers.need(entry, round, byPayload), false, byPayload);
+  }
+
+  private void offer(
+      Round round, Entry entry, Run.@Nullable Effect effect, boolean isSurplus, boolean byPayload) {
     if (effect == null) {
       return;
     }
@@ -126,8 +134,8 @@ final class Netting {
     if (!round.peers.contains(home)) {
       home = round.peers.get(Math.floorMod(digest, round.peers.size()));
     }
-    digest = round.byPayload ? Hashes.of(digest, effect.payload()) : digest;
-    send(round, home, new Offer(digest, isSurplus, entry.id));
+    digest = byPayload ? Hashes.of(digest, effect.payload()) : digest;
+    send(round, home, new Offer(digest, isSurplus, byPayload, entry.id));
   }
 
   /** Reads one peer's messages of the step before. */
@@ -153,7 +161,9 @@ final class Netting {
       case Offer offer -> {
         round.hasStoredOffers = true;
         Match match = matcher.add(round.pass(), offer);
-        if (match != null) {
+        // The first pass also tries the second's offers, to learn whether that is needed.
+        round.hasMatches |= match != null;
+        if (match != null && offer.byPayload() == round.byPayload) {
           send(round, match.giver().action().partition(), match);
         }
       }
@@ -177,6 +187,7 @@ final class Netting {
       case End end -> {
         round.peersRead++;
         round.peersSentAny |= end.sentAny();
+        round.hasMatches |= end.hasMatches();
       }
     }
     return true;
@@ -189,7 +200,7 @@ final class Netting {
     round.peersSentAny = false;
     if (!isPassOver) {
       endStep(round, round.step == Step.MATCH ? Step.GIVE : Step.TAKE);
-    } else if (round.byPayload) {
+    } else if (round.byPayload && round.hasMatches) {
       round.byPayload = false;
       round.step = Step.OFFER_CHANGED;
     } else {
@@ -206,7 +217,7 @@ final class Netting {
   }
 
   private void endStep(Round round, Step next) {
-    round.peers.forEach(peer -> mailboxes.send(peer, new End(round.sentAny)));
+    round.peers.forEach(peer -> mailboxes.send(peer, new End(round.sentAny, round.hasMatches)));
     round.sentAny = false;
     round.step = next;
   }

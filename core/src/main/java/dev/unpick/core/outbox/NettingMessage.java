@@ -14,7 +14,8 @@ sealed interface NettingMessage {
    *
    * @param digest of that thing. A collision only hands over something that is then taken back
    */
-  record Offer(long digest, boolean isSurplus, EffectId effect) implements NettingMessage {}
+  record Offer(long digest, boolean isSurplus, boolean byPayload, EffectId effect)
+      implements NettingMessage {}
 
   /** One effect is to hand what it has over to another. */
   record Match(EffectId giver, EffectId taker) implements NettingMessage {}
@@ -22,14 +23,21 @@ sealed interface NettingMessage {
   /** The holding is an entry under its giver's id, with only what the receiver has or may have. */
   record Handover(EffectId taker, Entry holding) implements NettingMessage {}
 
-  /** Its sender has finished a step, in which it may have sent something to someone. */
-  record End(boolean sentAny) implements NettingMessage {}
+  /**
+   * Its sender has finished a step.
+   *
+   * @param sentAny to anyone, in that step
+   * @param hasMatches it knows of some pair in this round
+   */
+  record End(boolean sentAny, boolean hasMatches) implements NettingMessage {}
 
   private static void write(Encoder out, NettingMessage message) {
     var id = EntryCodec.ID.writer();
     switch (message) {
       case Offer offer ->
-          id.accept(out.number(0).fixed(offer.digest).flag(offer.isSurplus), offer.effect);
+          id.accept(
+              out.number(0).fixed(offer.digest).flag(offer.isSurplus).flag(offer.byPayload),
+              offer.effect);
       case Match match -> {
         id.accept(out.number(1), match.giver);
         id.accept(out, match.taker);
@@ -38,7 +46,7 @@ sealed interface NettingMessage {
         id.accept(out.number(2), handover.taker);
         EntryCodec.ENTRY.writer().accept(out, handover.holding);
       }
-      case End end -> out.number(3).flag(end.sentAny);
+      case End end -> out.number(3).flag(end.sentAny).flag(end.hasMatches);
     }
   }
 
@@ -46,10 +54,10 @@ sealed interface NettingMessage {
     var id = EntryCodec.ID.reader();
     int tag = in.count();
     return switch (tag) {
-      case 0 -> new Offer(in.fixed(), in.flag(), id.apply(in));
+      case 0 -> new Offer(in.fixed(), in.flag(), in.flag(), id.apply(in));
       case 1 -> new Match(id.apply(in), id.apply(in));
       case 2 -> new Handover(id.apply(in), EntryCodec.ENTRY.reader().apply(in));
-      case 3 -> new End(in.flag());
+      case 3 -> new End(in.flag(), in.flag());
       default -> throw Decoder.unknown("netting message", tag);
     };
   }

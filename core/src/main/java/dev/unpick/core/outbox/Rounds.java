@@ -42,6 +42,7 @@ final class Rounds {
     int peersRead;
     boolean sentAny;
     boolean peersSentAny;
+    boolean hasMatches;
     boolean hasStoredOffers;
 
     long pass() {
