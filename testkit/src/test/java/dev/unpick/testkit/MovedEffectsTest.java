@@ -9,6 +9,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -155,6 +156,20 @@ final class MovedEffectsTest {
     assertThat(questions()).isZero();
     assertThat(unpick.get(TICKET, "first")).isEqualTo("T1");
     assertThat(unpick.repairs()).as("the result stands, with no follow-up").hasSize(1);
+  }
+
+  @Test
+  void aPlanDoesNotCountWhatOnlyMovesWithinAPartition() {
+    mislead(Twin.OTHER_KEY, 2, 2);
+    ann.call(REQUEST, new Request("first", 5, "B", 2));
+
+    RepairView plan = unpick.plan("agent");
+
+    assertThat(plan.partitions())
+        .flatMap(share -> share.tally().outside().values())
+        .containsExactly(new Tally.Outside(0, 0, 1, 0));
+    unpick.apply(plan);
+    assertThat(seen()).containsExactly("SEND 2", "SEND 2", "VOID 2");
   }
 
   @ParameterizedTest

@@ -26,6 +26,7 @@ final class Forecasts {
   private final Shelf<Position, List<Forecast>> stored;
   private final Outbox outbox;
   private final Tallies tallies;
+  private final TwinForecasts twins;
 
   /** What will become of one changed outside effect. */
   record Forecast(String kind, Tally.Outside fate) {}
@@ -34,6 +35,7 @@ final class Forecasts {
     stored = shelf(staging, space);
     this.outbox = outbox;
     this.tallies = tallies;
+    twins = new TwinForecasts(staging, space, tallies);
   }
 
   static Shelf<Position, List<Forecast>> shelf(Staging staging, int space) {
@@ -53,6 +55,7 @@ final class Forecasts {
     Objects.requireNonNullElse(stored.get(position), List.<Forecast>of())
         .forEach(old -> tallies.count(old, -1));
     var forecasts = new ArrayList<Forecast>(1);
+    var candidates = new ArrayList<TwinForecasts.Candidate>(0);
     Differences.forEach(
         draft.published(),
         draft.drafted(),
@@ -62,7 +65,12 @@ final class Forecasts {
           forecasts.add(
               new Forecast(either.kind(), outbox.forecast(draft.action(), before, after, now)));
           tallies.count(forecasts.getLast(), 1);
+          var candidate = TwinForecasts.candidate(before, after, forecasts.getLast().fate());
+          if (candidate != null) {
+            candidates.add(candidate);
+          }
         });
+    twins.redrafted(position, candidates);
     stored.put(position, hasEffects && draft.listing() != 0 ? forecasts : null);
   }
 
