@@ -22,7 +22,8 @@ record says that it found. That also settles a stocktake in between, an agent th
 Two existing tests then failed: an agent restocks 1, and a customer buys 1. Exempting handlers that check the counter with `atLeast` would have spared those, and would silently double a
 correction made through the same handler. A needless question costs time and a missed one a wrong value, so it is asked. The record does not say whether a principal is a person.
 
-The simulator found one fault in the first version, in 5,000 seeds: `why` ended nowhere when a set lay between the pair. The trail now starts at the revoked add.
+The simulator found two faults. `why` ended nowhere when a set lay between the pair (seed 4,834), so the trail now starts at the revoked add. And a request whose input had been replaced could
+both pay and owe one amount, and its debt was skipped (seed 207).
 
 ## Kept writes
 
@@ -42,3 +43,4 @@ An applied repair can still leave a gap, where a draft takes a number and is the
 A row is deleted, its table gains a field, and somebody fills that in on every row. The restored row lacks it. Unpick cannot know the value, so the row comes back, and its action stays on the list of
 decisions until somebody has seen to it. A note in the repair's report could have looked at the final row, but nobody has to read a report.
 Asking only if the field has been filled in somewhere would need every partition's word, so it is asked whenever the field is newer than the action.
+The record does not say when a field came, so the oracle checks only that such a question is about a row that came back. Directed tests check that it is asked.

@@ -1,5 +1,6 @@
 package dev.unpick.core.history;
 
+import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
@@ -20,6 +21,7 @@ import java.util.function.BiFunction;
 public final class Schema {
   private final List<Layout> tables;
   private final long[] counters;
+  private final AddedFields addedFields;
 
   record Layout(String name, boolean scannable, List<Column> fields) {}
 
@@ -27,7 +29,7 @@ public final class Schema {
 
   record Stored(String place, List<Layout> tables) {}
 
-  public Schema(Staging staging, Catalog catalog, int partition) {
+  public Schema(Staging staging, Catalog catalog, int partition, Clock clock) {
     Deployment service = catalog.ofPartition(partition);
     String place = catalog.groupName(partition) + " of " + service.partitions();
     var register =
@@ -40,9 +42,29 @@ public final class Schema {
     List<Layout> loaded = service.service().tables().stream().map(Schema::layout).toList();
     tables = longer(register.get().tables, loaded, (stored, own) -> merge(service, stored, own));
     counters = tables.stream().mapToLong(Schema::countersOf).toArray();
+    var added = staging.register(Spaces.META, 'n', Codec.json(AddedFields.class), AddedFields.NONE);
+    addedFields = grown(added.get(), register.get().tables, clock.read());
+    if (!addedFields.equals(added.get())) {
+      added.set(addedFields);
+    }
     if (staging.store().lastBatch() == 0 || !tables.equals(register.get().tables)) {
       register.set(new Stored(place, tables));
     }
+  }
+
+  private AddedFields grown(AddedFields earlier, List<Layout> stored, long clock) {
+    var additions = new ArrayList<>(earlier.additions());
+    for (int table = 0; table < stored.size(); table++) {
+      int last = tables.get(table).fields.size();
+      for (int cell = stored.get(table).fields.size() + 1; cell <= last; cell++) {
+        additions.add(new AddedFields.Addition(table, cell, clock));
+      }
+    }
+    return new AddedFields(List.copyOf(additions));
+  }
+
+  public AddedFields addedFields() {
+    return addedFields;
   }
 
   private static Layout layout(Table table) {

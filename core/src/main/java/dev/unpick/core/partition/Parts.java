@@ -49,12 +49,12 @@ public record Parts(
       int id, long term, Catalog catalog, Settings settings, Store store, Workers workers) {
     Deployment service = catalog.ofPartition(id);
     var staging = new Staging(store, term, settings.cacheEntries());
-    var schema = new Schema(staging, catalog, id);
+    var clock = new Clock(staging);
+    var schema = new Schema(staging, catalog, id, clock);
     var rows = new Rows(staging, schema);
     var counters = new CounterMarks(staging);
     var history = new History(id, staging, rows, counters);
     var post = new Post(id);
-    var clock = new Clock(staging);
     var executor = new Executor(catalog, service, settings);
     return new Parts(
         id,

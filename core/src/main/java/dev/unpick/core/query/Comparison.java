@@ -50,7 +50,8 @@ final class Comparison {
   private static String note(Revision revision) {
     Doubt doubt = revision.doubt();
     if (doubt != null) {
-      return (doubt.kept() ? "Kept as recorded, by a decision. " : "") + doubt.detail();
+      String kept = revision.restoresIncompleteRow() ? "Seen to" : "Kept as recorded";
+      return (doubt.kept() ? kept + ", by a decision. " : "") + doubt.detail();
     }
     if (revision.wouldSucceed()) {
       return "It stays refused, but would have succeeded.";

@@ -14,6 +14,7 @@ public enum DecisionCause {
   HANDLER_MISSING("Cannot be replayed: its handler's version is not loaded, or was edited"),
   ROW_MISSING("Edits a row that no longer exists"),
   FIXED_BY_HAND("Added to %s exactly what a revoked action had taken, or the reverse"),
+  ROW_INCOMPLETE("Brings back a row from before %s was added"),
   TOO_DEEP("Ends a chain of calls that a replay made too deep"),
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
@@ -31,6 +32,9 @@ public enum DecisionCause {
               + " fields. You are asked again if another repair changes what it read.");
   private static final Option KEEP_WITHOUT_ROW =
       new Option("keep", "The row is created again, with only the fields that this edit set.");
+  private static final Option KEEP_AS_RESTORED =
+      new Option(
+          "keep", "You have filled the field in, or the row needs no value. Nothing else changes.");
   private static final Option UNDO =
       new Option(
           "undo",
@@ -87,6 +91,7 @@ public enum DecisionCause {
       case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, NOW_THROWS, FIXED_BY_HAND ->
           List.of(KEEP, UNDO, REPLACE);
       case HANDLER_MISSING -> List.of(KEEP, UNDO);
+      case ROW_INCOMPLETE -> List.of(KEEP_AS_RESTORED);
       case TOO_DEEP -> List.of(RUN, KEEP_UNRUN, UNDO);
       case ROW_MISSING -> List.of(KEEP_WITHOUT_ROW, UNDO);
       case NO_COMPENSATION, KIND_MISSING -> List.of(HAPPENED, LEAVE);

@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.history.Listings;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
@@ -10,6 +11,7 @@ import dev.unpick.core.scout.Signal;
 import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
@@ -45,6 +47,9 @@ public final class Epoch {
   private final RepairQueue queue;
   private final Sweeps sweeps;
   private final ReplaySerials serials;
+  private final HandFixes handFixes;
+  private final Requeue previews;
+  private final Requeue beforeNewFields;
   private final Notices notices;
   private final Fence fence;
   private final Amendments amendments;
@@ -71,10 +76,22 @@ public final class Epoch {
     keys = new OpenKeys(staging, space, parts.clock(), parts.settings());
     queue = new RepairQueue(staging, space, keys, parts.settings());
     sweeps = new Sweeps(parts, space, queue, drafts);
-    serials = new ReplaySerials(parts, space, applying, drafts, queue);
+    serials = new ReplaySerials(parts, space, applying);
+    previews =
+        new Requeue(
+            drafts,
+            queue,
+            Listings.PREVIEWS,
+            staging.register(space, 'Z', Codec.POSITION, Position.END));
+    beforeNewFields =
+        new Requeue(
+            drafts, queue, Cells.ALL, staging.register(space, '5', Codec.POSITION, Position.END));
+    heedNewFields(staging.register(space, '6', Codec.NUMBER, 0L));
+    handFixes = new HandFixes(parts, space, keys, queue);
     notices = new Notices(parts, space, messenger, tallies, drafts, queue, sweeps);
     fence = new Fence(parts, space, keys, frontier);
-    var contexts = new JobContexts(parts, space, number, rulings, notices.remote(), applying);
+    var contexts =
+        new JobContexts(parts, space, number, rulings, notices.remote(), handFixes, applying);
     var signs = new ChainSigns();
     var pace = new Pace(parts.settings().sliceSteps());
     var guesses = new Guesses(parts, space, queue, drafts, signs);
@@ -87,9 +104,18 @@ public final class Epoch {
         new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
     var findings =
         new Findings(
-            parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting,
-            serials);
+            parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
+            handFixes);
     drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher, pace);
+  }
+
+  /** A plan may bring back rows that lack a field which came after it was drafted. */
+  private void heedNewFields(Register<Long> known) {
+    long count = parts.schema().addedFields().additions().size();
+    if (count > known.get() && !applying.get()) {
+      known.set(count);
+      beforeNewFields.begin();
+    }
   }
 
   /** 0 until the coordinator's brief arrives. */
@@ -128,7 +154,12 @@ public final class Epoch {
   }
 
   private Position queuedFrom() {
-    return Position.min(queue.lowMark(), Position.min(sweeps.lowMark(), serials.lowMark()));
+    return Position.min(visitedBefore(), handFixes.lowMark());
+  }
+
+  private Position visitedBefore() {
+    Position requeued = Position.min(previews.lowMark(), beforeNewFields.lowMark());
+    return Position.min(queue.lowMark(), Position.min(sweeps.lowMark(), requeued));
   }
 
   void drive(Directive.Drive drive, long horizon, long now) {
@@ -140,6 +171,7 @@ public final class Epoch {
     scouting.safeUpTo(drive.drafted());
     if (drive.applying() && !applying.get()) {
       applying.set(true);
+      previews.begin();
       news = true;
     }
     if (frontier.get().isBefore(drive.frontier())) {
@@ -196,11 +228,14 @@ public final class Epoch {
       scouting.work(parts.settings().sliceSteps(), now);
       news = true;
     }
-    serials.queueSome(parts.settings().sliceSteps());
+    previews.queueSome(parts.settings().sliceSteps());
+    beforeNewFields.queueSome(parts.settings().sliceSteps());
+    boolean paired = handFixes.work(parts.settings().sliceSteps(), visitedBefore());
+    news |= paired;
     for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
       jobs.start(job);
     }
-    return (jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
+    return (paired || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
   }
 
   /** Messages go first: drafting without them would only have to be done again. */
@@ -252,6 +287,7 @@ public final class Epoch {
     if (taint != null) {
       taint.join(action, queue);
     }
+    handFixes.ran(action, () -> !applying.get() || isActive());
     keys.ran(action, parts.schema());
   }
 

@@ -27,6 +27,7 @@ final class Findings {
   private final Messenger messenger;
   private final Scouting scouting;
   private final ReplaySerials serials;
+  private final HandFixes handFixes;
 
   Findings(
       Parts parts,
@@ -38,7 +39,9 @@ final class Findings {
       Notices notices,
       Messenger messenger,
       Scouting scouting,
-      ReplaySerials serials) {
+      ReplaySerials serials,
+      HandFixes handFixes) {
+    this.handFixes = handFixes;
     this.serials = serials;
     this.parts = parts;
     this.queue = queue;
@@ -60,6 +63,7 @@ final class Findings {
     switch (finding) {
       case Finding.Visited visited -> scouting.visited(visited.position(), visited.complete());
       case Finding.Drafted draft -> drafted(key, draft, now);
+      case Finding.TakenBack takenBack -> handFixes.take(takenBack);
       case Finding.RanOut ranOut -> follow(key, ranOut, through);
       case Finding.Amended amended -> amend(amended);
       case Finding.Changed changed -> notices.tell(changed.notice(), through);
@@ -81,8 +85,7 @@ final class Findings {
       queue.add(key, position, Visit.PLAIN, false);
     }
     if (parts.history().index(position, draft.postings())) {
-      key.indexedIn = parts.staging().openBatch();
-      key.indexedThrough = Position.max(key.indexedThrough, position);
+      key.indexed(position, parts.staging().openBatch());
     }
     if (!draft.lookedUp().isEmpty()) {
       sweeps.indexed();

@@ -13,6 +13,7 @@ final class JobContexts {
   private final long epoch;
   private final Rulings rulings;
   private final RemoteValues remote;
+  private final HandFixes handFixes;
   private final Register<Boolean> applying;
   private final Register<Long> lastJob;
   private final boolean inherited;
@@ -23,12 +24,14 @@ final class JobContexts {
       long epoch,
       Rulings rulings,
       RemoteValues remote,
+      HandFixes handFixes,
       Register<Boolean> applying) {
     this.applying = applying;
     this.parts = parts;
     this.epoch = epoch;
     this.rulings = rulings;
     this.remote = remote;
+    this.handFixes = handFixes;
     lastJob = parts.staging().register(space, 'j', Codec.NUMBER, 0L);
     inherited = inheritedBatches(parts.staging(), space).get() > 0;
   }
@@ -56,6 +59,7 @@ final class JobContexts {
         parts.history(),
         rulings.snapshot(),
         remote,
+        handFixes.pairings(),
         parts.readers().tables(parts.schema().tableCount()),
         parts.settings().sliceSteps(),
         applying.get(),

@@ -72,4 +72,10 @@ final class OpenKey {
       return order != 0 ? order : one.name.compareTo(other.name);
     };
   }
+
+  /** The index has gained an entry of this key, in a batch that jobs may not see yet. */
+  void indexed(Position position, long batch) {
+    indexedIn = batch;
+    indexedThrough = Position.max(indexedThrough, position);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.history.Add;
 import dev.unpick.core.history.Listings;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
@@ -43,6 +44,9 @@ public sealed interface Finding {
       return revision == null ? null : new Counted(revision.status(), revision.wouldSucceed());
     }
   }
+
+  /** An action whose published run made these adds is now cancelled, or is so no longer. */
+  record TakenBack(Position position, List<Add> adds, boolean cancelled) implements Finding {}
 
   /** An action makes a call differently, newly, or no more. */
   record Amended(Action parent, Call call, boolean withdrawn) implements Finding {}

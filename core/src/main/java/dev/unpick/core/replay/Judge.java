@@ -54,7 +54,7 @@ final class Judge {
     action = stored.action();
     published =
         Objects.requireNonNullElseGet(
-            stored.latest(),
+            RestoredRows.plain(stored.latest()),
             () ->
                 new Revision(
                     0, stored.offered(), null, action.run(), null, false, new Trigger.Ruled()));
@@ -68,10 +68,12 @@ final class Judge {
    */
   @Nullable Revision judge(@Nullable Revision drafted, Trigger.@Nullable Read takenBack) {
     // A pairing is not among a draft's reads, so they cannot tell whether it still holds.
-    Revision replayed = reconsider(isHandFix(drafted) ? null : drafted);
+    Revision replayed = reconsider(isHandFix(drafted) ? null : RestoredRows.plain(drafted));
     trigger =
         replayed != null ? replayed.trigger() : Objects.requireNonNullElse(takenBack, trigger);
-    return takenBack != null || isHandFix(published) ? unlessFixedByHand(replayed) : replayed;
+    Revision judged =
+        takenBack != null || isHandFix(published) ? unlessFixedByHand(replayed) : replayed;
+    return judged == null ? null : RestoredRows.questioned(judged, stored, setting, source);
   }
 
   private static boolean isHandFix(@Nullable Revision revision) {

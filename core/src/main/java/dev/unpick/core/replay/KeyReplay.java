@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.exec.Suspended;
+import dev.unpick.core.history.Add;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.Postings;
 import dev.unpick.core.history.Schema;
@@ -11,6 +12,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.RevisionEntry;
@@ -128,7 +130,9 @@ public final class KeyReplay {
     Revision revision;
     RevisionEntry.Waiting waiting = null;
     try {
-      revision = new Judge(bench, stored, offered, source).judge(reusable, null);
+      revision =
+          new Judge(bench, stored, offered, source)
+              .judge(reusable, setting.pairings().get(position));
     } catch (Suspended e) {
       if (view.takePause()) {
         throw e;
@@ -167,6 +171,10 @@ public final class KeyReplay {
               : bench.writer.add(out -> entry.write(out, action));
       report(stored, old, was, entry, address, postings, previews);
       spread.calls(action, before, run);
+      List<Add> adds = takesBack(was) == takesBack(revision) ? List.of() : Add.of(published);
+      if (!adds.isEmpty()) {
+        bench.findings.add(new Finding.TakenBack(position, adds, takesBack(revision)));
+      }
     }
     var next =
         address == KeyDraft.Entry.NO_ADDRESS && footprint.steps.isEmpty()
@@ -183,6 +191,13 @@ public final class KeyReplay {
     spread.cells(position, told, footprint.steps);
     spread.pass(visit.cursors(), position, source, run);
     bench.findings.add(new Finding.Visited(position, waiting == null));
+  }
+
+  /** Whoever undoes an action by a decision has seen what it did, so that does not count. */
+  private static boolean takesBack(@Nullable Revision revision) {
+    return revision != null
+        && revision.run().isCancelled()
+        && (revision.verdict() == null || revision.verdict().choice() != Ruling.Choice.UNDO);
   }
 
   /** An earlier release has published it, so a change that is told again cannot move it. */

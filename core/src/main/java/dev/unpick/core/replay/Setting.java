@@ -5,13 +5,17 @@ import dev.unpick.core.exec.Executor;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Schema;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Trigger;
 import java.util.BitSet;
+import java.util.Map;
 
 /**
  * What a job knows of its partition and its epoch. None of it changes while the job runs, but for
- * the remote values.
+ * the remote values and the pairings.
  *
  * @param through the store has every action up to this clock value
+ * @param pairings by request, an add that is taken back, of which it added the opposite
  * @param readTables by table, whether another action may hold a read of it, and so be owed notices
  * @param trustsReads whether history's recorded reads are what history has at their positions. Only
  *     a repair that an earlier release has half published leaves them otherwise
@@ -28,6 +32,7 @@ public record Setting(
     History history,
     RulingSet rulings,
     RemoteValues remote,
+    Map<Position, Trigger.Read> pairings,
     BitSet readTables,
     int sliceSteps,
     boolean applying,

@@ -71,8 +71,7 @@ final class HandFixes {
 
   private boolean pays(Subject subject) {
     boolean pays = false;
-    if (Boolean.getBoolean("handFixes")
-        && !owed.isEmpty()
+    if (!owed.isEmpty()
         && subject.action().origin() instanceof Origin.Request request
         && !request.principal().equals(Caller.EFFECTS.principal())) {
       for (Amount amount : amounts(subject, subject.action().run())) {

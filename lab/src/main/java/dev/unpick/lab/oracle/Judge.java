@@ -48,7 +48,28 @@ final class Judge {
         && handFixes.addsToChangedCounter(subject, replayed.run())) {
       return doubt(subject, Cause.FIXED_BY_HAND, replayed.run().input());
     }
-    return replayed;
+    return replayed.cause() == null ? withQuestionAboutRows(subject, replayed) : replayed;
+  }
+
+  /** History does not say when a field was added, so this only checks that a row has come back. */
+  private Judgement withQuestionAboutRows(Subject subject, Judgement replayed) {
+    Revision latest = subject.recorded().latest();
+    Doubt claimed = latest != null && latest.restoresIncompleteRow() ? latest.doubt() : null;
+    if (claimed == null || !bringsRowBack(subject, replayed.run())) {
+      return replayed;
+    }
+    Ruling.Verdict verdict = rulings.verdict(subject.id());
+    boolean kept =
+        verdict != null && chose(verdict, Choice.KEEP) && verdict.seen() == claimed.seen();
+    return new Judgement(
+        replayed.run(), claimed.cause(), kept, replayed.wouldSucceed(), replayed.executed());
+  }
+
+  private static boolean bringsRowBack(Subject subject, Run run) {
+    var earlier = new ArrayList<>(subject.action().run().writes());
+    subject.earlier().revisions().forEach(revision -> earlier.addAll(revision.run().writes()));
+    return run.writes().stream().anyMatch(write -> write.values().exists())
+        || earlier.stream().anyMatch(write -> write.isWholeRow() && !write.values().exists());
   }
 
   private Judgement replay(Subject subject) {
@@ -65,7 +86,10 @@ final class Judge {
     }
     Run last = subject.earlier().lastExecuted();
     Revision previous = subject.earlier().latest();
-    if (previous != null && previous.doubt() != null && isKept(subject, previous, input)) {
+    if (previous != null
+        && previous.doubt() != null
+        && !previous.restoresIncompleteRow()
+        && isKept(subject, previous, input)) {
       return new Judgement(
           withRows(keep(subject, last, input)), previous.doubt().cause(), true, false, false);
     }

@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The agent takes from a stock of 100, and a person adds the same again without citing a read. */
-@org.junit.jupiter.api.Disabled("Pairing is not wired into the replay of keys yet")
 class HandFixTest extends Scenario {
   private ActionId add(Actor actor, long amount) {
     return actor.call(Shop.TAKE, new Amount("tea", -amount)).action();

@@ -26,6 +26,11 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
     /** It would now throw. */
     NOW_THROWS,
     /** It added the exact opposite of an add that was taken back, and the counter has changed. */
-    FIXED_BY_HAND
+    FIXED_BY_HAND,
+    /**
+     * It brings back a row from before its table gained a field. Only under this cause do the
+     * replay's results count.
+     */
+    ROW_INCOMPLETE
   }
 }

@@ -30,7 +30,8 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
   /** The last run that really executed: what a doubt keeps. Cancelled if there is none. */
   public Run lastExecuted() {
     for (Revision revision : revisions.reversed()) {
-      if (revision.doubt() == null && !revision.run().isCancelled()) {
+      if ((revision.doubt() == null || revision.restoresIncompleteRow())
+          && !revision.run().isCancelled()) {
         return revision.run();
       }
     }

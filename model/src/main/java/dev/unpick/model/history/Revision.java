@@ -32,6 +32,15 @@ public record Revision(
     return run.isCancelled() ? Status.UNDONE : Status.RE_EXECUTED;
   }
 
+  /** Whether it only asks about a row that it brings back. Its run is then a real one. */
+  public boolean restoresIncompleteRow() {
+    return doubt != null && doubt.cause() == Doubt.Cause.ROW_INCOMPLETE;
+  }
+
+  public Revision withDoubt(@Nullable Doubt other) {
+    return new Revision(repair, offered, verdict, run, other, wouldSucceed, trigger);
+  }
+
   public Revision with(Run other) {
     return new Revision(repair, offered, verdict, other, doubt, wouldSucceed, trigger);
   }

@@ -1,0 +1,47 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Batch;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Live actions draw a partition's serial numbers without gaps, until a repair is approved. */
+final class PlansTakeNoNumbers implements Checker {
+  private record Sequence(int partition, String name) {}
+
+  private record Drawn(long number, long at) {}
+
+  private final Catalog catalog;
+  private final Repairs repairs;
+  private final LongSupplier now;
+  private final Map<Sequence, Drawn> last = new HashMap<>();
+
+  PlansTakeNoNumbers(Catalog catalog, Repairs repairs, LongSupplier now) {
+    this.catalog = catalog;
+    this.repairs = repairs;
+    this.now = now;
+  }
+
+  @Override
+  public void committed(int partition, Batch batch) {
+    for (Batch.Append record : batch.records()) {
+      for (Run.Serial serial : HistoryCodec.ACTION.decode(record.bytes()).run().serials()) {
+        var drawn = new Drawn(serial.number(), now.getAsLong());
+        Drawn before = last.put(new Sequence(partition, serial.sequence()), drawn);
+        require(
+            before == null
+                || drawn.number == before.number + catalog.ofPartition(partition).partitions()
+                || wasApplyingSince(before.at),
+            () -> "Partition " + partition + " drew " + drawn + " after " + before + repairs);
+      }
+    }
+  }
+
+  private boolean wasApplyingSince(long time) {
+    return repairs.all().stream()
+        .anyMatch(repair -> repair.appliedAt != Repairs.NEVER && repair.doneAt >= time);
+  }
+}
