@@ -62,8 +62,8 @@ final class HandFixes {
     this.queue = queue;
     history = parts.history();
     Staging staging = parts.staging();
-    hasDebts = staging.register(space, '1', Epoch.FLAG, false);
-    debts = new Timelines<>(staging, space, '2', Encoder::fixed, Timelines.NO_VALUE);
+    hasDebts = staging.register(space, '7', Epoch.FLAG, false);
+    debts = new Timelines<>(staging, space, '8', Encoder::fixed, Timelines.NO_VALUE);
     payments = new Timelines<>(staging, space, '3', Encoder::fixed, Codec.NUMBER);
     requests = new Timelines<>(staging, space, '4', Encoder::flag, Timelines.NO_VALUE);
     for (var at = next(Position.START, PAIRED); !at.equals(Position.END); at = next(at, PAIRED)) {
