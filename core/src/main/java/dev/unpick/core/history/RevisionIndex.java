@@ -26,6 +26,7 @@ final class RevisionIndex {
   private final TreeMap<Position, Cached> pages = new TreeMap<>();
 
   private @Nullable Cached recent;
+  private int trimAt = CACHED_PAGES;
 
   private static final class Cached {
     RevisionPage page;
@@ -95,7 +96,16 @@ final class RevisionIndex {
     stored.put(cached.page.until(), cached.page);
   }
 
+  int cachedPages() {
+    return pages.size();
+  }
+
   private Cached find(Position position) {
+    if (pages.size() >= trimAt) {
+      pages.values().removeIf(cached -> cached.changedIn <= staging.committedBatch());
+      trimAt = pages.size() + CACHED_PAGES;
+      recent = null;
+    }
     if (recent == null || !recent.page.covers(position)) {
       recent = load(position);
     }
@@ -106,9 +116,6 @@ final class RevisionIndex {
     var known = pages.higherEntry(position);
     if (known != null && known.getValue().page.covers(position)) {
       return known.getValue();
-    }
-    if (pages.size() % CACHED_PAGES == CACHED_PAGES - 1) {
-      pages.values().removeIf(cached -> cached.changedIn <= staging.committedBatch());
     }
     var loaded = new Cached(RevisionPage.of(staging.store(), position));
     pages.put(loaded.page.until(), loaded);

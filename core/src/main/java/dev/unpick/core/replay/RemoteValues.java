@@ -8,8 +8,8 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,19 +91,25 @@ public final class RemoteValues {
       return;
     }
     var function =
-        steps.computeIfAbsent(
-            new Key(next.partition, next.row, next.cell), _ -> new ConcurrentSkipListMap<>());
+        steps.computeIfAbsent(new Key(next.partition, next.row, next.cell), _ -> new TreeMap<>());
     Position end = next.last.successor();
-    var beyond = function.floorEntry(end);
-    // In this order, the read points outside it keep their values throughout.
-    function.put(end, beyond == null ? UNCHANGED : beyond.getValue());
-    function.put(next.first, new Said(true, next.value));
-    function.subMap(next.first, false, end, false).clear();
+    // It must be one step to a worker, or a read point beyond the end could get the new value.
+    synchronized (function) {
+      var beyond = function.floorEntry(end);
+      function.put(end, beyond == null ? UNCHANGED : beyond.getValue());
+      function.put(next.first, new Said(true, next.value));
+      function.subMap(next.first, false, end, false).clear();
+    }
   }
 
   private Map.@Nullable Entry<Position, Said> floor(
       int partition, RowRef row, int cell, Position point) {
     var function = steps.isEmpty() ? null : steps.get(new Key(partition, row, cell));
-    return function == null ? null : function.floorEntry(point);
+    if (function == null) {
+      return null;
+    }
+    synchronized (function) {
+      return function.floorEntry(point);
+    }
   }
 }

@@ -1,0 +1,78 @@
+package dev.unpick.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.api.Test;
+
+class RepairBudgetTest {
+  private static final int CORES = 4;
+  private static final long MILLISECOND = 1_000_000;
+
+  /** The system's nanoseconds may start anywhere, and wrap. */
+  private long now = Long.MAX_VALUE - 3000 * MILLISECOND;
+
+  private final RepairBudget budget = new RepairBudget(CORES, now);
+
+  @Test
+  void withNoLiveTrafficARepairHasEveryCoreAndNeverWaits() {
+    for (int job = 0; job < 1000; job++) {
+      assertThat(budget.startAt(now)).isEqualTo(now);
+      budget.spent(CORES * 5 * MILLISECOND);
+      now += 5 * MILLISECOND;
+    }
+    assertThat(budget.cores()).isEqualTo(CORES);
+  }
+
+  @Test
+  void delayedRequestsShrinkItToTheFloorAndItGrowsBack() {
+    serve(2, false);
+
+    serve(50, true);
+    assertThat(budget.cores()).isEqualTo(RepairBudget.FLOOR_CORES);
+
+    serve(2, true);
+    assertThat(budget.cores()).isEqualTo(CORES);
+  }
+
+  @Test
+  void aDelayThatRequestsHadAnywayIsNotHeldAgainstTheRepair() {
+    serve(50, false);
+    serve(50, true);
+
+    assertThat(budget.cores()).isEqualTo(CORES);
+  }
+
+  @Test
+  void atTheFloorJobsStillGetTheirShare() {
+    serve(50, true);
+    long start = now;
+    for (int job = 0; job < 1000; job++) {
+      now = budget.startAt(now) + 2 * MILLISECOND;
+      budget.spent(2 * MILLISECOND);
+      budget.served(50 * MILLISECOND, now);
+    }
+
+    assertThat(2000.0 * MILLISECOND / (double) (now - start))
+        .isCloseTo(RepairBudget.FLOOR_CORES, withinPercentage(2));
+  }
+
+  @Test
+  void aJobThatWasHeldUpDoesNotSilenceTheNext() {
+    serve(50, true);
+    budget.spent(60_000 * MILLISECOND);
+
+    assertThat(budget.startAt(now) - now).isBetween(1L, RepairBudget.QUIET_NANOS / 2);
+  }
+
+  /** For a hundred periods, with or without jobs. */
+  private void serve(long millis, boolean repairing) {
+    for (int period = 0; period < 100; period++) {
+      now += RepairBudget.PERIOD_NANOS;
+      if (repairing) {
+        budget.startAt(now);
+      }
+      budget.served(millis * MILLISECOND, now);
+    }
+  }
+}
