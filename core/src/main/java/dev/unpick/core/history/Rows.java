@@ -24,6 +24,7 @@ public final class Rows {
   private final Shelf<RowRef, Cells> rows;
   private final Shelf<RowRef, Boolean> graves;
   private final Schema schema;
+  private final EmptyStretches empty = new EmptyStretches();
 
   public Rows(Staging staging, Schema schema) {
     this.schema = schema;
@@ -39,6 +40,8 @@ public final class Rows {
     rows.put(row, cells.width() == 0 ? null : cells);
     if (!cells.exists()) {
       remember(row);
+    } else if (schema.isScannable(row.table())) {
+      empty.exists(row);
     }
   }
 
@@ -64,10 +67,17 @@ public final class Rows {
     graves.put(grave, null);
   }
 
-  /** The first keys of existing rows with {@code from <= key < to}. */
+  /**
+   * The first keys of existing rows with {@code from <= key < to}. The bounds are under one
+   * partition key.
+   */
   public List<String> keys(int table, String from, String to, int limit) {
     var found = new ArrayList<String>();
-    visit(table, from, to, limit, (key, _) -> found.add(key) && found.size() < limit);
+    String start = empty.skip(table, from);
+    if (start.compareTo(to) < 0) {
+      visit(table, start, to, limit, (key, _) -> found.add(key) && found.size() < limit);
+      empty.found(table, from, found.isEmpty() ? to : found.getFirst());
+    }
     return found;
   }
 
