@@ -24,6 +24,8 @@ enum Fault {
   RESIZE(1, Reach.PLACEMENT, strike -> new Move(strike).resize()),
   /** It is never drawn. {@link Nemesis} brings it once, with a rolling restart of every group. */
   ADD_SERVICE(0, Reach.EACH_IN_TURN, Strike::restartInTurn),
+  /** It is never drawn either. After that one, {@link Nemesis} rolls out release after release. */
+  DEPLOY(0, Reach.EACH_IN_TURN, Strike::restartInTurn),
   SERVICE_DOWN(2, Reach.MAJORITY, Strike::takeServiceDown),
   BLACKOUT(2, Reach.MAJORITY, Strike::cutAllPower),
   GONE_FOR_GOOD(1, Reach.MAJORITY, Strike::resumeWithout),

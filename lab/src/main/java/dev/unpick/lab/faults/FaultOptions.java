@@ -66,6 +66,8 @@ final class FaultOptions {
       throw new CommandFailure("--rate must be from 1 to " + MAX_RATE + ".");
     } else if (!(scale > 0 && scale <= MAX_SCALE)) {
       throw new CommandFailure("--scale must be above 0 and at most " + MAX_SCALE + ".");
+    } else if (only.contains(Fault.DEPLOY) && !only.contains(Fault.ADD_SERVICE)) {
+      throw new CommandFailure("deploy needs add-service, whose service it deploys.");
     } else if (history < 0) {
       throw new CommandFailure("--history cannot be negative.");
     }

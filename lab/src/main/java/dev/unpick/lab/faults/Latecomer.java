@@ -13,7 +13,8 @@ import java.util.Map;
 
 /**
  * A service that is added in the middle of a run. It reads the tariff that the pricing agent
- * spoiled, so it joins repairs that began before it existed.
+ * spoiled, so it joins repairs that began before it existed. Each of its releases charges another
+ * fee under the same version, and calls a handler that the release before it lacks.
  */
 public final class Latecomer implements ServiceProvider {
   static final String NAME = "estimates";
@@ -27,21 +28,45 @@ public final class Latecomer implements ServiceProvider {
   private static final Field<String> ZONE = ENQUIRIES.text("zone");
   private static final Field<Long> PENCE = ENQUIRIES.integer("pence");
 
+  private static final Field<Long> QUOTED = ENQUIRIES.integer("quoted");
+  private static final String RELEASE = "release";
+
+  public record Quote(String enquiry, long pence) {}
+
+  static Map<String, String> settings(int release) {
+    return Map.of(RELEASE, Integer.toString(release));
+  }
+
   public record Estimate(String enquiry, String zone) {}
 
   @Override
   public List<Service> services(Map<String, String> settings) {
-    return List.of(
+    int release = Integer.parseInt(settings.getOrDefault(RELEASE, "0"));
+    var service =
         Service.named(NAME)
             .tables(ENQUIRIES)
-            .handler(Handler.of(ESTIMATE, 1, Latecomer::estimate))
-            .build());
+            .handler(
+                Handler.of(ESTIMATE, 1, (context, input) -> estimate(context, input, release)));
+    for (int each = 0; each <= release; each++) {
+      service.handler(Handler.of(quote(each), 1, Latecomer::quote).internal());
+    }
+    return List.of(service.build());
   }
 
-  private static void estimate(Context context, Estimate input) {
+  private static Endpoint<Quote> quote(int release) {
+    return new Endpoint<>(NAME, "quote" + release, Quote.class, "enquiry");
+  }
+
+  private static void quote(Context context, Quote input) {
+    context.row(ENQUIRIES, input.enquiry()).insert().set(QUOTED, input.pence());
+  }
+
+  private static void estimate(Context context, Estimate input, int release) {
     var tariff = context.lookUp(TARIFFS, input.zone());
     Row enquiry = context.row(ENQUIRIES, input.enquiry()).insert();
     enquiry.set(ZONE, input.zone());
-    enquiry.set(PENCE, tariff.get(BASE) + tariff.get(PER_KILO));
+    long pence = tariff.get(BASE) + tariff.get(PER_KILO) + release;
+    enquiry.set(PENCE, pence);
+    context.call("quote", quote(release), new Quote("quote-" + input.enquiry(), pence));
   }
 }

@@ -37,6 +37,7 @@ final class Machines implements AutoCloseable {
     this.logbook = logbook;
     this.network = new Network(bed.cluster());
     this.topology = new Topology(bed.cluster(), network);
+    bed.catalog().withKeptCode(topology::codeOf);
     this.shim = Shim.compile(bed.folder().resolve("shim")).orElse(null);
     Runtime.getRuntime().addShutdownHook(onExit);
   }

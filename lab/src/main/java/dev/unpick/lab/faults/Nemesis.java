@@ -37,6 +37,7 @@ import java.util.random.RandomGenerator;
  */
 final class Nemesis {
   private static final Duration AIMING = Duration.ofSeconds(1);
+  private static final Duration DEPLOYMENT_PAUSE = Duration.ofSeconds(5);
   private static final Duration WEATHER_PAUSE = Duration.ofSeconds(4);
 
   /** A group that is not free by then has hung, which its own fault reports. */
@@ -95,7 +96,15 @@ final class Nemesis {
     }
     if (faults.contains(Fault.ADD_SERVICE)) {
       SplittableRandom own = random.split();
-      loops.once(() -> addService(lanes, own));
+      loops.once(
+          () -> {
+            addService(lanes, own);
+            while (faults.contains(Fault.DEPLOY)
+                && targets.size() == cluster.groups().size()
+                && Span.nowMicros() < span.toMicros()) {
+              deploy(own);
+            }
+          });
     }
     List<Fault> weather = weighted(fault -> fault.reach == Fault.Reach.WEATHER);
     if (!weather.isEmpty()) {
@@ -196,6 +205,26 @@ final class Nemesis {
       }
     } finally {
       layout.writeLock().unlock();
+    }
+  }
+
+  /**
+   * Gives the late service's nodes a new release, and restarts them one at a time. Other faults
+   * come in between, so that its replicas crash and lead while their code differs.
+   */
+  private void deploy(SplittableRandom random) throws IOException {
+    Loops.sleep(DEPLOYMENT_PAUSE);
+    GroupSpec late = cluster.groups().getLast();
+    count(Fault.DEPLOY, Fault.DEPLOY + " " + Catalog.releaseName(machines.topology().deployNext()));
+    for (NodeSpec node : late.replicas()) {
+      if (!Loops.await(() -> claim(beside(late)), CLAIM_PATIENCE)) {
+        return;
+      }
+      run(random.nextBoolean() ? Fault.KILL : Fault.RESTART, late, node, random);
+      if (health.awaitWhole(beside(late))) {
+        release(beside(late));
+      }
+      Loops.sleep(AIMING);
     }
   }
 

@@ -5,8 +5,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.sdk.Service;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,7 +19,10 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the cluster file says at present. Each site gets its own copy, in which the other sites'
@@ -28,6 +34,8 @@ final class Topology {
   private final Network network;
   private final List<GroupSpec> placed;
   private final List<NodeSpec> spares = new ArrayList<>();
+  private final Map<Long, List<Service>> releases = new ConcurrentHashMap<>();
+  private int release;
   private int sparesMade;
   private int nextPort;
   private volatile boolean listsLatecomer;
@@ -75,6 +83,20 @@ final class Topology {
     writeFiles();
   }
 
+  /** Gives the late service new code. Each node takes it up when it next starts. */
+  synchronized long deployNext() throws IOException {
+    release++;
+    writeFiles();
+    long fingerprint = Fingerprint.of(ClusterFile.read(fileOf(nodes().getFirst())).jars());
+    releases.put(fingerprint, new Latecomer().services(Latecomer.settings(release)));
+    return fingerprint;
+  }
+
+  /** The late service as a release has it, for the oracle. */
+  @Nullable List<Service> codeOf(long fingerprint) {
+    return releases.get(fingerprint);
+  }
+
   /** A node like another, with a new name. It enters the file when a group is placed on it. */
   synchronized NodeSpec newSpare(NodeSpec like) {
     String name = "spare" + ++sparesMade;
@@ -120,6 +142,11 @@ final class Topology {
           .put("peerPort", network.portOf(node, site))
           .put("memory", node.memoryMegabytes() + "m")
           .put("data", node.data().toString());
+    }
+    if (release > 0) {
+      JsonNode jars = file.required("jars");
+      ((ObjectNode) jars.required(jars.size() - 1))
+          .putPOJO("settings", Latecomer.settings(release));
     }
     var services = (ArrayNode) file.required("services");
     services.removeIf(one -> !listsLatecomer && one.path("name").asText().equals(Latecomer.NAME));
