@@ -1,5 +1,7 @@
 # Handlers edited without a new version
 
+Nodes now [keep old code](releases.md). This check remains only for history that 0.3.0 ran with other jars.
+
 ## Problem
 
 The docs warned against editing a version that has history, and nothing enforced it. In `EditedHandlerTest`, a fee of 50 added to version 1 made a repair
@@ -43,4 +45,4 @@ is only known to be below that noise. The simulator's deployments now change the
 On three real nodes, the café's jar was edited and rolled out. The plan asked about the order. With the old jar back and the plan discarded, the repair re-executed it.
 A plan that is not discarded keeps its question. A leader of 0.2.0 was tested only as a leader that leaves no mark, in `LoadedCodeTest`.
 
-What the check misses is in [the manual](../docs/writing-a-service.md#if-you-edit-a-version).
+What the check misses is in [the manual](../docs/writing-a-service.md#changing-a-service).

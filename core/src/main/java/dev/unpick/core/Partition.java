@@ -12,6 +12,7 @@ import dev.unpick.core.live.Reading;
 import dev.unpick.core.live.Requests;
 import dev.unpick.core.live.Runner;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.CodeWatch;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.query.Queries;
 import dev.unpick.core.repair.Repairs;
@@ -51,6 +52,7 @@ final class Partition implements Machine, Outbox.Host {
   private final Queries queries;
   private final Sweeper sweeper;
   private final Doorstep doorstep;
+  private final CodeWatch codeWatch;
   private long readChars;
 
   Partition(Parts parts) {
@@ -73,6 +75,7 @@ final class Partition implements Machine, Outbox.Host {
             parts.serials(),
             parts.settings().retention());
     doorstep = new Doorstep(parts.post());
+    codeWatch = new CodeWatch(parts, liaison::requestVerdict);
     queries = new Queries(parts, repairs, outbox, liaison::isBlocked);
   }
 
@@ -185,6 +188,7 @@ final class Partition implements Machine, Outbox.Host {
     doorstep.tick(now);
     requests.tick(now);
     inbox.tick(now);
+    codeWatch.tick(repairs.standing().lastDone(), now);
     if (!repairs.isBounding()) {
       sweeper.tick(liaison.expiredBefore());
     }
@@ -216,6 +220,7 @@ final class Partition implements Machine, Outbox.Host {
   public void activate(long now) {
     parts.deployments().activate(now);
     inbox.activated();
+    codeWatch.activated();
   }
 
   @Override

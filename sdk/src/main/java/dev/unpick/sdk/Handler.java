@@ -4,8 +4,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of the code behind an endpoint. New actions run the highest version, and a repair
- * runs the version that was recorded, so keep old versions loaded while their history is retained.
+ * One version of the code behind an endpoint. A request runs the highest version, and a call the
+ * highest that takes its input. A repair runs the code that first ran the action.
  */
 public record Handler<I extends Record>(
     Endpoint<I> endpoint,

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
@@ -239,15 +240,16 @@ public final class TestCluster {
   /** The actions that applied repairs have left for a person, oldest first in each partition. */
   public List<Decision> decisions() {
     var decisions = new ArrayList<Decision>();
-    revised()
-        .forEach(
-            (id, revised) -> {
-              Revision latest = revised.latest();
-              if (latest != null && latest.doubt() != null && latest.awaitsDecision()) {
-                Action action = revised.action();
-                decisions.add(new Decision(id, action.handler(), action.key(), latest.doubt()));
-              }
-            });
+    for (Group partition : cluster.partitions()) {
+      for (Revised revised : new Archive(partition.store()).revisedOrFailed()) {
+        Doubt doubt = revised.standing().doubt();
+        if (doubt != null && !doubt.kept()) {
+          Action action = revised.action();
+          var id = new ActionId(partition.number(), action.position());
+          decisions.add(new Decision(id, action.handler(), action.key(), doubt));
+        }
+      }
+    }
     return decisions;
   }
 

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Paging;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -298,5 +304,103 @@ final class DeploymentTest {
     catchUp(unpick, billing);
     order(unpick);
     assertThat(unpick.get(owed, "ann")).isEqualTo(3 * 1160 + 1200);
+  }
+
+  private TestCluster startWithAFailingCharge() {
+    Handler<Charge> failing =
+        Handler.of(charge, 1, (context, in) -> add(context, 1160 / (in.amount() / 1000 - 1)));
+    var unpick = start(orders(placing(1, this::callBilling)), billing(failing));
+    unpick.cluster().coordinator().stop(0);
+    order(unpick);
+    unpick.cluster().coordinator().start();
+    return unpick;
+  }
+
+  @Test
+  void aLiveCallThatFailsIsListed() {
+    var unpick = startWithAFailingCharge();
+
+    assertThat(unpick.decisions())
+        .singleElement()
+        .satisfies(decision -> assertThat(decision.doubt().detail()).contains("by zero"));
+
+    unpick.decide(unpick.decisions().getFirst().keep());
+    assertThat(unpick.decisions()).isEmpty();
+  }
+
+  @Test
+  void aFailedCallThatARepairMendsIsNoLongerListed() {
+    var unpick = startWithAFailingCharge();
+    unpick.as("ann").set(price, "ann", 2000L);
+    unpick.as("bot").set(price, "ann", 1000L);
+    order(unpick);
+    assertThat(unpick.decisions()).hasSize(2);
+
+    unpick.revoke("bot");
+    assertThat(unpick.decisions()).hasSize(1);
+    assertThat(unpick.get(owed, "ann")).isEqualTo(1160);
+
+    unpick.reinstate("bot");
+    assertThat(unpick.decisions()).hasSize(2);
+  }
+
+  @Test
+  void aCallWhoseCodeIsLateIsListedAndThenRunsByItself() {
+    Service orders = orders(placing(1, this::callBilling));
+    var unpick = start(orders, billing());
+    order(unpick);
+    assertThat(unpick.decisions()).isEmpty();
+
+    unpick.advance(Duration.ofMinutes(16));
+    assertThat(unpick.decisions()).hasSize(1);
+
+    unpick.deploy(orders, billing(chargeWithTax));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+    assertOwed(unpick, 1160);
+  }
+
+  @Test
+  void aFailedCallCanBeRunOnTheCodeThatMendsIt() {
+    var unpick = startWithAFailingCharge();
+    unpick.deploy(orders(placing(1, this::callBilling)), billing(chargeWithTax));
+    MemoryCluster cluster = unpick.cluster();
+    var inspector =
+        new Inspection(
+            cluster.catalog(),
+            asks ->
+                asks.stream()
+                    .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
+                    .toList(),
+            Viewer.operator("olga"));
+    String group = "call-failed:billing:charge";
+    assertThat(inspector.decisionGroups(DecisionFilter.OPEN))
+        .extracting(DecisionGroup::id)
+        .containsExactly(group);
+
+    String id =
+        inspector.decisions(DecisionFilter.OPEN, new Paging(null, 10)).items().getFirst().id();
+    inspector.decide(DecisionOrder.of("run", "mended", List.of(id)));
+    cluster.timeline().runFor(Duration.ofSeconds(3));
+
+    assertOwed(unpick, 1160);
+    assertThat(inspector.decisionGroups(DecisionFilter.OPEN)).isEmpty();
+  }
+
+  @Test
+  void aQuestionAboutLostCodeSettlesItselfWhenACopyComes() {
+    Service orders = orders(placing(1, this::callBilling));
+    var unpick = start(orders, billing(chargeWithTax));
+    Catalog first = unpick.cluster().catalog();
+    unpick.as("bot").set(price, "ann", 100L);
+    order(unpick);
+    unpick.deploy(orders, billing(taxed(2, 20)));
+    unpick.cluster().loseCode(first);
+    unpick.revoke("bot");
+    assertThat(unpick.decisions()).hasSize(1);
+
+    unpick.cluster().keepCode(first);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    assertOwed(unpick, 1160);
   }
 }

@@ -31,9 +31,7 @@ final class Reversals {
       repair.overruled.addAll(RevocationDelta.of(repair, docket.revocations().current()).ended());
       repair.overruled.addAll(verdictsOverruledBy(repair));
     }
-    repair
-        .rulingsOf(Ruling.Verdict.class)
-        .forEach(each -> index.published(each.action(), repair.id));
+    lastByAction(repair.rulings).keySet().forEach(action -> index.published(action, repair.id));
     docket.finish(repair, shares, now);
     if (repair.takesBack != 0) {
       docket.release(Objects.requireNonNull(docket.find(repair.takesBack)));
@@ -93,7 +91,7 @@ final class Reversals {
     Map<ActionId, Ruling.Verdict> own = lastByAction(repair.rulings);
     for (Repair queued : docket.open()) {
       if (docket.isApproved(queued)) {
-        queued.rulingsOf(Ruling.Verdict.class).forEach(verdict -> own.remove(verdict.action()));
+        lastByAction(queued.rulings).keySet().forEach(own::remove);
       }
     }
     return own.values().stream()
@@ -108,7 +106,7 @@ final class Reversals {
   private static Map<ActionId, Ruling.Verdict> lastByAction(List<Ruling> rulings) {
     var last = new LinkedHashMap<ActionId, Ruling.Verdict>();
     for (Ruling ruling : rulings) {
-      if (ruling instanceof Ruling.Verdict verdict) {
+      if (ruling instanceof Ruling.Verdict verdict && !verdict.isRetry()) {
         last.put(verdict.action(), verdict);
       }
     }

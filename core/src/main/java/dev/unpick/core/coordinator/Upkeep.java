@@ -12,7 +12,7 @@ import java.util.Map;
 /** What the coordinator does between repairs: follow-ups, releasing corrections, and retention. */
 final class Upkeep {
   private static final Control.Author AUTOMATIC =
-      new Control.Author("$unpick", "Results of compensations", "");
+      new Control.Author("$unpick", "Results of compensations, or code that was missing", "");
   private static final long FOLLOW_UP_MICROS = 250_000;
 
   /** A follow-up outdates every plan, so it waits longer while somebody may be reading one. */

@@ -5,6 +5,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
+import dev.unpick.model.history.Ruling;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +56,14 @@ public final class Code {
   /**
    * What replays an action.
    *
-   * @param clock the action's own, unless a decision has let it run on later code
+   * @param verdict the decision in force, which may have let it run on later code
    * @param reproduces tests a release that has to stand in for one that was never kept
    */
-  public Program forReplay(Action action, long clock, String input, Predicate<Catalog> reproduces) {
+  public Program forReplay(
+      Action action,
+      Ruling.@Nullable Verdict verdict,
+      String input,
+      Predicate<Catalog> reproduces) {
     String handler = action.handler();
     if (handler.equals(Action.EDIT)) {
       Program edit = executor.load(catalog, handler, action.version(), input);
@@ -66,9 +71,12 @@ public final class Code {
           ? new Program.Missing("The loaded code lacks what it edits. " + broken.reason())
           : edit;
     }
-    List<Activation> since = releases.from(clock);
+    boolean later =
+        verdict != null && verdict.choice() == Ruling.Choice.REPLACE && verdict.seen() != 0;
+    List<Activation> since =
+        releases.from(verdict != null && later ? verdict.seen() : action.position().clock());
     Activation own = since.getFirst();
-    int version = clock == action.position().clock() ? action.version() : own.versionOf(handler);
+    int version = later ? own.versionOf(handler) : action.version();
     if (version != 0 && !own.namesItsCode()) {
       return standIn(since, handler, version, input, reproduces);
     }
@@ -79,11 +87,11 @@ public final class Code {
     Program program = version == 0 ? noTaker(handler) : taker(own, handler, version, input);
     if (version == 0 || program instanceof Program.Broken) {
       // Live, such a call waits for the first release that takes it.
-      for (Activation later : since.subList(1, since.size())) {
-        if (later.namesItsCode() && copyOf(later) == null) {
-          return notKept(later);
+      for (Activation next : since.subList(1, since.size())) {
+        if (next.namesItsCode() && copyOf(next) == null) {
+          return notKept(next);
         }
-        Program taker = taker(later, handler, later.versionOf(handler), input);
+        Program taker = taker(next, handler, next.versionOf(handler), input);
         if (taker instanceof Program.Handled) {
           return taker;
         }
@@ -117,8 +125,8 @@ public final class Code {
       String input,
       Predicate<Catalog> reproduces) {
     String state = "is not loaded";
-    for (Activation later : since) {
-      Catalog release = copyOf(later);
+    for (Activation next : since) {
+      Catalog release = copyOf(next);
       if (release != null && release.ofPartition(partition).handler(handler, version) != null) {
         if (reproduces.test(release)) {
           return executor.load(release, handler, version, input);

@@ -221,7 +221,7 @@ final class Deciding {
     return switch (order.choice()) {
       case "keep" -> new Ruling.Verdict(action, Ruling.Choice.KEEP, "", open.seen());
       case "undo" -> new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0);
-      case "run" -> Ruling.Verdict.run(action);
+      case "run" -> Ruling.Verdict.run(action, open.seen());
       default -> new Ruling.Verdict(action, Ruling.Choice.REPLACE, open.input(), 0);
     };
   }

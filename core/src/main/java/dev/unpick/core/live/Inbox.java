@@ -208,6 +208,9 @@ public final class Inbox {
       if (waited) {
         parts.waiting().removeFirst(worker.lane);
       }
+      if (action.failsUnseen(action.run())) {
+        parts.listings().setUndecided(action.position(), true);
+      }
       repairs.callRan(delivery, corrected);
       if (delivery.origin() instanceof Origin.Result result) {
         outbox.resultRan(result, action.position(), now);

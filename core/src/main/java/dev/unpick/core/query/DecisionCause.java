@@ -11,11 +11,12 @@ public enum DecisionCause {
   FACT_CHANGED("Records something that really happened, and %s was wrong"),
   NOW_REJECTED("Succeeded, but would be rejected with the right values"),
   NOW_THROWS("Succeeded, but its handler fails with the right values"),
-  HANDLER_MISSING("Cannot be replayed: its handler's version is not loaded, or was edited"),
+  HANDLER_MISSING("Cannot be run: its code is missing. It runs by itself if that comes"),
   ROW_MISSING("Edits a row that no longer exists"),
   FIXED_BY_HAND("Added to %s exactly what a revoked action had taken, or the reverse"),
   ROW_INCOMPLETE("Brings back a row from before %s was added"),
   TOO_DEEP("Ends a chain of calls that a replay made too deep"),
+  CALL_FAILED("Is a call whose handler failed, so it has had no effect"),
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
   COMPENSATION_THREW("Went out wrong, and the service failed to make the compensation"),
@@ -50,6 +51,11 @@ public enum DecisionCause {
           "run",
           "It runs, and the chain may grow twice as deep before you are asked again. Check first"
               + " that it is no endless loop. This cannot be taken back.");
+  private static final Option RUN_AGAIN =
+      new Option(
+          "run",
+          "It runs again at its own time, with the code that is active now, and what depends on it"
+              + " is repaired. This cannot be taken back.");
   private static final Option KEEP_UNRUN =
       new Option("keep", "The chain stays as it is, and this call is not run now.");
   private static final Option HAPPENED =
@@ -88,8 +94,9 @@ public enum DecisionCause {
 
   public List<Option> options() {
     return switch (this) {
-      case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, NOW_THROWS, FIXED_BY_HAND ->
+      case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, FIXED_BY_HAND ->
           List.of(KEEP, UNDO, REPLACE);
+      case NOW_THROWS, CALL_FAILED -> List.of(KEEP, UNDO, REPLACE, RUN_AGAIN);
       case HANDLER_MISSING -> List.of(KEEP, UNDO);
       case ROW_INCOMPLETE -> List.of(KEEP_AS_RESTORED);
       case TOO_DEEP -> List.of(RUN, KEEP_UNRUN, UNDO);

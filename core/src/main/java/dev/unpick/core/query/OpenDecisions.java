@@ -9,6 +9,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.Paging;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A selection of what awaits a decision in this partition: actions first, then outside effects. */
@@ -111,9 +113,18 @@ final class OpenDecisions {
     return new Query.Opens(
         each(
             ids,
-            touch -> brief(touch, patch == null ? "" : replacements.patched(touch, patch)),
+            touch ->
+                patch == null ? brief(touch, "") : toRun(touch, replacements.patched(touch, patch)),
             OpenDecisions::brief),
         null);
+  }
+
+  /** With no new input, only other code can make a failure go away. */
+  private Query.Open toRun(Touch touch, String input) {
+    Query.Open open = brief(touch, input);
+    boolean onActiveCode = input.isEmpty() && doubt(touch).cause() != Doubt.Cause.TOO_DEEP;
+    long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
+    return new Query.Open(open.id(), open.clock(), codeClock, open.onlyAskedBy(), input);
   }
 
   Query.Decisions show(List<String> ids) {
@@ -145,6 +156,10 @@ final class OpenDecisions {
   /** The action at a position, if it awaits a decision and is in the selection. */
   private @Nullable Touch open(Position position) {
     Touch touch = evidence.touch(selection.plan(), position);
+    Revised live = touch == null ? evidence.parts.history().get(position) : null;
+    if (live != null && live.revisions().isEmpty()) {
+      touch = new Touch(live.plus(live.standing()), 0, false);
+    }
     String principal = selection.principal();
     return touch != null
             && touch.revision().awaitsDecision()
@@ -175,10 +190,12 @@ final class OpenDecisions {
     long seen = doubt(touch).seen();
     boolean only =
         !touch.isDraft()
-            && touch.revised().revisions().stream()
+            && Stream.concat(
+                    Stream.of(Revised.never(touch.action()).standing()),
+                    touch.revised().revisions().stream())
                 .allMatch(revision -> revision.doubt() == null || revision.doubt().seen() == seen);
-    return new Query.Open(
-        id.toString(), touch.position().clock(), seen, only ? touch.revision().repair() : 0, input);
+    long asker = touch.revision().repair() == 0 ? Query.Open.ASKED_LIVE : touch.revision().repair();
+    return new Query.Open(id.toString(), touch.position().clock(), seen, only ? asker : 0, input);
   }
 
   private static Query.Open brief(EffectView view) {

@@ -9,7 +9,6 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Doubt;
 import java.util.Set;
 
 /** Makes the inputs of decisions to replace. A bad one is refused here, before any is on record. */
@@ -24,9 +23,10 @@ final class Replacements {
   String patched(Touch touch, ObjectNode patch) {
     Action action = touch.action();
     if (patch.isEmpty()) {
-      if (OpenDecisions.doubt(touch).cause() != Doubt.Cause.TOO_DEEP) {
+      if (DecisionCause.of(OpenDecisions.doubt(touch).cause()).options().stream()
+          .noneMatch(option -> option.choice().equals("run"))) {
         throw new IllegalArgumentException(
-            "run is only for a call that is too deep, and %s is none"
+            "run is only for an action that fails or a call that is too deep, and %s is neither"
                 .formatted(new ActionId(parts.id(), action.position())));
       }
       return "";
@@ -39,7 +39,7 @@ final class Replacements {
     if (patched.length() > Limits.INPUT_CHARS) {
       throw refusal(action, "An input has at most " + Limits.INPUT_CHARS + " characters");
     }
-    switch (parts.code().forReplay(action, action.position().clock(), patched, _ -> true)) {
+    switch (parts.code().forReplay(action, null, patched, _ -> true)) {
       case Program.Missing missing -> throw refusal(action, missing.reason());
       case Program.Broken broken -> throw refusal(action, broken.reason());
       case Program.Edit edit -> {

@@ -5,11 +5,8 @@ import dev.unpick.core.exec.Reproduction;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.history.Add;
 import dev.unpick.model.Cells;
-import dev.unpick.model.Hashes;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Value;
-import dev.unpick.model.codec.Encoder;
-import dev.unpick.model.codec.RunCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.EditInput;
@@ -21,7 +18,6 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.Write;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -52,12 +48,7 @@ final class Judge {
     this.stored = stored;
     this.offered = offered;
     action = stored.action();
-    published =
-        Objects.requireNonNullElseGet(
-            RestoredRows.plain(stored.latest()),
-            () ->
-                new Revision(
-                    0, stored.offered(), null, action.run(), null, false, new Trigger.Ruled()));
+    published = stored.standing();
     verdict = setting.rulings().verdict(action.position(), published.verdict());
   }
 
@@ -130,10 +121,10 @@ final class Judge {
     }
     if (hasSameOrders(published) && !published.run().isCancelled()) {
       Trigger change = source.firstChange(published.run().reads());
-      if (change == null) {
+      if (change == null && !hasItsCodeBack()) {
         return null;
       }
-      trigger = change;
+      trigger = Objects.requireNonNullElse(change, trigger);
     }
     if (drafted != null
         && hasSameOrders(drafted)
@@ -148,6 +139,12 @@ final class Judge {
     String input = verdict != null && replaced ? verdict.input() : offered;
     Revision kept = keptAsShown(input);
     return kept != null ? kept : replay(input, replaced);
+  }
+
+  private boolean hasItsCodeBack() {
+    return published.awaitsCode()
+        && setting.rulings().retries(action.position())
+        && !(load(published.run().input()) instanceof Program.Missing);
   }
 
   /** A replay could raise another doubt than the one that was answered, and so ask again. */
@@ -185,6 +182,7 @@ final class Judge {
     boolean knownChanged = trigger instanceof Trigger.Read && stored.revisions().isEmpty();
     // A request that only stayed refused has the reads under which it would succeed.
     if (!knownChanged
+        && !action.failsUnseen(last)
         && (replaced ? last.isDone() : !last.isCancelled())
         && last.input().equals(input)) {
       Reads reads = withCitations(last.reads(), citations);
@@ -225,6 +223,9 @@ final class Judge {
     if (run.status() == Run.Status.FAILED && (last.isDone() || last.isCancelled())) {
       return doubt(Doubt.Cause.NOW_THROWS, run.answer(), input, run.reads());
     }
+    if (action.failsUnseen(run)) {
+      return doubt(Doubt.Cause.CALL_FAILED, run.answer(), input, run.reads());
+    }
     if (run.status() == Run.Status.REJECTED && last.isDone()) {
       boolean missing =
           program instanceof Program.Edit edit && edit.kind() != EditInput.Kind.INSERT;
@@ -243,7 +244,7 @@ final class Judge {
         .code()
         .forReplay(
             action,
-            action.position().clock(),
+            verdict,
             input,
             release -> !Reproduction.fails(setting.executor(), release, stored, source));
   }
@@ -299,7 +300,7 @@ final class Judge {
             .plus(attempted)
             .plus(new Reads(existence, List.of(), List.of(), List.of()));
     Run results = last.withWrites(writes).withReads(input, reads);
-    long seen = seen(results);
+    long seen = Doubt.seenOf(results);
     boolean kept = keeps(seen);
     Reads answered = kept ? null : answeredEarlier(cause, results);
     if (answered != null) {
@@ -310,13 +311,6 @@ final class Judge {
     Run run = last.isCancelled() ? Run.refused(Run.Status.FAILED, input, detail, reads) : results;
     return revision(
         kept ? KeptWrites.kept(run) : run, new Doubt(cause, subject(), detail, seen, kept), false);
-  }
-
-  /** The results count too: a keep must not cover others than those that the decider saw. */
-  private static long seen(Run results) {
-    var bytes = new Encoder();
-    RunCodec.write(bytes, results);
-    return Hashes.of(0, new String(bytes.toBytes(), StandardCharsets.ISO_8859_1));
   }
 
   private boolean keeps(long seen) {
@@ -330,7 +324,7 @@ final class Judge {
       if (shown.doubt() != null
           && shown.doubt().cause() == cause
           && keeps(shown.doubt().seen())
-          && keeps(seen(results.withReads(results.input(), reads)))
+          && keeps(Doubt.seenOf(results.withReads(results.input(), reads)))
           && reads.citations().size() == citations().size()
           && source.firstChange(reads) == null) {
         return reads;

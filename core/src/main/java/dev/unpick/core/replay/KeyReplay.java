@@ -261,7 +261,6 @@ public final class KeyReplay {
       return 0;
     }
     Revision revision = entry.revision();
-    Revision latest = stored.latest();
     List<Run.Effect> published = stored.current().effects();
     List<Run.Effect> drafted = revision == null ? published : revision.run().effects();
     return (revision == null ? 0 : KeyDraft.Entry.REVISES)
@@ -269,7 +268,7 @@ public final class KeyReplay {
         | (published.equals(drafted) ? 0 : KeyDraft.Entry.CHANGES_EFFECTS)
         | (published.isEmpty() && drafted.isEmpty() ? 0 : KeyDraft.Entry.HAS_EFFECTS)
         | (revision != null && revision.awaitsDecision() ? KeyDraft.Entry.UNDECIDED : 0)
-        | (latest != null && latest.awaitsDecision() ? KeyDraft.Entry.WAS_UNDECIDED : 0);
+        | (stored.standing().awaitsDecision() ? KeyDraft.Entry.WAS_UNDECIDED : 0);
   }
 
   /** Tells the partition's thread of a draft that is listed, or was. */

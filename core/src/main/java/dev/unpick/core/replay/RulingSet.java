@@ -17,7 +17,12 @@ public record RulingSet(
   /** The verdict in force on an action, given the one that was. */
   Ruling.@Nullable Verdict verdict(Position position, Ruling.@Nullable Verdict earlier) {
     Ruling.Verdict given = verdicts.get(position);
-    return given == null ? earlier : after(earlier, given);
+    return given == null || given.isRetry() ? earlier : after(earlier, given);
+  }
+
+  boolean retries(Position position) {
+    Ruling.Verdict given = verdicts.get(position);
+    return given != null && given.isRetry();
   }
 
   boolean replaces(Position position) {
@@ -27,6 +32,9 @@ public record RulingSet(
 
   /** What holds once a verdict has been given on top of another. */
   public static Ruling.Verdict after(Ruling.@Nullable Verdict earlier, Ruling.Verdict given) {
+    if (earlier != null && given.isRetry()) {
+      return earlier;
+    }
     return earlier != null && given.choice() == Ruling.Choice.KEEP && given.input().isEmpty()
         ? new Ruling.Verdict(given.action(), given.choice(), earlier.input(), given.seen())
         : given;

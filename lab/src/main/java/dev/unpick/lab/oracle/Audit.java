@@ -89,7 +89,8 @@ final class Audit {
   }
 
   private boolean needsNoListing(Subject subject, Judgement right) {
-    return right.cause() == null && rulings.verdict(subject.id()) == null;
+    return (right.cause() == null || subject.action().run().status() == Run.Status.FAILED)
+        && rulings.verdict(subject.id()) == null;
   }
 
   private boolean readsAreRight(Subject subject, Run held, Judgement right) {

@@ -63,16 +63,15 @@ final class Deployed {
     return action.position().isLive() && action.version() == (taker == null ? 0 : taker.version());
   }
 
-  /** A decision may name a later clock value than the action's, to run it on later code. */
+  /** The clock value is 0, unless a decision has let the action run on the code of that time. */
   Choice choose(Subject subject, long clock, String input) {
     Action action = subject.action();
     if (action.handler().equals(Action.EDIT)) {
       return new Choice(null, Presence.LOADED);
     }
     int partition = subject.partition();
-    Activation own = at(partition, clock);
-    int version =
-        clock == action.position().clock() ? action.version() : own.versionOf(action.handler());
+    Activation own = at(partition, clock == 0 ? action.position().clock() : clock);
+    int version = clock == 0 ? action.version() : own.versionOf(action.handler());
     Handler<?> handler = service(partition, own).handler(action.handler(), version);
     List<Activation> all = activations.get(partition - 1);
     if (action.origin() instanceof Origin.Request

@@ -85,9 +85,8 @@ final class Judge {
       return stayRefused(subject);
     }
     Run last = subject.earlier().lastExecuted();
-    Revision previous = subject.earlier().latest();
-    if (previous != null
-        && previous.doubt() != null
+    Revision previous = subject.earlier().standing();
+    if (previous.doubt() != null
         && !previous.restoresIncompleteRow()
         && isKept(subject, previous, input)) {
       return new Judgement(
@@ -95,10 +94,20 @@ final class Judge {
     }
     boolean citationsHold = replaced || world.stillShows(first.reads().citations());
     // A refusal may have been upheld only because the input had not been replaced.
-    if (citationsHold && (last.isDone() || !replaced) && stands(subject, last, input)) {
+    boolean failedCall = isCall(subject) && last.status() == Run.Status.FAILED;
+    if (citationsHold
+        && (last.isDone() || !replaced)
+        && (!failedCall || subject.recorded().revisions().isEmpty())
+        && stands(subject, last, input)) {
       // What it replaces is no read, so the limit's verdict stands too, whatever is there now.
-      boolean again = thorough && code(subject, input).presence() == Presence.LOADED;
-      return Judgement.of(again ? execute(subject, input, _ -> last.replacedTooMuch()) : last);
+      boolean again =
+          thorough
+              && code(subject, input).presence() == Presence.LOADED
+              && subject.recorded().revisions().stream()
+                  .allMatch(one -> codeClock(one.verdict()) == 0);
+      Run run = again ? execute(subject, input, _ -> last.replacedTooMuch()) : last;
+      Cause failure = action.version() == 0 ? Cause.HANDLER_MISSING : Cause.CALL_FAILED;
+      return new Judgement(run, failedCall ? failure : null, false, false, true);
     }
     Cause cause = causeWithoutRunning(subject, last, input, citationsHold, replaced);
     if (cause == null) {
@@ -189,7 +198,19 @@ final class Judge {
       return rowMissing ? Cause.ROW_MISSING : Cause.NOW_REJECTED;
     }
     boolean threwAnew = run.status() == Run.Status.FAILED && (last.isDone() || last.isCancelled());
-    return threwAnew ? Cause.NOW_THROWS : null;
+    if (threwAnew) {
+      return Cause.NOW_THROWS;
+    }
+    return run.status() == Run.Status.FAILED && isCall(subject) ? Cause.CALL_FAILED : null;
+  }
+
+  private static boolean isCall(Subject subject) {
+    return !(subject.action().origin() instanceof Origin.Request);
+  }
+
+  /** The clock value whose code a decision lets an action run, or 0. */
+  private static long codeClock(Ruling.@Nullable Verdict verdict) {
+    return verdict != null && verdict.choice() == Choice.REPLACE ? verdict.seen() : 0;
   }
 
   /**
@@ -263,7 +284,7 @@ final class Judge {
   }
 
   private Deployed.Choice code(Subject subject, String input) {
-    return deployed.choose(subject, subject.action().position().clock(), input);
+    return deployed.choose(subject, codeClock(rulings.verdict(subject.id())), input);
   }
 
   private Run execute(Subject subject, String input) {

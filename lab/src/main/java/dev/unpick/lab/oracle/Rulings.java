@@ -51,6 +51,7 @@ final class Rulings {
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
         case Ruling.Retract(String principal, long made) ->
             end(principal, id -> id == made, horizon);
+        case Ruling.Verdict verdict when verdict.choice() == Ruling.Choice.RETRY -> {}
         case Ruling.Verdict verdict -> given.merge(verdict.action(), verdict, Rulings::supersede);
       }
     }

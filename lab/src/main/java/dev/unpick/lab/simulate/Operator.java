@@ -12,10 +12,11 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -157,15 +159,15 @@ final class Operator {
     int eagerness = dice.oneOf(10, 50, 100);
     for (Group partition : cluster.partitions()) {
       new Archive(partition.store())
-          .forEachRevised(
+          .revisedOrFailed()
+          .forEach(
               revised -> {
-                Revision latest = revised.latest();
-                boolean open = latest != null && latest.awaitsDecision();
+                boolean open = revised.standing().awaitsDecision();
                 if (dice.percent(open ? eagerness : 1)) {
                   Ruling.Verdict verdict = verdict(partition.number(), revised);
                   verdicts.put(verdict.action(), verdict);
-                  if (latest != null && latest.doubt() != null) {
-                    groups.add(groupOf(partition, revised.action(), latest.doubt()));
+                  if (revised.standing().doubt() != null) {
+                    groups.add(groupOf(partition, revised.action(), revised.standing().doubt()));
                   }
                 }
               });
@@ -202,11 +204,18 @@ final class Operator {
   private Ruling.Verdict verdict(int partition, Revised revised) {
     Action action = revised.action();
     var id = new ActionId(partition, action.position());
-    Revision latest = revised.latest();
-    if (latest != null && latest.doubt() != null && dice.percent(50)) {
-      return new Ruling.Verdict(id, Ruling.Choice.KEEP, "", latest.doubt().seen());
+    Doubt doubt = revised.standing().doubt();
+    if (doubt != null && dice.percent(50)) {
+      return new Ruling.Verdict(id, Ruling.Choice.KEEP, "", doubt.seen());
     }
-    Doubt doubt = latest == null ? null : latest.doubt();
+    if (doubt != null
+        && Set.of(Doubt.Cause.NOW_THROWS, Doubt.Cause.CALL_FAILED).contains(doubt.cause())
+        && dice.percent(50)) {
+      byte[] releases =
+          cluster.group(partition).store().get(Spaces.META, new byte[] {Releases.TAG});
+      return Ruling.Verdict.run(
+          id, Releases.CODEC.decode(Objects.requireNonNull(releases)).active().clock() + 1);
+    }
     if (doubt != null && doubt.cause() == Doubt.Cause.TOO_DEEP && dice.percent(60)) {
       return Ruling.Verdict.run(id);
     }

@@ -1,7 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.core.inspect.Inspection;
-import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
@@ -29,11 +27,13 @@ final class ReportsAreExact implements Checker {
   private static final int TRACED_PER_REPAIR = 6;
 
   private final MemoryCluster cluster;
+  private final Inspector inspector;
   private final Replicas replicas;
   private final Repairs repairs;
   private final Map<Long, List<ActionId>> revised = new TreeMap<>();
 
-  ReportsAreExact(MemoryCluster cluster, Replicas replicas, Repairs repairs) {
+  ReportsAreExact(MemoryCluster cluster, Inspector inspector, Replicas replicas, Repairs repairs) {
+    this.inspector = inspector;
     this.repairs = repairs;
     this.cluster = cluster;
     this.replicas = replicas;
@@ -71,19 +71,11 @@ final class ReportsAreExact implements Checker {
 
   @Override
   public void ended() {
-    var inspector =
-        new Inspection(
-            cluster.catalog(),
-            asks ->
-                asks.stream()
-                    .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
-                    .toList(),
-            Viewer.operator("operator"));
     long now = cluster.timeline().now();
     boolean mayHaveExpired = now - Timeline.START_MICROS > TimeUnit.DAYS.toMicros(1);
     for (var repair :
         mayHaveExpired ? Map.<Long, List<ActionId>>of().entrySet() : revised.entrySet()) {
-      check(inspector, repair.getKey(), repair.getValue());
+      check(repair.getKey(), repair.getValue());
     }
   }
 
@@ -99,7 +91,7 @@ final class ReportsAreExact implements Checker {
                         : last.principal() != null && !last.principal().equals(Clients.STAFF));
   }
 
-  private void check(Inspector inspector, long repair, List<ActionId> ids) {
+  private void check(long repair, List<ActionId> ids) {
     List<ActionId> listed =
         Page.all(paging -> inspector.effects(repair, EffectFilter.PUBLISHED, paging)).stream()
             .map(affected -> affected.action().id())

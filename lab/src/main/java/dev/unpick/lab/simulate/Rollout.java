@@ -118,6 +118,10 @@ final class Rollout implements Checker {
     }
   }
 
+  boolean lacksARelease() {
+    return lostAt != NEVER && foundAt == NEVER;
+  }
+
   /** Whether the nodes had copies of a release, or had none, all through a stretch of time. */
   Presence presence(long release, long from, long until) {
     if (release != releases.getFirst().fingerprint() || until < lostAt || from > foundAt) {

@@ -1,6 +1,8 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.oracle.Report;
@@ -90,6 +92,14 @@ final class Simulation {
     var effects = new EffectsHappenOnce(cluster, replicas, repairs);
     replay =
         new StateEqualsSerialReplay(application.catalog(), replicas, repairs, rollout, effects);
+    var inspector =
+        new Inspection(
+            cluster.catalog(),
+            asks ->
+                asks.stream()
+                    .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
+                    .toList(),
+            Viewer.operator("operator"));
     checkers =
         List.of(
             new NoSavedWriteIsLost(cluster),
@@ -103,7 +113,8 @@ final class Simulation {
             replay,
             effects,
             new StatusesOnlyMoveForward(cluster, repairs),
-            new ReportsAreExact(cluster, replicas, repairs));
+            new QuestionsAreListed(inspector, replicas, rollout),
+            new ReportsAreExact(cluster, inspector, replicas, repairs));
 
     clients =
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);

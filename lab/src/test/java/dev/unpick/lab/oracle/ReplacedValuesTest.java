@@ -243,7 +243,9 @@ final class ReplacedValuesTest {
     unpick.revoke("bot");
 
     assertThat(fullPages()).isEqualTo(PAGES);
-    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.decisions())
+        .extracting(decision -> decision.doubt().cause())
+        .containsExactly(Doubt.Cause.CALL_FAILED);
   }
 
   @Test

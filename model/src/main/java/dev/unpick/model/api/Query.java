@@ -158,12 +158,16 @@ public sealed interface Query extends Command {
   /**
    * An open decision, as little as a verdict needs.
    *
-   * @param seen a hash of the values that it is about
+   * @param seen a hash of the values that it is about; if a patch was given, what the verdict takes
+   *     as that
    * @param onlyAskedBy the repair that raised it, if the action has never raised another question;
    *     otherwise 0, as for a draft or an outside effect
    * @param input the replacement, if one was asked for; otherwise empty
    */
   record Open(String id, long clock, long seen, long onlyAskedBy, String input) {
+    /** In place of a repair, for a live call that failed. */
+    public static final long ASKED_LIVE = -1;
+
     public long fingerprint() {
       return Hashes.of(seen, id);
     }

@@ -8,7 +8,7 @@ import java.util.UUID;
  * One atomic step in one partition.
  *
  * @param wallMicros when it ran; a replay-only call has its parent's time
- * @param version 0 if no handler of that name was loaded
+ * @param version 0 if no handler took it
  * @param run how it first ran; {@link Run#CANCELLED} for a call that exists only in a replay, and
  *     for one that a repair withdrew before it ran
  */
@@ -30,6 +30,11 @@ public record Action(
   /** The same action, run by another version of its handler. */
   public Action at(int otherVersion) {
     return new Action(position, wallMicros, origin, key, handler, otherVersion, run);
+  }
+
+  /** Whether a run of it is a failure that no client hears of. */
+  public boolean failsUnseen(Run one) {
+    return one.status() == Run.Status.FAILED && !(origin instanceof Origin.Request);
   }
 
   /** The depth of any calls that it makes only in a replay. */

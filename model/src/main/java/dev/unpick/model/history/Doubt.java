@@ -1,5 +1,10 @@
 package dev.unpick.model.history;
 
+import dev.unpick.model.Hashes;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.RunCodec;
+import java.nio.charset.StandardCharsets;
+
 /**
  * Why an action could not be replayed safely, and keeps its recorded results.
  *
@@ -15,7 +20,7 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
     TOO_DEEP,
     /** A cell that its author read and cited has changed. */
     CITED_READ_CHANGED,
-    /** The handler version that ran it is not loaded, or no longer reproduces its record. */
+    /** The handler version that ran it is not on this node, or no handler takes the call. */
     HANDLER_MISSING,
     /** It records a fact, and its input or reads have changed. */
     FACT_CHANGED,
@@ -31,6 +36,15 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
      * It brings back a row from before its table gained a field. Only under this cause do the
      * replay's results count.
      */
-    ROW_INCOMPLETE
+    ROW_INCOMPLETE,
+    /** It is a call that fails and has never succeeded. No client has been told of that. */
+    CALL_FAILED
+  }
+
+  /** The results count too: a keep must not cover others than those that the decider saw. */
+  public static long seenOf(Run results) {
+    var bytes = new Encoder();
+    RunCodec.write(bytes, results);
+    return Hashes.of(0, new String(bytes.toBytes(), StandardCharsets.ISO_8859_1));
   }
 }

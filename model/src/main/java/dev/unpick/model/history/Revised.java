@@ -21,6 +21,21 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
     return revisions.isEmpty() ? null : revisions.getLast();
   }
 
+  /** The latest revision, or else its first run in that form. A failed call is in doubt at once. */
+  public Revision standing() {
+    if (!revisions.isEmpty()) {
+      return revisions.getLast();
+    }
+    Run first = action.run();
+    Doubt.Cause cause =
+        action.version() == 0 ? Doubt.Cause.HANDLER_MISSING : Doubt.Cause.CALL_FAILED;
+    Doubt doubt =
+        action.failsUnseen(first)
+            ? new Doubt(cause, "", first.answer(), Doubt.seenOf(first), false)
+            : null;
+    return new Revision(0, offered(), null, first, doubt, false, new Trigger.Ruled());
+  }
+
   /** The run that now counts. */
   public Run current() {
     Run run = revisions.isEmpty() ? action.run() : revisions.getLast().run();

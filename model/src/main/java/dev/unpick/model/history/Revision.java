@@ -25,6 +25,10 @@ public record Revision(
     return doubt != null && !doubt.kept();
   }
 
+  public boolean awaitsCode() {
+    return doubt != null && !doubt.kept() && doubt.cause() == Doubt.Cause.HANDLER_MISSING;
+  }
+
   public Status status() {
     if (awaitsDecision()) {
       return Status.AWAITING_DECISION;

@@ -1,5 +1,6 @@
 package dev.unpick.model.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.ActionId;
 import java.util.Locale;
@@ -55,17 +56,32 @@ public sealed interface Ruling {
    * is revoked or withdrawn.
    *
    * @param input the replacement, or empty; keeping an action keeps its earlier replacement too
-   * @param seen for {@link Choice#KEEP}, the {@link Doubt#seen} that was shown; otherwise 0
+   * @param seen for {@link Choice#KEEP}, the {@link Doubt#seen} that was shown. For a run, the
+   *     clock value whose code it runs, if not its own. Otherwise 0
    */
   record Verdict(ActionId action, Choice choice, String input, long seen) implements Ruling {
     /** Lets a call run that is too deep. It replaces nothing, so the input stays its parent's. */
     public static Verdict run(ActionId action) {
-      return new Verdict(action, Choice.REPLACE, "", 0);
+      return run(action, 0);
+    }
+
+    /** Runs an action again, with the code that was active at a clock value. */
+    public static Verdict run(ActionId action, long codeClock) {
+      return new Verdict(action, Choice.REPLACE, "", codeClock);
+    }
+
+    public static Verdict retry(ActionId action) {
+      return new Verdict(action, Choice.RETRY, "", 0);
+    }
+
+    @JsonIgnore
+    public boolean isRetry() {
+      return choice == Choice.RETRY;
     }
 
     /** The choice as its decider gave it. */
     public String word() {
-      return equals(run(action)) ? "run" : choice.name().toLowerCase(Locale.ROOT);
+      return equals(run(action, seen)) ? "run" : choice.name().toLowerCase(Locale.ROOT);
     }
   }
 
@@ -73,6 +89,8 @@ public sealed interface Ruling {
   enum Choice {
     KEEP,
     UNDO,
-    REPLACE
+    REPLACE,
+    /** Tries again an action whose code was missing. Any earlier decision stays in force. */
+    RETRY
   }
 }

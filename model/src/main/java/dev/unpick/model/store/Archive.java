@@ -12,9 +12,11 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -125,6 +127,18 @@ public final class Archive {
       wholeBytes = bytes == null ? 0 : bytes.length;
       return next;
     }
+  }
+
+  /** Those, and also the live calls that failed, in position order. It reads all history. */
+  public Collection<Revised> revisedOrFailed() {
+    var all = new TreeMap<Position, Revised>();
+    for (Action action : actions(0, Integer.MAX_VALUE)) {
+      if (action.failsUnseen(action.run())) {
+        all.put(action.position(), Revised.never(action));
+      }
+    }
+    forEachRevised(revised -> all.put(revised.action().position(), revised));
+    return all.values();
   }
 
   /** Every row with any cell that is not absent, in key order. */
