@@ -44,3 +44,14 @@ in 20 plays its application three more times in calm weather, and compares the w
 | Log bytes of the first repair of one action of 1 MB, and of a later one | 4.0 MB | 7.0 MB |
 
 Without the queue, growth runs for 15% of 1,500 seeds raised no alarm. A store cannot see a walk over what is already in memory, so the queue's test also compares allocation.
+
+## The live queue
+
+The same count could not see that a *live* scan for a queue's head was quadratic: the store in memory has no marks for deleted rows, and the one on disk keeps them until it compacts.
+A leader now remembers, for each of its 4,096 latest scanned keys, the stretch that it last found empty. CPU to drain a queue through `Rows` on a disk store, one run each on a busy machine:
+
+| Rows | Before | After |
+|---|---|---|
+| 2,500 | 1,734 ms | 27 ms |
+| 5,000 | 8,529 ms | 47 ms |
+| 10,000 | 37,260 ms | 99 ms |

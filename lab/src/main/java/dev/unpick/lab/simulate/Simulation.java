@@ -108,6 +108,7 @@ final class Simulation {
             new RevokedAgentsAreBlocked(repairs, replicas),
             new LimitsHold(cluster, repairs),
             new LiveWritesContinue(repairs, application.releases().getFirst()),
+            new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
             new CausesSortFirst(),
             rollout,
             replay,
