@@ -1,5 +1,6 @@
 package dev.unpick.testkit;
 
+import dev.unpick.core.exec.Watched;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
@@ -49,6 +50,9 @@ final class Determinism {
   }
 
   private <I extends Record> Handler<I> watch(Handler<I> handler) {
+    if (handler.body() instanceof Watched) {
+      return handler; // It comes from a jar, and the engine checks it.
+    }
     return new Handler<>(
         handler.endpoint(),
         handler.version(),

@@ -36,6 +36,7 @@ final class Execution implements Context {
   private final KeyReader keys;
   private final Action action;
   private final Source source;
+  private final @Nullable Watched meter;
 
   private final Map<RowRef, OwnRow> rows = new LinkedHashMap<>();
   private final Map<Address, LookedUpRow> lookups = new LinkedHashMap<>();
@@ -44,16 +45,27 @@ final class Execution implements Context {
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final Map<String, Run.Effect> effects = new LinkedHashMap<>();
   private final Map<List<String>, Run.Serial> serials = new LinkedHashMap<>();
+  private Map<List<String>, Run.Serial> issued = Map.of();
   private int steps;
   private long outputChars;
   private long readBytes;
 
-  /** What the source threw. It is not the handler's to catch, nor its failure. */
-  private @Nullable RuntimeException interruption;
+  /**
+   * What the source threw. It is not the handler's to catch, nor its failure. After an error the
+   * engine's state may be half changed, so the host has to learn of it, and drop that state.
+   */
+  private @Nullable Throwable interruption;
 
   private record Address(int partition, RowRef row) {}
 
-  Execution(Catalog catalog, Deployment service, KeyReader keys, Action action, Source source) {
+  Execution(
+      Catalog catalog,
+      Deployment service,
+      KeyReader keys,
+      Action action,
+      Source source,
+      @Nullable Watched meter) {
+    this.meter = meter;
     this.catalog = catalog;
     this.service = service;
     this.keys = keys;
@@ -62,14 +74,35 @@ final class Execution implements Context {
   }
 
   <T> T ask(Function<Source, T> question) {
-    if (interruption == null) {
-      try {
-        return question.apply(source);
-      } catch (RuntimeException e) {
-        interruption = e;
+    throwIfInterrupted();
+    if (meter != null) {
+      meter.pause();
+    }
+    try {
+      return question.apply(source);
+    } catch (RuntimeException | Error e) {
+      interruption = e;
+      throw e;
+    } finally {
+      if (meter != null) {
+        meter.resume();
       }
     }
-    throw interruption;
+  }
+
+  private void throwIfInterrupted() {
+    switch (interruption) {
+      case null -> {}
+      case Error error -> throw error;
+      default -> throw (RuntimeException) interruption;
+    }
+  }
+
+  /** A context for running the same action again, which gets the same serial numbers. */
+  Execution again() {
+    var again = new Execution(catalog, service, keys, action, source, meter);
+    again.issued = serials;
+    return again;
   }
 
   void step() {
@@ -188,7 +221,11 @@ final class Execution implements Context {
     LookedUpRow handle = lookups.get(address);
     if (handle == null) {
       require(lookups.size() < Limits.LOOKUPS, "look-ups", Limits.LOOKUPS);
-      source.willLookUp(address.partition, row);
+      ask(
+          from -> {
+            from.willLookUp(address.partition, row);
+            return row;
+          });
       handle = new LookedUpRow(this, table, row, address.partition);
       lookups.put(address, handle);
     }
@@ -255,7 +292,10 @@ final class Execution implements Context {
     return serials
         .computeIfAbsent(
             List.of(label(sequence), label(name)),
-            _ -> new Run.Serial(sequence, name, ask(from -> from.serial(sequence, name))))
+            key ->
+                issued.containsKey(key)
+                    ? issued.get(key)
+                    : new Run.Serial(sequence, name, ask(from -> from.serial(sequence, name))))
         .number();
   }
 
@@ -274,9 +314,7 @@ final class Execution implements Context {
   }
 
   Run finish(Run.Status status, String input, String answer) {
-    if (interruption != null) {
-      throw interruption;
-    }
+    throwIfInterrupted();
     if (status == Run.Status.DONE && replacesTooMuch()) {
       return finish(Run.Status.FAILED, input, Run.REPLACES_TOO_MUCH);
     }

@@ -60,14 +60,34 @@ public final class Executor {
   }
 
   /**
-   * Runs a program as an action. Whatever the service's code throws becomes a failed run.
+   * Runs a program as an action. Whatever the service's code throws becomes a failed run. What the
+   * source throws is passed on, and so is a full heap: neither says anything about the action.
    *
    * @throws Suspended if the source did
    */
   public Run run(Action action, String input, Program program, Source source) {
-    Catalog release = program instanceof Program.Handled<?> handled ? handled.release() : catalog;
-    var execution =
-        new Execution(release, release.ofPartition(service.firstPartition()), keys, action, source);
+    Catalog release = program instanceof Program.Handled<?> it ? it.release() : catalog;
+    Watched watched =
+        program instanceof Program.Handled<?> it && it.handler().body() instanceof Watched body
+            ? body
+            : null;
+    var execution = new Execution(release, release.ofPartition(service.firstPartition()), keys, action, source, watched);
+    Run run = run(program, input, execution);
+    if (run.status() != Run.Status.FAILED
+        && program instanceof Program.Handled<?> handled
+        && watched != null
+        && watched.mayKeepState()) {
+      // The first run may have changed its input.
+      Run again = run(bind(release, handled.handler(), input), input, execution.again());
+      String difference = Repeats.difference(run, again, watched);
+      if (difference != null) {
+        return execution.finish(Run.Status.FAILED, input, difference);
+      }
+    }
+    return run;
+  }
+
+  private Run run(Program program, String input, Execution execution) {
     Run.Status status;
     String answer;
     try {
@@ -76,6 +96,8 @@ public final class Executor {
     } catch (Rejection e) {
       answer = brief(String.valueOf(e.getMessage()));
       status = Run.Status.REJECTED;
+    } catch (OutOfMemoryError e) {
+      throw e;
     } catch (Throwable e) {
       answer = brief(e.toString());
       status = Run.Status.FAILED;

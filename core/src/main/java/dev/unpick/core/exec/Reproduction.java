@@ -74,7 +74,7 @@ public final class Reproduction {
     return run.isDone() || run.status() == Run.Status.REJECTED;
   }
 
-  private static boolean haveSameResults(Run one, Run other) {
+  static boolean haveSameResults(Run one, Run other) {
     return results(one, json -> json).equals(results(other, json -> json))
         || results(one, Reproduction::canonical).equals(results(other, Reproduction::canonical));
   }

@@ -147,7 +147,7 @@ final class Leadership {
       long sleep = IDLE_NANOS;
       try {
         sleep = driver == null ? sleep : driver.step();
-      } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
+      } catch (RuntimeException | AssertionError | LinkageError e) {
         spoil(e);
       }
       if (driver != null && successor == null) {
@@ -221,7 +221,7 @@ final class Leadership {
     private void guard(Runnable action) {
       try {
         action.run();
-      } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
+      } catch (RuntimeException | AssertionError | LinkageError e) {
         spoil(e);
       }
     }

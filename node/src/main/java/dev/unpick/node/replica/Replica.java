@@ -3,6 +3,7 @@ package dev.unpick.node.replica;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.node.services.Fuel;
 import dev.unpick.node.transport.LocalReplica;
 import dev.unpick.node.transport.ReplySink;
 import dev.unpick.replication.CorruptionException;
@@ -53,7 +54,7 @@ final class Replica implements LocalReplica {
     this.group = group;
     this.services = services;
     this.placedOn = placedOn;
-    thread = Thread.ofPlatform().name("replica-" + group).daemon().unstarted(this::run);
+    thread = Fuel.thread("replica-" + group, this::run);
     inbox = new Inbox(thread);
     stall = new Stall(thread);
   }

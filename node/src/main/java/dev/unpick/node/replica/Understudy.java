@@ -52,7 +52,7 @@ final class Understudy {
   void practise(Batch next, long now) {
     try {
       runRequests(next, now);
-    } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
+    } catch (RuntimeException | AssertionError | LinkageError e) {
       LOG.info("{}: it stops practising to lead: {}", replica, e.toString());
       stop();
     }

@@ -23,6 +23,9 @@ public final class MeteredJdk {
    */
   private static final int READS_PER_STEP = 16;
 
+  private static final int READS_PER_DEPTH_CHECK = 8192;
+  private static final int MATCH_DEPTH = 50_000;
+
   private MeteredJdk() {}
 
   public static Matcher matcher(Pattern pattern, CharSequence text) {
@@ -132,9 +135,34 @@ public final class MeteredJdk {
     @Override
     public char charAt(int index) {
       if (++reads % READS_PER_STEP == 0) {
-        Fuel.spend();
+        Fuel.current().spend();
+      }
+      if (reads % READS_PER_DEPTH_CHECK == 0) {
+        checkDepth(Fuel.current());
       }
       return text.charAt(index);
+    }
+
+    /** A repeated group takes a few frames each time. Their number, unlike their size, is fixed. */
+    private static void checkDepth(Fuel fuel) {
+      long depth =
+          StackWalker.getInstance()
+              .walk(
+                  frames ->
+                      frames
+                          .dropWhile(frame -> !isMatching(frame))
+                          .takeWhile(MeteredText::isMatching)
+                          .count());
+      if (depth > MATCH_DEPTH) {
+        throw fuel.stop("nesting " + MATCH_DEPTH + " calls in a regular expression");
+      }
+      for (long frame = 0; frame < depth; frame++) {
+        fuel.spend();
+      }
+    }
+
+    private static boolean isMatching(StackWalker.StackFrame frame) {
+      return frame.getClassName().startsWith("java.util.regex.");
     }
 
     @Override

@@ -1,12 +1,16 @@
 package dev.unpick.node.services;
 
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_Throwable;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
 
+import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
@@ -17,8 +21,10 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
@@ -42,7 +48,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Rewrites a class so that every way of running for ever spends {@link Fuel}. */
+/**
+ * Rewrites a class so that every way of running for ever spends {@link Fuel}, and so that it shows
+ * {@link OutsideState} what it keeps.
+ */
 final class Metering {
   private static final ClassDesc FUEL = ClassDesc.of(Fuel.class.getName());
   private static final List<Opcode.Kind> UNLOCK_AND_THROW =
@@ -87,22 +96,31 @@ final class Metering {
           ConstantDescs.CD_CallSite,
           ConstantDescs.CD_MethodHandle);
 
+  private static final ClassDesc OUTSIDE_STATE = ClassDesc.of(OutsideState.class.getName());
+
+  /** A method counts as one more call for each so many locals and operands. */
+  private static final int SLOTS_PER_FRAME = 128;
+
   private final ClassFile classFile;
+  private final OutsideState outsideState;
 
   /** The resolver must not load classes: it is asked about ones that are being loaded. */
-  Metering(ClassHierarchyResolver hierarchy) {
+  Metering(ClassHierarchyResolver hierarchy, OutsideState outsideState) {
+    this.outsideState = outsideState;
     classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
   }
 
   byte[] apply(byte[] original) {
+    ClassModel model = classFile.parse(original);
+    boolean isOwnCode = outsideState.inspect(model);
     return classFile.transformClass(
-        classFile.parse(original),
+        model,
         (builder, element) -> {
           if (element instanceof MethodModel method && method.code().isPresent()) {
             builder.transformMethod(
                 method,
                 MethodTransform.transformingCode(
-                    CodeTransform.ofStateful(() -> new MeteredCode(method))));
+                    CodeTransform.ofStateful(() -> new MeteredCode(method, isOwnCode))));
           } else {
             builder.with(element);
           }
@@ -115,9 +133,18 @@ final class Metering {
     private final Set<Label> unlockingBlocks;
     private final Set<Label> passed = new HashSet<>();
     private final Map<Label, Label> gatesByCatchBlock = new LinkedHashMap<>();
-    private int interruptedFuel;
+    private final boolean isOwnCode;
+    private final int frames;
 
-    MeteredCode(MethodModel method) {
+    // The slots of the locals that are added.
+    private int interruptedFuel;
+    private int fuel;
+    private int depth;
+
+    MeteredCode(MethodModel method, boolean isOwnCode) {
+      this.isOwnCode = isOwnCode;
+      CodeAttribute sizes = method.findAttribute(Attributes.code()).orElseThrow();
+      frames = 1 + (sizes.maxLocals() + sizes.maxStack()) / SLOTS_PER_FRAME;
       initializer = method.methodName().equalsString(CLASS_INIT_NAME);
       linksDynamically = method.parent().orElseThrow().majorVersion() >= ClassFile.JAVA_7_VERSION;
       unlockingBlocks = unlockingBlocks(method.code().orElseThrow());
@@ -128,10 +155,16 @@ final class Metering {
       if (initializer) {
         interruptedFuel = code.allocateLocal(TypeKind.REFERENCE);
         code.invokestatic(FUEL, "beginSetUp", MethodTypeDesc.of(FUEL)).astore(interruptedFuel);
-      } else {
-        // Even in a method that calls nothing: it may be the lambda of an endless stream.
-        spend(code);
       }
+      // Even in a method that calls nothing: it may be the lambda of an endless stream.
+      fuel = code.allocateLocal(TypeKind.REFERENCE);
+      depth = code.allocateLocal(TypeKind.INT);
+      code.invokestatic(FUEL, "current", MethodTypeDesc.of(FUEL))
+          .dup()
+          .astore(fuel)
+          .loadConstant(frames)
+          .invokevirtual(FUEL, "enter", MethodTypeDesc.of(CD_int, CD_int))
+          .istore(depth);
     }
 
     @Override
@@ -149,12 +182,30 @@ final class Metering {
       if (element instanceof LabelTarget target) {
         passed.add(target.label());
       } else if (jumpsBack(element)) {
-        spend(code);
+        code.aload(fuel)
+            .iload(depth)
+            .invokevirtual(FUEL, "resume", MethodTypeDesc.of(CD_void, CD_int));
+      } else if (initializer && storesAnObject(element)) {
+        code.dup().invokestatic(OUTSIDE_STATE, "keeps", MethodTypeDesc.of(CD_void, CD_Object));
       } else if (initializer && element instanceof ReturnInstruction) {
         code.aload(interruptedFuel)
             .invokestatic(FUEL, "endSetUp", MethodTypeDesc.of(CD_void, FUEL));
+      } else if (element instanceof ReturnInstruction) {
+        code.aload(fuel)
+            .iload(depth)
+            .loadConstant(frames)
+            .invokevirtual(FUEL, "leave", MethodTypeDesc.of(CD_void, CD_int, CD_int));
       }
       code.with(element);
+    }
+
+    /** But for the compiler's own tables of an enum's constants. */
+    private static boolean storesAnObject(CodeElement element) {
+      return element instanceof FieldInstruction field
+          && field.opcode() == Opcode.PUTSTATIC
+          && !field.typeSymbol().isPrimitive()
+          && !field.name().equalsString("$VALUES")
+          && !field.name().stringValue().startsWith("$SwitchMap$");
     }
 
     /** The gates stand after the code, outside every try block, so what they throw gets out. */
@@ -164,7 +215,10 @@ final class Metering {
           (block, gate) ->
               code.labelBinding(gate)
                   .dup()
-                  .invokestatic(FUEL, "caught", MethodTypeDesc.of(CD_void, CD_Throwable))
+                  .aload(fuel)
+                  .iload(depth)
+                  .invokestatic(
+                      FUEL, "caught", MethodTypeDesc.of(CD_void, CD_Throwable, FUEL, CD_int))
                   .goto_(block));
     }
 
@@ -204,6 +258,12 @@ final class Metering {
             .invokestatic(
                 METERED_JDK, "refuse", MethodTypeDesc.of(CD_void, ConstantDescs.CD_String))
             .with(call);
+      } else if (isOwnCode && OutsideState.isRefused(call.method())) {
+        code.aload(fuel)
+            .ldc(owner.replace('/', '.') + (name.equals(INIT_NAME) ? "()" : "." + name))
+            .invokevirtual(
+                FUEL, "refuseInHandler", MethodTypeDesc.of(CD_void, ConstantDescs.CD_String))
+            .with(call);
       } else if (wait != null) {
         Kind kind =
             switch (call.opcode()) {
@@ -231,10 +291,6 @@ final class Metering {
     private boolean anyPassed(Label otherwise, List<SwitchCase> cases) {
       return passed.contains(otherwise)
           || cases.stream().map(SwitchCase::target).anyMatch(passed::contains);
-    }
-
-    private static void spend(CodeBuilder code) {
-      code.invokestatic(FUEL, "spend", MTD_void);
     }
   }
 }

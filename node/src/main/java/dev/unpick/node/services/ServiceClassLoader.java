@@ -25,10 +25,12 @@ final class ServiceClassLoader extends URLClassLoader {
           "com.fasterxml.jackson.annotation.",
           Fuel.class.getName(),
           MeteredJdk.class.getName(),
+          OutsideState.class.getName(),
           Waits.class.getName());
 
   private static final ClassLoader NODE = ServiceClassLoader.class.getClassLoader();
 
+  private final OutsideState outsideState = new OutsideState();
   private final Metering metering;
 
   ServiceClassLoader(Path jar) throws IOException {
@@ -44,7 +46,12 @@ final class ServiceClassLoader extends URLClassLoader {
             ClassHierarchyResolver.defaultResolver()
                 .orElse(ClassHierarchyResolver.ofResourceParsing(this::openClass))
                 .orElse(missing)
-                .cached(ConcurrentHashMap::new));
+                .cached(ConcurrentHashMap::new),
+            outsideState);
+  }
+
+  OutsideState outsideState() {
+    return outsideState;
   }
 
   @Override

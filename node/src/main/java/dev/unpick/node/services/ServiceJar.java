@@ -37,9 +37,11 @@ public final class ServiceJar {
         // A class loader takes a damaged jar for an empty one.
         new JarFile(jar.toFile()).close();
       }
-      for (var provider : ServiceLoader.load(ServiceProvider.class, new ServiceClassLoader(jar))) {
+      var loader = new ServiceClassLoader(jar);
+      for (var provider : ServiceLoader.load(ServiceProvider.class, loader)) {
         services.addAll(provider.services(settings));
       }
+      services.replaceAll(service -> Watch.over(service, loader.outsideState()));
     } catch (IOException | RuntimeException | LinkageError | ServiceConfigurationError e) {
       throw new IllegalArgumentException(
           "The service jar " + jar + " cannot be loaded: " + describe(e), e);

@@ -11,9 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,9 +27,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 @SuppressWarnings("NullAway") // The handlers use neither their context nor their input.
 class ServiceJarTest {
   @TempDir Path folder;
+
+  @AutoClose
+  private final ExecutorService replica =
+      Executors.newSingleThreadExecutor(task -> Fuel.thread("replica", task));
+
   private Path jar;
   private Service service;
-  private Fuel outside;
 
   @BeforeEach
   void load() throws IOException {
@@ -42,12 +50,6 @@ class ServiceJarTest {
       out.write(Unruly.class.getName().getBytes(StandardCharsets.UTF_8));
     }
     service = ServiceJar.load(jar, Map.of()).getFirst();
-    outside = Fuel.beginSetUp();
-  }
-
-  @AfterEach
-  void leaveTheThreadUnmetered() {
-    Fuel.endSetUp(outside);
   }
 
   @ParameterizedTest
@@ -83,7 +85,6 @@ class ServiceJarTest {
     assertThatThrownBy(() -> run(handler))
         .isInstanceOf(Fuel.Exhausted.class)
         .hasMessageContaining("waiting too long");
-    assertThat(Thread.currentThread().isInterrupted()).isFalse();
     assertThat(run("brief")).isEqualTo(List.of(0xCA, false, "done"));
   }
 
@@ -94,8 +95,8 @@ class ServiceJarTest {
   }
 
   @Test
-  void aStackOverflowCannotBeCaught() {
-    assertThatThrownBy(() -> run("overflow")).isInstanceOf(StackOverflowError.class);
+  void anEndlessRecursionCannotBeCaught() {
+    assertThatThrownBy(() -> run("overflow")).hasMessageContaining("nesting 20000 calls");
   }
 
   @Test
@@ -135,7 +136,19 @@ class ServiceJarTest {
             .filter(one -> one.endpoint().name().equals(name))
             .findFirst()
             .orElseThrow();
+    try {
+      return CompletableFuture.supplyAsync(() -> run(handler), replica).join();
+    } catch (CompletionException e) {
+      throw (RuntimeException) e.getCause();
+    }
+  }
+
+  private static Object run(Handler<?> handler) {
     Fuel.refill();
-    return handler.body().run(null, null);
+    try {
+      return handler.body().run(null, null);
+    } finally {
+      assertThat(Thread.currentThread().isInterrupted()).isFalse();
+    }
   }
 }

@@ -1,0 +1,41 @@
+package dev.unpick.core.exec;
+
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Compares two runs of one action on the same data, one straight after the other. */
+final class Repeats {
+  private static final String VARIES =
+      "Run twice on the same input and data, the handler did two different things. It depends on"
+          + " something outside its context, such as a clock, a random source or a static field";
+
+  private static final String KEEPS_READS =
+      "The handler keeps what it has read from one run to the next, where no repair can reach it."
+          + " It must read through its context each time";
+
+  private Repeats() {}
+
+  /** Why the action has to fail, or null if it need not. */
+  static @Nullable String difference(Run first, Run second, Watched code) {
+    if (first.status() != second.status()
+        || (first.isDone() && !Reproduction.haveSameResults(first, second))) {
+      return VARIES;
+    }
+    if (unordered(second.reads()).containsAll(unordered(first.reads()))) {
+      return null;
+    }
+    code.bar(KEEPS_READS);
+    return KEEPS_READS;
+  }
+
+  private static Set<Object> unordered(Reads reads) {
+    var all = new HashSet<Object>(reads.rows());
+    all.addAll(reads.guards());
+    all.addAll(reads.scans());
+    all.addAll(reads.remotes());
+    return all;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.unpick.node.services;
+
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.constant.ConstantDescs;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether the classes that one jar has loaded so far could give a handler something that changes
+ * from run to run. If so, the engine runs its handlers twice and compares, so that a cache or a
+ * meter passes and a counter does not.
+ */
+public final class OutsideState {
+  /** Calls whose only use is to learn the time or to draw a number. */
+  private static final Pattern REFUSED =
+      Pattern.compile(
+          "java/lang/System\\.currentTimeMillis\\(.*|java/lang/(Strict)?Math\\.random\\(.*"
+              + "|java/time/.*\\.(now|dateNow)\\((Ljava/time/ZoneId;)?\\).*"
+              + "|java/time/(Clock|InstantSource)\\.(system|tick[MS]).*"
+              + "|java/util/(Date|Random|SplittableRandom)\\.<init>\\(\\)V"
+              + "|java/util/UUID\\.randomUUID.*|java/util/concurrent/ThreadLocalRandom\\.current.*"
+              + "|java/security/SecureRandom\\.(<init>|getInstance).*"
+              + "|java/util/random/RandomGenerator\\.(of|getDefault)\\(.*"
+              + "|java/util/Collections\\.shuffle\\(Ljava/util/List;\\)V");
+
+  /** Calls that have honest uses too, such as timing something for a log. */
+  private static final Pattern DOUBTFUL =
+      Pattern.compile(
+          "java/lang/System\\.(nanoTime|identityHashCode|(set|clear)Propert).*"
+              + "|java/lang/(Thread|Runtime|ProcessHandle|management/.*|invoke/VarHandle)\\..*"
+              + "|java/lang/reflect/Field\\.set.*|java/util/(Gregorian)?Calendar\\..*"
+              + "|java/io/(RandomAccess)?File.*|java/nio/(file|channels)/.*|javax/crypto/.*");
+
+  private volatile boolean inReach;
+
+  /** The provider's, which is the first class that is loaded. */
+  private @Nullable String ownPackage;
+
+  OutsideState() {}
+
+  boolean isInReach() {
+    return inReach;
+  }
+
+  /**
+   * Looks at a class that is being loaded. Returns whether it is the service's own code. A library
+   * may read the clock for reasons that never reach a result, and its user cannot change that.
+   */
+  synchronized boolean inspect(ClassModel model) {
+    String name = model.thisClass().asInternalName();
+    String inPackage = name.substring(0, name.lastIndexOf('/') + 1);
+    ownPackage = ownPackage == null ? inPackage : ownPackage;
+    if (Constants.isLogging(name.replace('/', '.'))) {
+      return false;
+    }
+    if (!inReach) {
+      inReach =
+          model.methods().stream().anyMatch(OutsideState::changesAStatic)
+              || mentions(model, entry -> entry instanceof MemberRefEntry it && mayVary(it));
+    }
+    return inPackage.equals(ownPackage)
+        || mentions(
+            model,
+            entry ->
+                entry instanceof ClassEntry it
+                    && it.asInternalName().startsWith("dev/unpick/sdk/"));
+  }
+
+  private static boolean mentions(ClassModel model, Predicate<PoolEntry> test) {
+    return StreamSupport.stream(model.constantPool().spliterator(), false).anyMatch(test);
+  }
+
+  private static boolean changesAStatic(MethodModel method) {
+    return !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)
+        && method.code().stream()
+            .flatMap(CodeModel::elementStream)
+            .anyMatch(it -> it instanceof FieldInstruction put && put.opcode() == Opcode.PUTSTATIC);
+  }
+
+  private static boolean mayVary(MemberRefEntry member) {
+    return isRefused(member) || DOUBTFUL.matcher(signature(member)).matches();
+  }
+
+  static boolean isRefused(MemberRefEntry member) {
+    return REFUSED.matcher(signature(member)).matches();
+  }
+
+  private static String signature(MemberRefEntry member) {
+    return member.owner().asInternalName() + "." + member.name() + member.type();
+  }
+
+  /** Called by a class's initializer with each object that it stores in a static field. */
+  public static void keeps(@Nullable Object value) {
+    Class<?> keeper =
+        StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).getCallerClass();
+    if (value != null
+        && keeper.getClassLoader() instanceof ServiceClassLoader jar
+        && !jar.outsideState().inReach
+        && !Constants.isLogging(keeper.getName())
+        && !Constants.isConstant(value)) {
+      jar.outsideState().inReach = true;
+    }
+  }
+}

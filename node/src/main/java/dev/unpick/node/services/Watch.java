@@ -1,0 +1,79 @@
+package dev.unpick.node.services;
+
+import dev.unpick.core.exec.Watched;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Stands between the engine and the body of a jar's handler. */
+final class Watch<I> implements Handler.Body<I>, Watched {
+  private final Handler.Body<I> body;
+  private final OutsideState jar;
+  private final boolean capturesState;
+  private volatile @Nullable String barredFor;
+
+  private Watch(Handler.Body<I> body, OutsideState jar) {
+    this.body = body;
+    this.jar = jar;
+    capturesState = !Constants.isConstant(body);
+  }
+
+  static Service over(Service service, OutsideState jar) {
+    List<Handler<?>> handlers =
+        service.handlers().stream().<Handler<?>>map(handler -> over(handler, jar)).toList();
+    return new Service(
+        service.name(), service.tables(), handlers, service.effects(), service.independent());
+  }
+
+  private static <I extends Record> Handler<I> over(Handler<I> handler, OutsideState jar) {
+    return new Handler<>(
+        handler.endpoint(),
+        handler.version(),
+        new Watch<>(handler.body(), jar),
+        handler.isFact(),
+        handler.isInternal(),
+        handler.description());
+  }
+
+  @Override
+  public @Nullable Object run(Context context, I input) {
+    Fuel fuel = Fuel.current();
+    if (!fuel.isHandlers()) {
+      return body.run(context, input);
+    }
+    String barred = barredFor;
+    if (barred != null) {
+      throw new IllegalStateException(barred);
+    }
+    fuel.beginHandler();
+    try {
+      Object answer = body.run(context, input);
+      fuel.throwIfStopped();
+      return answer;
+    } catch (OutOfMemoryError e) {
+      throw fuel.blameOrRethrow(e);
+    }
+  }
+
+  @Override
+  public void pause() {
+    Fuel.current().pause();
+  }
+
+  @Override
+  public void resume() {
+    Fuel.current().unpause();
+  }
+
+  @Override
+  public boolean mayKeepState() {
+    return capturesState || jar.isInReach();
+  }
+
+  @Override
+  public void bar(String reason) {
+    barredFor = reason;
+  }
+}
