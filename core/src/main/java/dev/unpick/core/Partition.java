@@ -16,6 +16,7 @@ import dev.unpick.core.partition.CodeWatch;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.query.Queries;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.state.Backlog;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
@@ -38,9 +39,6 @@ import java.util.function.Supplier;
  * One partition's leader. It wires the live path, repair and the outbox together, and routes input.
  */
 final class Partition implements Machine, Outbox.Host {
-  /** Replies wait in memory for their drain, and a short request can ask for a large row. */
-  private static final long MAX_READ_CHARS_PER_DRAIN = 4 << 20;
-
   private final Parts parts;
   private final Outbox outbox;
   private final Repairs repairs;
@@ -53,10 +51,11 @@ final class Partition implements Machine, Outbox.Host {
   private final Sweeper sweeper;
   private final Doorstep doorstep;
   private final CodeWatch codeWatch;
-  private long readChars;
+  private final Backlog questions;
 
   Partition(Parts parts) {
     this.parts = parts;
+    questions = new Backlog(parts.staging());
     outbox =
         new Outbox(
             parts.staging(), parts.post(), parts.catalog(), parts.id(), parts.settings(), this);
@@ -101,7 +100,7 @@ final class Partition implements Machine, Outbox.Host {
     switch (command) {
       case Command.Write write -> requests.submit(ticket, write, now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
-      case Query query -> respond(ticket, () -> queries.answer(query, now));
+      case Query query -> ask(ticket, query, now);
       case OutboxCommand.Resolve order when liaison.isBlocked(order.author().principal()) ->
           respond(
               ticket,
@@ -122,12 +121,18 @@ final class Partition implements Machine, Outbox.Host {
     if (reader != null && reader.isAmong(liaison::isBlocked)) {
       return Reply.refuse(Problem.REVOKED, reader.principal() + " is revoked");
     }
-    if (readChars >= MAX_READ_CHARS_PER_DRAIN) {
-      return Reply.refuse(Problem.OVERLOADED, "Too much is being read from this partition at once");
+    return reading.get(get, now);
+  }
+
+  private void ask(long ticket, Query query, long now) {
+    Backlog.Read read =
+        at -> {
+          respond(ticket, () -> queries.answer(query, at));
+          return 0; // It shows no more than it loads, or than is cached.
+        };
+    if (!questions.offer(ticket, read, now)) {
+      respond(ticket, () -> Reply.refuse(Problem.OVERLOADED, "Too many queries are waiting here"));
     }
-    Reply reply = reading.get(get, now);
-    readChars += reply instanceof Reply.Read read ? read.chars() : 0;
-    return reply;
   }
 
   private void respond(long ticket, Supplier<Reply> read) {
@@ -225,7 +230,8 @@ final class Partition implements Machine, Outbox.Host {
 
   @Override
   public Ready drain(long now) {
-    readChars = 0;
+    reading.drain(now);
+    questions.drain(now);
     requests.drained();
     inbox.drained();
     outbox.pump(now);

@@ -97,11 +97,7 @@ public final class Cells {
   public long chars() {
     long chars = 0;
     for (Value value : values()) {
-      if (value instanceof Value.Text(String text)) {
-        chars += text.length();
-      } else if (value instanceof Value.Binary(String base64)) {
-        chars += base64.length();
-      }
+      chars += value.chars();
     }
     return chars;
   }

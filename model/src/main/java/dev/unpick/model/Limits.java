@@ -20,6 +20,12 @@ public final class Limits {
   /** Of the texts and bytes that one action reads or looks up, which its record keeps too. */
   public static final int READ_BYTES = REPLACED_BYTES;
 
+  /**
+   * Of the texts and bytes that the rows which one action changes hold afterwards, and so of one
+   * row. A row of ASCII with every field at its limit fits.
+   */
+  public static final int ROW_BYTES = 16 * 1024 * 1024;
+
   public static final int DECIMAL_DIGITS = 100;
 
   /** How far from zero a counter may be set, or be moved by a large add. */

@@ -37,10 +37,18 @@ public sealed interface Value {
     return this instanceof Count count ? count.value : 0;
   }
 
+  /** The length of a text, or of bytes as base64. Other values are small, and count 0. */
+  default int chars() {
+    if (this instanceof Text(String text)) {
+      return text.length();
+    }
+    return this instanceof Binary(String base64) ? base64.length() : 0;
+  }
+
   /** The length in UTF-8 of a text, or of bytes as base64. Other values are small, and count 0. */
   default int textBytes() {
     if (!(this instanceof Text(String text))) {
-      return this instanceof Binary(String base64) ? base64.length() : 0;
+      return chars();
     }
     int bytes = text.length();
     for (int i = 0; i < text.length(); i++) {

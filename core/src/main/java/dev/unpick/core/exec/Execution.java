@@ -4,6 +4,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
@@ -313,6 +314,14 @@ final class Execution implements Context {
     return false;
   }
 
+  private boolean leavesTooMuch(List<Write> writes) {
+    var quota = Quota.ofBytes(Limits.ROW_BYTES + 1L);
+    for (var rest = writes.iterator(); rest.hasNext() && !quota.isSpent(); ) {
+      quota.spend(source.rowBytes(rest.next()));
+    }
+    return quota.isSpent();
+  }
+
   Run finish(Run.Status status, String input, String answer) {
     throwIfInterrupted();
     if (status == Run.Status.DONE && replacesTooMuch()) {
@@ -334,6 +343,9 @@ final class Execution implements Context {
     }
     var writes = new ArrayList<Write>();
     rows.values().forEach(row -> row.addWriteTo(writes));
+    if (leavesTooMuch(writes)) {
+      return finish(Run.Status.FAILED, input, Run.ROWS_TOO_LARGE);
+    }
     return new Run(
         status,
         input,

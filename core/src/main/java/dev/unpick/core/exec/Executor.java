@@ -71,7 +71,9 @@ public final class Executor {
         program instanceof Program.Handled<?> it && it.handler().body() instanceof Watched body
             ? body
             : null;
-    var execution = new Execution(release, release.ofPartition(service.firstPartition()), keys, action, source, watched);
+    var execution =
+        new Execution(
+            release, release.ofPartition(service.firstPartition()), keys, action, source, watched);
     Run run = run(program, input, execution);
     if (run.status() != Run.Status.FAILED
         && program instanceof Program.Handled<?> handled

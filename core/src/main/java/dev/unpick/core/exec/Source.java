@@ -3,6 +3,7 @@ package dev.unpick.core.exec;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.history.Write;
 import java.util.List;
 
 /** The data as one action sees it: live, or at its position in a draft. Any method may suspend. */
@@ -15,6 +16,14 @@ public interface Source {
    */
   default Value replaced(RowRef row, int cell) {
     return Value.Missing.ABSENT;
+  }
+
+  /**
+   * The size of a row after a write, to hold a live action to its limit: it saves all its rows
+   * whole, in one batch. This is not a read.
+   */
+  default long rowBytes(Write write) {
+    return 0;
   }
 
   boolean atLeast(RowRef row, int cell, long floor);

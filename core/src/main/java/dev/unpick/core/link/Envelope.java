@@ -32,6 +32,7 @@ public record Envelope(int from, List<Frame> frames) {
               .number(f.id())
               .number(f.clock())
               .cells(f.values())
+              .mask(f.withheld())
               .list(
                   f.suspicions(),
                   (o, s) -> o.number(s.epoch()).mask(s.wrong()).mask(s.circulating()));
@@ -53,6 +54,7 @@ public record Envelope(int from, List<Frame> frames) {
               in.number(),
               in.number(),
               in.cells(),
+              in.mask(),
               in.list(i -> new Frame.Suspicion(i.number(), i.mask(), i.mask())));
       case 4 -> new Frame.Control(in.bytes());
       case 5 -> new Frame.Hint(in.number(), in.bytes());

@@ -16,13 +16,19 @@ public sealed interface Frame {
   /**
    * Asks for a row's cells, and registers the sender as a reader of its table.
    *
+   * @param mask the cells that a receipt covers, or else those to send even if they are large
    * @param readClock the read point of a receipt to check, or 0 for the row as it is now
    * @param clock the sender's
    */
   record Fetch(long id, RowRef row, long mask, long readClock, long clock) implements Frame {}
 
-  /** The cells, when the source's clock had this value. */
-  record Fetched(long id, long clock, Cells values, List<Suspicion> suspicions) implements Frame {}
+  /**
+   * The cells, when the source's clock had this value.
+   *
+   * @param withheld the cells that were left out, being large and not asked for
+   */
+  record Fetched(long id, long clock, Cells values, long withheld, List<Suspicion> suspicions)
+      implements Frame {}
 
   /**
    * What one epoch of repair knows against a row.

@@ -159,6 +159,7 @@ public final class Inbox {
       WaitingCalls.Waiting first = parts.waiting().first(worker.lane);
       if (first == null) {
         workers.remove(worker.lane);
+        worker.reader.abandon();
         return;
       }
       if (first.number() > worker.freshThrough) {

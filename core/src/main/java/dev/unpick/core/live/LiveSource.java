@@ -4,9 +4,11 @@ import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +23,7 @@ final class LiveSource implements Source {
   LiveSource(Parts parts, Lookups.Reader reader) {
     this.parts = parts;
     this.reader = reader;
+    reader.beginAttempt();
   }
 
   @Override
@@ -31,6 +34,16 @@ final class LiveSource implements Source {
   @Override
   public Value replaced(RowRef row, int cell) {
     return cell(row, cell);
+  }
+
+  @Override
+  public long rowBytes(Write write) {
+    Cells before = write.isWholeRow() ? Cells.EMPTY : parts.rows().get(write.row());
+    long bytes = 0;
+    for (int cell = Math.max(before.width(), write.values().width()) - 1; cell > 0; cell--) {
+      bytes += (write.sets(cell) ? write.values() : before).get(cell).textBytes();
+    }
+    return bytes;
   }
 
   @Override
@@ -55,16 +68,28 @@ final class LiveSource implements Source {
 
   @Override
   public Value remote(int partition, RowRef row, Position point, int cell) {
-    return fetched(partition, row).values().get(cell);
+    Frame.Fetched fetched = fetched(partition, row);
+    var address = Lookups.Address.current(partition, row);
+    reader.need(address, cell);
+    if (Cells.has(fetched.withheld(), cell)) {
+      throw suspendFor(address);
+    }
+    return fetched.values().get(cell);
   }
 
   private Frame.Fetched fetched(int partition, RowRef row) {
-    Frame.Fetched fetched = reader.get(Lookups.Address.current(partition, row));
+    var address = Lookups.Address.current(partition, row);
+    Frame.Fetched fetched = reader.get(address);
     if (fetched == null) {
-      wanted.stream().filter(address -> reader.get(address) == null).forEach(reader::fetch);
-      throw new Suspended();
+      throw suspendFor(address);
     }
     return fetched;
+  }
+
+  private Suspended suspendFor(Lookups.Address missing) {
+    reader.fetch(missing);
+    wanted.forEach(reader::prefetch);
+    return new Suspended();
   }
 
   @Override

@@ -4,13 +4,15 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Receipt;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +26,21 @@ public final class Lookups {
   private static final int RESENDS_PER_FLUSH = 1000;
   private static final int ID_BITS = 40;
 
+  /** With this many fetches open, an action asks only for the row at which it has stopped. */
+  private static final int MAX_PREFETCHES = 65_536;
+
+  /** What an answer is taken to weigh beside its texts, and for each cell. */
+  private static final int ANSWER_BYTES = 128;
+
+  private static final int CELL_BYTES = 16;
+
   private final Parts parts;
   private final Repairs repairs;
 
-  private final Map<Address, Pending> unsent = new LinkedHashMap<>();
+  private final Map<Ask, Pending> unsent = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Pending> sent = new LinkedHashMap<>();
+  private final FetchedRoom room = new FetchedRoom();
+  private int awaitedRows;
   private long lastId;
   private long inUseUntil;
   private boolean inUse;
@@ -44,29 +56,61 @@ public final class Lookups {
     }
   }
 
-  private record Answer(Frame.Fetched fetched, long lastDone) {}
+  /** The cells of {@code needed} come however large they are. */
+  private record Ask(Address address, long needed) {}
+
+  /** One reader's copy of what was fetched. */
+  private static final class Answer {
+    final Frame.Fetched fetched;
+    final long lastDone;
+    final long bytes;
+
+    /** The cells that were asked for or read, and the last attempt that came to the row. */
+    long needed;
+
+    int attempt;
+
+    Answer(Frame.Fetched fetched, long lastDone) {
+      this.fetched = fetched;
+      this.lastDone = lastDone;
+      bytes =
+          ANSWER_BYTES + (long) CELL_BYTES * fetched.values().width() + fetched.values().chars();
+    }
+  }
 
   private static final class Pending {
     final Address address;
+    final long needed;
     final List<Reader> readers = new ArrayList<>(1);
     long lastDone;
     long sentAt;
 
-    Pending(Address address) {
-      this.address = address;
+    Pending(Ask ask) {
+      address = ask.address;
+      needed = ask.needed;
     }
   }
 
   /** The fetches of one request, or of one lane of calls. */
-  final class Reader {
-    private final Map<Address, Answer> answers = new HashMap<>();
+  final class Reader extends FetchedRoom.Tenant {
+    private final Map<Address, Answer> answers = new LinkedHashMap<>();
+
+    /** With the cells that are needed of each. */
+    private final Map<Address, Long> awaited = new LinkedHashMap<>();
+
     private final LongConsumer resume;
-    private int outstanding;
+    private long bytes;
+    private int attempt;
     private boolean abandoned;
 
     /** The consumer gets the time once everything that was asked for has arrived. */
     Reader(LongConsumer resume) {
       this.resume = resume;
+    }
+
+    /** An action is about to run, for the first time or again. */
+    void beginAttempt() {
+      attempt++;
     }
 
     /**
@@ -77,24 +121,107 @@ public final class Lookups {
       if (answer == null || answer.lastDone != repairs.standing().lastDone()) {
         return null;
       }
+      answer.attempt = attempt;
       return parts.coverage().isRecent(answer.fetched.clock()) ? answer.fetched : null;
     }
 
+    /** From now on this cell of a row that has been fetched comes with it, even if it is large. */
+    void need(Address address, int cell) {
+      Objects.requireNonNull(answers.get(address)).needed |= Cells.bit(cell);
+    }
+
     void fetch(Address address) {
-      unsent.computeIfAbsent(address, Pending::new).readers.add(this);
-      outstanding++;
+      if (awaited.isEmpty()) {
+        renew();
+      }
+      Answer earlier = answers.get(address);
+      ask(address, earlier == null ? 0 : earlier.needed);
+    }
+
+    /** Fetches a row that the action has yet to read. */
+    void prefetch(Address address) {
+      if (get(address) == null && awaitedRows < MAX_PREFETCHES) {
+        fetch(address);
+      }
+    }
+
+    /**
+     * Fetches again, in the same round trip, what the action has read and what could be too old by
+     * its end. Otherwise a long chain of look-ups would always start over at its first.
+     */
+    private void renew() {
+      long halfAgo = parts.clock().read() - Limits.LOOKUP_AGE_MICROS / 2;
+      for (var entries = answers.entrySet().iterator(); entries.hasNext(); ) {
+        var entry = entries.next();
+        Answer answer = entry.getValue();
+        boolean ageing =
+            answer.fetched.clock() <= halfAgo || repairs.standing().lastDone() != answer.lastDone;
+        if (answer.attempt >= attempt - 1) {
+          if (ageing) {
+            ask(entry.getKey(), answer.needed);
+          }
+        } else if (ageing || bytes > Quota.PAGE_BYTES) {
+          entries.remove();
+          weigh(-answer.bytes);
+        }
+      }
+    }
+
+    private void ask(Address address, long needed) {
+      if (awaited.putIfAbsent(address, needed) == null) {
+        awaitedRows++;
+        if (room.mayFetch(this)) {
+          queue(address, needed);
+        }
+      }
+    }
+
+    private void queue(Address address, long needed) {
+      unsent.computeIfAbsent(new Ask(address, needed), Pending::new).readers.add(this);
+    }
+
+    @Override
+    void readmitted() {
+      awaited.forEach(this::queue);
+    }
+
+    private void receive(Pending pending, Frame.Fetched fetched, long now) {
+      if (abandoned || !awaited.remove(pending.address, pending.needed)) {
+        return;
+      }
+      awaitedRows--;
+      var answer = new Answer(fetched, pending.lastDone);
+      answer.needed = pending.needed;
+      answer.attempt = attempt;
+      Answer earlier = answers.put(pending.address, answer);
+      weigh(answer.bytes - (earlier == null ? 0 : earlier.bytes));
+      room.answered(this, now);
+      if (awaited.isEmpty()) {
+        resume.accept(now);
+      }
+    }
+
+    private void weigh(long more) {
+      bytes += more;
+      room.holds(this, bytes);
     }
 
     boolean isWaiting() {
-      return outstanding > 0;
+      return !awaited.isEmpty();
     }
 
+    @Override
     void forget() {
       answers.clear();
+      weigh(-bytes);
     }
 
+    /** Its request or its lane has ended. */
     void abandon() {
       abandoned = true;
+      awaitedRows -= awaited.size();
+      awaited.clear();
+      room.leave(this);
     }
   }
 
@@ -128,6 +255,7 @@ public final class Lookups {
         send(oldest.getKey(), oldest.getValue(), now);
       }
     }
+    room.readmit(now);
     for (Pending pending : unsent.values()) {
       pending.lastDone = repairs.standing().lastDone();
       if (pending.address.isCheck()) {
@@ -156,7 +284,11 @@ public final class Lookups {
         .ask(
             address.partition,
             new Frame.Fetch(
-                id, address.row, address.mask, address.readClock, parts.clock().read()));
+                id,
+                address.row,
+                address.isCheck() ? address.mask : pending.needed,
+                address.readClock,
+                parts.clock().read()));
   }
 
   private void ended(Address address) {
@@ -174,12 +306,9 @@ public final class Lookups {
     repairs.hear(fetched.suspicions());
     parts.coverage().registered(pending.address.partition, pending.address.row, fetched.clock());
     ended(pending.address);
-    var answer = new Answer(fetched, pending.lastDone);
     for (Reader reader : pending.readers) {
-      reader.answers.put(pending.address, answer);
-      if (--reader.outstanding == 0 && !reader.abandoned) {
-        reader.resume.accept(now);
-      }
+      reader.receive(pending, fetched, now);
+      room.evict();
     }
   }
 }

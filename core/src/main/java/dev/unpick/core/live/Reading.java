@@ -6,11 +6,14 @@ import dev.unpick.core.history.PastValues;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.state.Backlog;
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.Cells;
 import dev.unpick.model.JsonValues;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
@@ -18,16 +21,27 @@ import dev.unpick.sdk.Table;
 
 /** Serves reads of this partition's rows, to clients and to other partitions. */
 public final class Reading {
+  /** How much text of a row a look-up gets without asking. */
+  private static final int UNASKED_CHARS = 4096;
+
+  private record FetchId(int reader, long id) {}
+
+  private final Backlog fetches;
+  private final Growth gets = new Growth();
   private final Parts parts;
   private final Repairs repairs;
 
   public Reading(Parts parts, Repairs repairs) {
     this.parts = parts;
     this.repairs = repairs;
+    fetches = new Backlog(parts.staging());
   }
 
   /** Throws an {@link IllegalArgumentException} that names what is wrong with the command. */
   public Reply get(Command.Get get, long now) {
+    if (gets.isFull()) {
+      return Reply.refuse(Problem.OVERLOADED, "Too much is being read from this partition at once");
+    }
     var row =
         new RowRef(
             parts.service().tableNumberOrThrow(get.table()),
@@ -46,20 +60,34 @@ public final class Reading {
     var receipt =
         new Receipt(
             parts.id(), row, clock, mask, cells.only(mask), repairs.standing().lastDone(), suspect);
+    gets.add(receipt.values().chars());
     return new Reply.Read(cells.exists() ? JsonValues.fields(table, cells, mask) : null, receipt);
   }
 
+  /** A fetch for which there is no room is dropped, and its sender asks again. */
   public void serve(int reader, Frame.Fetch fetch, long now) {
+    var _ = fetches.offer(new FetchId(reader, fetch.id()), at -> answer(reader, fetch, at), now);
+  }
+
+  /** Call it before a drain is taken. */
+  public void drain(long now) {
+    fetches.drain(now);
+    gets.drained();
+  }
+
+  private long answer(int reader, Frame.Fetch fetch, long now) {
     RowRef row = fetch.row();
     if (row.table() != RowRef.ANSWERS && !parts.schema().has(row.table())) {
-      return; // The reader runs a newer release. It asks again until this partition does too.
+      return 0; // The reader runs a newer release. It asks again until this partition does too.
     }
     parts.readers().add(row.table(), reader);
     long clock = parts.clock().advance(Math.max(now, fetch.clock()));
     Position point = Position.after(fetch.readClock() == 0 ? clock : fetch.readClock());
     Cells values;
+    long withheld = 0;
     if (fetch.readClock() == 0) {
       values = parts.rows().get(row);
+      withheld = largeCells(values, ~fetch.mask());
     } else if (row.table() == RowRef.ANSWERS) {
       Revised action = parts.history().get(Position.parse(row.key()));
       values = action == null ? Cells.EMPTY : action.current().answerCells();
@@ -68,11 +96,28 @@ public final class Reading {
           Cells.gather(
               fetch.mask(), cell -> new PastValues(row, cell).before(point, parts::history));
     }
+    values = values.only(~withheld);
+    long covered = fetch.readClock() == 0 ? Cells.ALL : fetch.mask();
     parts
         .post()
         .send(
             reader,
             new Frame.Fetched(
-                fetch.id(), clock, values, repairs.suspicions(row, fetch.mask(), point)));
+                fetch.id(), clock, values, withheld, repairs.suspicions(row, covered, point)));
+    return values.chars();
+  }
+
+  private static long largeCells(Cells values, long unasked) {
+    long large = 0;
+    long room = UNASKED_CHARS;
+    for (int cell = 1; cell < values.width(); cell++) {
+      long chars = Cells.has(unasked, cell) ? values.get(cell).chars() : 0;
+      if (chars > room) {
+        large |= Cells.bit(cell);
+      } else {
+        room -= chars;
+      }
+    }
+    return large;
   }
 }

@@ -4,6 +4,7 @@ import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
@@ -25,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** Clients' writes: checks each, answers a repeated one from history, and runs the rest. */
 public final class Requests {
   private static final int MAX_WAITING = 50_000;
+
+  /** For each round of look-ups. */
   private static final long PATIENCE_MICROS = 2_000_000;
+
+  /** After this no round gets more time, so that the answer comes before the host gives up. */
+  private static final long ROUNDS_MICROS = 7_000_000;
 
   private static final Reply NO_ROOM =
       Reply.refuse(Problem.OVERLOADED, "Too much is being written and answered here at once");
@@ -38,7 +44,7 @@ public final class Requests {
   private final Runner runner;
   private final Predicate<String> isBlocked;
 
-  /** Those that wait for a look-up, oldest first. */
+  /** Those that wait for a look-up, by their deadlines. */
   private final Set<Pending> waiting = new LinkedHashSet<>();
 
   /**
@@ -49,14 +55,16 @@ public final class Requests {
 
   private final class Pending {
     final long ticket;
-    final long deadline;
+    final long arrivedAt;
+    long deadline;
     final Origin.Request origin;
     final Runner.Task task;
     final Lookups.Reader reader = lookups.new Reader(now -> attempt(this, now));
 
-    Pending(long ticket, long deadline, Origin.Request origin, Runner.Task task) {
+    Pending(long ticket, long now, Origin.Request origin, Runner.Task task) {
       this.ticket = ticket;
-      this.deadline = deadline;
+      arrivedAt = now;
+      deadline = now + PATIENCE_MICROS;
       this.origin = origin;
       this.task = task;
     }
@@ -87,7 +95,7 @@ public final class Requests {
       return;
     }
     write.receipts().forEach(receipt -> parts.clock().advance(receipt.clock()));
-    attempt(new Pending(ticket, now + PATIENCE_MICROS, origin, task), now);
+    attempt(new Pending(ticket, now, origin, task), now);
   }
 
   private void requireRoom() {
@@ -108,19 +116,35 @@ public final class Requests {
     }
     if (reply == null) {
       reply =
-          switch (runner.run(request.task, request.reader, now)) {
+          switch (run(request, now)) {
             case Runner.Committed(Action action) -> answer(action, false);
             case Runner.Refused refused -> Reply.refuse(refused.problem(), refused.detail());
             case Runner.Fetching _ -> null;
           };
     }
     if (reply == null) {
+      if (now - request.arrivedAt < ROUNDS_MICROS) {
+        request.deadline = now + PATIENCE_MICROS;
+        waiting.remove(request);
+      }
       waiting.add(request);
     } else {
       request.reader.abandon();
       waiting.remove(request);
       parts.post().respond(request.ticket, reply);
     }
+  }
+
+  private Runner.Outcome run(Pending request, long now) {
+    Staging staging = parts.staging();
+    long recorded = -staging.recordedBytes();
+    long rewritten = -staging.rewrittenBytes();
+    Runner.Outcome outcome = runner.run(request.task, request.reader, now);
+    recorded += staging.recordedBytes();
+    rewritten += staging.rewrittenBytes();
+    // An input is in the record twice if it is also written, and the host has bounded the inputs.
+    growth.add(Math.max(rewritten, recorded - 2L * request.task.input().length()));
+    return outcome;
   }
 
   private @Nullable Reply firstAnswer(
@@ -160,10 +184,7 @@ public final class Requests {
   /** A repeated answer may have been overtaken by a repair, so its receipt is always checked. */
   private Reply answer(Action action, boolean repeated) {
     Run run = action.run();
-    growth.add(
-        repeated
-            ? run.answer().length()
-            : Math.max(run.outputChars(), run.loadedChars()) - run.input().length());
+    growth.add(repeated ? run.answer().length() : 0);
     var id = new ActionId(parts.id(), action.position());
     if (!run.isDone()) {
       return new Reply.Refused(

@@ -159,14 +159,19 @@ public final class Shelf<K, V> {
     boolean certainlyNew = everPut != null && everPut.add(key);
     Slot<K, V> slot = certainlyNew ? null : cached(key);
     if (slot == null) {
+      slot =
+          admit(
+              passing != null && passing.key.equals(key)
+                  ? passing
+                  : new Slot<>(key, keyBytes.apply(key)));
       passing = null;
-      slot = admit(new Slot<>(key, keyBytes.apply(key)));
       slot.stored = mayBeStored && !certainlyNew;
     }
     slot.value = value;
     if (!slot.dirty) {
       slot.dirty = true;
       dirty.add(slot);
+      staging.rewrite(Growth.excess(slot.weight));
     }
   }
 
@@ -200,6 +205,7 @@ public final class Shelf<K, V> {
         staging.store().entries(space, from, to, Math.clamp(expected + deleted, 1, MOST_PAGE));
     while (stored.hasNext()) {
       Store.Entry entry = stored.next();
+      staging.hold((int) Growth.excess(entry.bytes()));
       boolean changed = changes.containsKey(entry.key());
       if (!visitChanges(changes.headMap(entry.key(), true), visitor)
           || !(changed || visitor.test(new Found<>(entry.key(), decoder.apply(entry.value()))))) {

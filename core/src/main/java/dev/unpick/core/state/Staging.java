@@ -29,6 +29,8 @@ public final class Staging {
   private List<Batch.Append> records = new ArrayList<>();
   private final Encoder scratch = new Encoder();
   private long heldBytes;
+  private long recordedBytes;
+  private long rewrittenBytes;
   private long expireBefore;
   private long sealed;
   private long open;
@@ -139,6 +141,7 @@ public final class Staging {
   public void append(Batch.Append record) {
     records.add(record);
     hold(record.bytes().length);
+    recordedBytes += record.bytes().length;
     changed = true;
   }
 
@@ -155,6 +158,23 @@ public final class Staging {
   /** A total that only rises. What a step adds to it is that step's size, for a {@link Growth}. */
   public long heldBytes() {
     return heldBytes;
+  }
+
+  /** The part of {@link #heldBytes} that is new records. */
+  public long recordedBytes() {
+    return recordedBytes;
+  }
+
+  void rewrite(long bytes) {
+    rewrittenBytes += bytes;
+  }
+
+  /**
+   * Another total that only rises: of the large values that were changed, each of which joins its
+   * batch whole, however small the change.
+   */
+  public long rewrittenBytes() {
+    return rewrittenBytes;
   }
 
   void markChanged() {

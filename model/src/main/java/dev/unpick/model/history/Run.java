@@ -33,6 +33,10 @@ public record Run(
   public static final String REPLACES_TOO_MUCH =
       "An action may overwrite or delete at most " + Limits.REPLACED_BYTES + " bytes of values";
 
+  /** The answer of a run that failed at {@link Limits#ROW_BYTES}. */
+  public static final String ROWS_TOO_LARGE =
+      "The rows that an action changes may hold at most " + Limits.ROW_BYTES + " bytes of values";
+
   /** How a run ended. */
   public enum Status {
     DONE,
@@ -61,6 +65,11 @@ public record Run(
   /** Unlike other failures, it depends on values that are not among its reads. */
   public boolean replacedTooMuch() {
     return status == Status.FAILED && answer.equals(REPLACES_TOO_MUCH);
+  }
+
+  /** It depends on values that are not among its reads, too. */
+  public boolean leftTooMuch() {
+    return status == Status.FAILED && answer.equals(ROWS_TOO_LARGE);
   }
 
   /** The write that takes effect on a row, if any. */
