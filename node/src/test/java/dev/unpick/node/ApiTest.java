@@ -18,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -220,6 +221,34 @@ class ApiTest {
       assertThat(socket.getInputStream())
           .asString(StandardCharsets.UTF_8)
           .contains(" 400 ", "urn:unpick:problem:bad-request");
+    }
+  }
+
+  @Test
+  void bodiesThatStallWithoutATokenKeepNobodyOut() throws Exception {
+    URI node = shop.cluster.urls().getFirst();
+    int most = Batches.MAX_BYTES;
+    long room = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2L * most, 256 << 20);
+    byte[] head =
+        "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %s\r\n\r\n"
+            .formatted(most)
+            .getBytes(StandardCharsets.UTF_8);
+    var body = new byte[most];
+    var sockets = new ArrayList<Socket>();
+    try {
+      for (; room > 0; room -= most - 1) {
+        sockets.add(new Socket(node.getHost(), node.getPort()));
+        sockets.getLast().getOutputStream().write(head);
+        sockets.getLast().getOutputStream().write(body, 0, (int) Math.min(room, most - 1));
+      }
+      // The node reads the last of those bodies while it answers these.
+      for (int attempt = 0; attempt < 50; attempt++) {
+        item("any");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 

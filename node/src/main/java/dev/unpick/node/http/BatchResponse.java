@@ -1,7 +1,6 @@
 package dev.unpick.node.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Receipts;
 import io.vertx.core.Context;
@@ -23,32 +22,20 @@ import java.util.concurrent.atomic.AtomicLong;
 final class BatchResponse {
   private static final int CHUNK_BYTES = 256 * 1024;
 
-  /** Up to here an answer takes no more room than a refusal would, so it is always kept. */
-  private static final int SMALL_ANSWER_CHARS = 256;
-
-  private static final Reply NO_ROOM =
-      Reply.refuse(Problem.OVERLOADED, "This node holds too many rows that are not yet sent");
-
-  /** Not {@code overloaded}, which would say that nothing was done. */
-  private static final Reply NO_ROOM_FOR_ANSWER =
-      Reply.refuse(
-          Problem.UNAVAILABLE,
-          "The write was saved, but this node holds too many answers that are not yet sent. Repeat"
-              + " it under its idempotency key for the answer");
-
   private record Result(int index, Reply reply, long taken) {}
 
   private final Context context;
   private final HttpServerResponse response;
   private final Receipts receipts;
   private final Metrics metrics;
-  private final Allowance unsentRows;
+  private final Allowance.Holding unsentRows;
   private final AtomicLong rowChars = new AtomicLong();
   private final long receivedAt;
   private final Queue<Result> ready = new ConcurrentLinkedQueue<>();
   private final AtomicInteger awaited;
   private final AtomicBoolean writeIsDue = new AtomicBoolean();
   private int unwritten;
+  private boolean stalled;
 
   /** Make it on the request's thread. */
   BatchResponse(
@@ -57,8 +44,8 @@ final class BatchResponse {
       int size,
       Receipts receipts,
       Metrics metrics,
-      Allowance unsentRows) {
-    this.unsentRows = unsentRows;
+      Allowance unsent) {
+    unsentRows = unsent.new Holding(() -> context.runOnContext(_ -> cutOff()));
     this.context = context;
     this.response = response;
     this.receipts = receipts;
@@ -70,19 +57,13 @@ final class BatchResponse {
 
   /** Any thread may call it, once for each request. */
   void accept(int index, Reply reply) {
-    long chars =
-        switch (reply) {
-          case Reply.Read read -> read.chars();
-          case Reply.Done done when done.answer().length() > SMALL_ANSWER_CHARS ->
-              done.answer().length();
-          default -> 0;
-        };
+    long chars = Unsent.charsOf(reply);
     if (chars == 0 || rowChars.getAndAdd(chars) < CHUNK_BYTES) {
       ready.add(new Result(index, reply, 0));
     } else if (unsentRows.take(chars)) {
       ready.add(new Result(index, reply, chars));
     } else {
-      ready.add(new Result(index, reply instanceof Reply.Done ? NO_ROOM_FOR_ANSWER : NO_ROOM, 0));
+      ready.add(new Result(index, Unsent.refusalFor(reply), 0));
     }
     if (awaited.decrementAndGet() == 0) {
       flush();
@@ -108,12 +89,24 @@ final class BatchResponse {
       while (!ready.isEmpty()) {
         next();
       }
+      unsentRows.close();
     } else if (response.writeQueueFull()) {
+      unsentRows.awaitsClient(true);
+      stalled = true;
       response.drainHandler(_ -> flush());
     } else if (!ready.isEmpty()) {
+      if (stalled) {
+        stalled = false;
+        unsentRows.awaitsClient(false);
+      }
       writeChunk();
       flush();
     }
+  }
+
+  private void cutOff() {
+    response.reset();
+    ready.clear();
   }
 
   private void writeChunk() {

@@ -3,6 +3,7 @@ package dev.unpick.node.http;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.api.Problem;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
@@ -16,11 +17,13 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * Reads requests' bodies as text. Each counts against one budget until its response ends, so no
- * number of clients can fill the heap.
+ * number of clients can fill the heap. One that is slow to arrive makes way for others.
  */
 final class Bodies {
   private static final long ARRIVAL_MILLIS = 10_000;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  private static final String TOO_SLOW = "The body was slow to arrive, and its room was needed";
 
   private final Allowance allowance = Allowance.ofHeap();
 
@@ -35,11 +38,15 @@ final class Bodies {
     private final RoutingContext context;
     private final Promise<CharBuffer> text = Promise.promise();
     private Buffer bytes = Buffer.buffer(0);
+    private final Allowance.Holding holding;
     private long counted;
     private long timer = -1;
 
     Reading(RoutingContext context) {
       this.context = context;
+      Context home = context.vertx().getOrCreateContext();
+      holding =
+          allowance.new Holding(() -> home.runOnContext(_ -> refuse(Problem.OVERLOADED, TOO_SLOW)));
     }
 
     void start() {
@@ -59,6 +66,7 @@ final class Bodies {
                       refuse(
                           Problem.OVERLOADED,
                           "The body did not arrive within " + ARRIVAL_MILLIS + " ms"));
+      holding.awaitsClient(true);
       request.handler(this::append).endHandler(_ -> finish()).resume();
     }
 
@@ -68,7 +76,7 @@ final class Bodies {
       }
       if (counted + chunk.length() > Batches.MAX_BYTES) {
         refuseAsTooLarge();
-      } else if (!allowance.take(chunk.length())) {
+      } else if (!holding.take(chunk.length())) {
         refuse(Problem.OVERLOADED, "This node holds too many unanswered requests");
       } else {
         counted += chunk.length();
@@ -77,6 +85,7 @@ final class Bodies {
     }
 
     private void finish() {
+      holding.awaitsClient(false);
       context.vertx().cancelTimer(timer);
       try {
         CharBuffer decoded =
@@ -97,13 +106,14 @@ final class Bodies {
 
     private void refuse(Problem problem, String detail) {
       bytes = Buffer.buffer(0);
-      text.tryFail(new RefusedException(problem, detail));
+      if (text.tryFail(new RefusedException(problem, detail))) {
+        holding.close();
+      }
     }
 
     private void release() {
       context.vertx().cancelTimer(timer);
-      allowance.giveBack(counted);
-      counted = 0;
+      holding.close();
       if (!text.future().isComplete()) {
         refuse(Problem.UNAVAILABLE, "The connection closed");
       }

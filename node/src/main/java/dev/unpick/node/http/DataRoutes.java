@@ -36,7 +36,6 @@ public final class DataRoutes {
   private final Credentials credentials;
   private final Admission admission;
   private final Metrics metrics;
-  private final Allowance unsentRows = Allowance.ofHeap();
 
   private record Line(int from, int to) {}
 
@@ -112,16 +111,27 @@ public final class DataRoutes {
             routed.group(),
             List.of(routed.command()),
             (_, reply) ->
-                home.runOnContext(
-                    _ -> {
-                      metrics.answered(reply, System.nanoTime() - start);
-                      if (admission.disclose(received.identity(), reply)
-                          instanceof Reply.Refused refusal) {
-                        Responses.refuse(response, refusal);
-                      } else {
-                        Responses.json(response, 200, json(reply));
-                      }
-                    }));
+                respond(home, response, admission.disclose(received.identity(), reply), start));
+  }
+
+  /** A large reply counts while it waits for the I/O thread, too. */
+  private void respond(Context home, HttpServerResponse response, Reply reply, long start) {
+    long chars = Unsent.charsOf(reply);
+    Allowance.Holding holding =
+        chars > Allowance.SMALL_BYTES ? Unsent.ALLOWANCE.new Holding(() -> {}) : null;
+    Reply kept = holding == null || holding.take(chars) ? reply : Unsent.refusalFor(reply);
+    home.runOnContext(
+        _ -> {
+          metrics.answered(kept, System.nanoTime() - start);
+          if (holding != null) {
+            holding.close();
+          }
+          if (kept instanceof Reply.Refused refusal) {
+            Responses.refuse(response, refusal);
+          } else {
+            Responses.json(response, 200, json(kept));
+          }
+        });
   }
 
   private Admission.Routed admit(
@@ -170,7 +180,7 @@ public final class DataRoutes {
             lines.size(),
             credentials.receipts(),
             metrics,
-            unsentRows);
+            Unsent.ALLOWANCE);
     context.addEndHandler(_ -> results.flush());
     String sharedToken = Routes.token(context.request());
     Instant now = groups.clock().instant();

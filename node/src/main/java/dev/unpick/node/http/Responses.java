@@ -26,10 +26,10 @@ public final class Responses {
   private Responses() {}
 
   public static void json(HttpServerResponse response, int status, String body) {
-    response
-        .setStatusCode(status)
-        .putHeader(HttpHeaders.CONTENT_TYPE, JSON)
-        .end(Json.escapeSurrogates(body));
+    response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, JSON);
+    if (!Unsent.end(response, Json.escapeSurrogates(body))) {
+      refuse(response, Unsent.NO_ROOM_FOR_ANSWER);
+    }
   }
 
   static void refuse(HttpServerResponse response, Reply.Refused refusal) {

@@ -21,6 +21,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +34,8 @@ import org.slf4j.MDC;
 public final class Routes {
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
   private static final int MAX_RUNNING = 1024;
+  private static final int MAX_BUILDING_LARGE = 3;
+  private static final int LARGE_PATIENCE_SECONDS = 10;
   private static final String BEARER = "Bearer ";
   private static final Pattern TRACEPARENT =
       Pattern.compile("00-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2}");
@@ -44,6 +47,7 @@ public final class Routes {
   private final Bodies bodies = new Bodies();
   private final QueryNames queryNames = new QueryNames(OpenApi.asWritten());
   private final Semaphore running = new Semaphore(MAX_RUNNING);
+  private final Semaphore buildingLarge = new Semaphore(MAX_BUILDING_LARGE, true);
   private final List<Mounted> mounted = new ArrayList<>();
 
   /** Runs on a virtual thread of its own, so it may block. */
@@ -84,6 +88,27 @@ public final class Routes {
 
   public void get(String path, Permission permission, Endpoint endpoint) {
     blocking(HttpMethod.GET, path, permission, endpoint);
+  }
+
+  /**
+   * For pages of rows or records, one of which can be megabytes. Only a few are built at once, and
+   * the others wait their turn.
+   */
+  public void getLarge(String path, Permission permission, Endpoint endpoint) {
+    get(
+        path,
+        permission,
+        exchange -> {
+          if (!buildingLarge.tryAcquire(LARGE_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+            throw new RefusedException(Problem.OVERLOADED, "This node is exporting too much");
+          }
+          try {
+            send(exchange, endpoint.answer(exchange));
+            return null;
+          } finally {
+            buildingLarge.release();
+          }
+        });
   }
 
   public void post(String path, Permission permission, Endpoint endpoint) {
@@ -164,10 +189,7 @@ public final class Routes {
       MDC.put("trace_id", trace.group(1));
     }
     try {
-      Object answer = endpoint.answer(exchange);
-      if (answer != null) {
-        Responses.json(exchange.response(), 200, Json.write(answer));
-      }
+      send(exchange, endpoint.answer(exchange));
     } catch (Exception e) {
       Responses.refuse(exchange.response(), Responses.explain(e));
     } finally {
@@ -175,6 +197,12 @@ public final class Routes {
       if (request.method().equals(HttpMethod.POST)) {
         LOG.info("POST {} {}", request.path(), exchange.response().getStatusCode());
       }
+    }
+  }
+
+  private static void send(Exchange exchange, @Nullable Object answer) {
+    if (answer != null) {
+      Responses.json(exchange.response(), 200, Json.write(answer));
     }
   }
 

@@ -99,16 +99,17 @@ public final class InspectRoutes {
 
   /** An action's record shows what it read in other services, so a scoped token cannot have it. */
   private void mountHistory() {
-    get("/v1/cells/history", HISTORY, (cluster, in) -> cluster.history(in.cell(), in.paging()));
-    get(
+    getLarge(
+        "/v1/cells/history", HISTORY, (cluster, in) -> cluster.history(in.cell(), in.paging()));
+    getLarge(
         "/v1/export/rows",
         HISTORY,
         (cluster, in) -> cluster.exportRows(in.service(), in.required("table"), in.paging()));
-    get(
+    getLarge(
         "/v1/export/history",
         INSPECT,
         (cluster, in) -> cluster.exportHistory(in.service(), in.range(), in.paging()));
-    get("/v1/actions/:id", INSPECT, (cluster, in) -> cluster.action(in.action()));
+    getLarge("/v1/actions/:id", INSPECT, (cluster, in) -> cluster.action(in.action()));
     get(
         "/v1/principals",
         INSPECT,
@@ -120,7 +121,7 @@ public final class InspectRoutes {
         INSPECT,
         (cluster, in) ->
             cluster.activity(in.required("principal"), in.range(), in.count("buckets", 60)));
-    get(
+    getLarge(
         "/v1/principals/requests",
         INSPECT,
         (cluster, in) -> cluster.requests(in.required("principal"), in.range(), in.paging()));
@@ -129,6 +130,11 @@ public final class InspectRoutes {
   private void get(
       String path, Permission permission, BiFunction<Inspection, Parameters, Object> answer) {
     routes.get(path, permission, endpoint(answer));
+  }
+
+  private void getLarge(
+      String path, Permission permission, BiFunction<Inspection, Parameters, Object> answer) {
+    routes.getLarge(path, permission, endpoint(answer));
   }
 
   private Routes.Endpoint endpoint(BiFunction<Inspection, Parameters, Object> answer) {

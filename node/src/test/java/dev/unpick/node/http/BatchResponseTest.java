@@ -30,7 +30,8 @@ class BatchResponseTest {
   private static final int ROW_CHARS = 300_000;
   private static final long ROOM = 3 * ROW_CHARS;
 
-  private final Allowance allowance = new Allowance(ROOM);
+  private long nanos;
+  private final Allowance allowance = new Allowance(ROOM, () -> nanos);
   private final Queue<Handler<?>> turns = new ArrayDeque<>();
   private final List<String> written = new ArrayList<>();
   private final BatchResponse results;
@@ -45,6 +46,10 @@ class BatchResponseTest {
             (self, method, given) ->
                 switch (method.getName()) {
                   case "closed" -> closed;
+                  case "reset" -> {
+                    closed = true;
+                    yield null;
+                  }
                   case "writeQueueFull" -> full;
                   case "ended", "headWritten" -> false;
                   case "write", "end" -> {
@@ -87,7 +92,7 @@ class BatchResponseTest {
         .hasSize(ROWS)
         .filteredOn(line -> line.contains("problem:overloaded"))
         .hasSize(ROWS - 4);
-    assertThat(allowance.take(ROOM)).isTrue();
+    assertAllIsFree();
   }
 
   @Test
@@ -95,14 +100,36 @@ class BatchResponseTest {
     readRows();
     full = true;
     turn();
-    assertThat(allowance.take(1)).isFalse();
+    assertThat(take(ROW_CHARS)).isFalse();
 
     closed = true;
     results.flush();
     turn();
 
     assertThat(written).isEmpty();
-    assertThat(allowance.take(ROOM)).isTrue();
+    assertAllIsFree();
+  }
+
+  @Test
+  void aClientThatDoesNotReadIsCutOffOnceItsRoomIsNeeded() {
+    readRows();
+    full = true;
+    turn();
+    nanos += Allowance.GRACE_NANOS;
+
+    assertAllIsFree();
+    turn();
+
+    assertThat(closed).isTrue();
+  }
+
+  private boolean take(long bytes) {
+    return allowance.new Holding(() -> {}).take(bytes);
+  }
+
+  private void assertAllIsFree() {
+    assertThat(take(ROOM - 1)).isTrue();
+    assertThat(take(ROW_CHARS)).isTrue();
   }
 
   @Test
@@ -119,6 +146,6 @@ class BatchResponseTest {
         .hasSize(ROWS)
         .filteredOn(dropped -> dropped)
         .hasSize(ROWS - 4);
-    assertThat(allowance.take(ROOM)).isTrue();
+    assertAllIsFree();
   }
 }
