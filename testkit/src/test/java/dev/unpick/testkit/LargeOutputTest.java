@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Short requests with large results must not all be in memory at once. */
 final class LargeOutputTest {
@@ -49,8 +49,8 @@ final class LargeOutputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"answer", "write"})
-  void theRestOfABurstIsOverloadedAndRunsWhenRepeated(String handler) {
+  @CsvSource({"answer, 17", "write, 9"}) // A write's record holds what it replaces too.
+  void theRestOfABurstIsOverloadedAndRunsWhenRepeated(String handler, int fitting) {
     unpick.settle();
     Group press = unpick.cluster().partitionOf("press", "a");
     var replies = new ArrayList<Reply>();
@@ -63,7 +63,7 @@ final class LargeOutputTest {
         .hasSize(REQUESTS)
         .filteredOn(
             reply -> reply instanceof Reply.Refused it && it.problem() == Problem.OVERLOADED)
-        .hasSize(REQUESTS - 17);
+        .hasSize(REQUESTS - fitting);
     assertThat(unpick.cluster().call(press, request(handler, REQUESTS - 1)))
         .isInstanceOf(Reply.Done.class);
   }
@@ -73,7 +73,7 @@ final class LargeOutputTest {
     for (int index = 0; index < REQUESTS; index++) {
       unpick.as("ann").insert(page, "a/" + index, Map.of("text", LARGE));
     }
-    theRestOfABurstIsOverloadedAndRunsWhenRepeated("delete");
+    theRestOfABurstIsOverloadedAndRunsWhenRepeated("delete", 17);
   }
 
   private static Command request(String handler, int index) {

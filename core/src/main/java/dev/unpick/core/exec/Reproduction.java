@@ -15,11 +15,25 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tests whether a release can stand in for code that was never kept, by running its handler on what
- * an action's record says it saw. Only history from release 0.3.0 and before needs that.
+ * Runs a handler on what an action's record says it saw. That tests whether a release can stand in
+ * for code that was never kept, as for history from release 0.3.0, and whether a handler that could
+ * depend on something outside its context does.
  */
 public final class Reproduction {
+  public static final String STRAYS =
+      "Run on its recorded input and reads, the handler no longer does what it did. It depends on"
+          + " something outside its context, such as a clock, a static field or the environment";
+
   private Reproduction() {}
+
+  /** Ask once the program has run. It costs nothing for code that can keep no state. */
+  public static boolean strays(Executor executor, Program program, Revised stored, Source others) {
+    return program instanceof Program.Handled<?> handled
+        && handled.handler().version() == stored.action().version()
+        && handled.handler().body() instanceof Watched watched
+        && watched.mayKeepState()
+        && fails(executor, handled.release(), stored, others);
+  }
 
   /**
    * True only if the loaded code certainly does something else than the code that made the record.

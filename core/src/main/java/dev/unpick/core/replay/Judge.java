@@ -226,6 +226,9 @@ final class Judge {
     if (action.failsUnseen(run)) {
       return doubt(Doubt.Cause.CALL_FAILED, run.answer(), input, run.reads());
     }
+    if (Reproduction.strays(setting.executor(), program, stored, source)) {
+      return doubt(Doubt.Cause.NOW_THROWS, Reproduction.STRAYS, input, run.reads());
+    }
     if (run.status() == Run.Status.REJECTED && last.isDone()) {
       boolean missing =
           program instanceof Program.Edit edit && edit.kind() != EditInput.Kind.INSERT;

@@ -108,6 +108,33 @@ final class JarHandlerTest {
         });
   }
 
+  /** Two runs in a row agree, so only the record can show it. */
+  @Test
+  void aRepairAsksAboutAHandlerThatDependsOnItsProcess() {
+    inShop(
+        "property",
+        shop -> {
+          shop.as("bot").set(PRICE, "tea", 1L);
+          sell(shop, 3);
+          System.setProperty(Tills.SURCHARGE_PROPERTY, "500");
+          try {
+            shop.revoke("bot");
+          } finally {
+            System.clearProperty(Tills.SURCHARGE_PROPERTY);
+          }
+
+          assertThat(shop.get(TOTAL, "front")).isEqualTo(3);
+          assertThat(shop.decisions())
+              .singleElement()
+              .satisfies(it -> assertThat(it.doubt().detail()).contains("outside its context"));
+        });
+  }
+
+  @Test
+  void setsAndMapsOfTheJdkHaveOneOrderInEveryProcess() {
+    inShop("ordered", shop -> assertThat(sell(shop, 1)).isEqualTo(12_345_678_129L));
+  }
+
   /** Repeated, so that the recursion is interpreted at first and compiled later. */
   @Test
   void aRecursionFailsAtTheSameDepthEveryTime() {

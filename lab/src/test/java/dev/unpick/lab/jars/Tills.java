@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -83,8 +84,8 @@ public final class Tills implements ServiceProvider {
       case "seeded" -> (_, _) -> Seeded.RANDOM.nextLong();
       case "reference" -> Referred::total;
       case "keptRead" -> KeptRead::total;
-      case "property" ->
-          (context, count) -> price(context) * count + Long.getLong(SURCHARGE_PROPERTY, 0);
+      case "property" -> (context, count) -> price(context) * count + Property.surcharge();
+      case "ordered" -> (_, _) -> digits(Set.of(4, 7, 1, 8, 3, 6, 2, 5), Map.of(2, 0, 9, 0, 1, 0));
       case "nested" -> (context, count) -> Deep.sum(context, count);
       case "swallowed" -> (_, count) -> Deep.swallowed(count);
       case "pattern" -> (_, count) -> "a".repeat((int) count).matches("(a|bc)*") ? count : -1;
@@ -92,6 +93,11 @@ public final class Tills implements ServiceProvider {
       case "huge" -> (_, _) -> new long[Integer.MAX_VALUE].length;
       default -> (_, _) -> Direct.read(name);
     };
+  }
+
+  private static long digits(Set<Integer> set, Map<Integer, Integer> map) {
+    return Stream.concat(set.stream(), map.keySet().stream())
+        .reduce(0L, (sum, digit) -> 10 * sum + digit, Long::sum);
   }
 
   private static Way captured(AtomicLong next) {
@@ -107,7 +113,7 @@ public final class Tills implements ServiceProvider {
     private static final Logger LOG = Logger.getLogger("tills");
     private static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final Map<Size, List<BigDecimal>> RATES =
-        Map.of(Size.CUP, List.of(BigDecimal.ONE));
+        Map.of(Size.CUP, List.of(BigDecimal.ONE), Size.POT, List.of());
 
     static long total(Context context, long count) {
       LOG.fine("A sale");
@@ -152,6 +158,12 @@ public final class Tills implements ServiceProvider {
 
     static long withSerial(Context context, long count) {
       return total(context, count) * context.serial("receipts", "one");
+    }
+  }
+
+  private static final class Property {
+    static long surcharge() {
+      return Long.getLong(SURCHARGE_PROPERTY, 0);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.partition.Workers;
+import dev.unpick.node.services.Fuel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -51,7 +52,8 @@ final class RepairWorkers implements AutoCloseable {
   /** Most nodes never repair anything. */
   private synchronized void startThreads() {
     while (threads.size() < size && !closed) {
-      threads.add(Thread.ofPlatform().name("repair-" + threads.size()).daemon().start(this::run));
+      threads.add(Fuel.thread("repair-" + threads.size(), this::run));
+      threads.getLast().start();
     }
   }
 

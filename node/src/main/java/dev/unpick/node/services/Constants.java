@@ -42,7 +42,7 @@ final class Constants {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     var pending = new ArrayDeque<>(List.of(root));
     while (!pending.isEmpty()) {
-      Object value = pending.pop();
+      Object value = FixedOrder.unwrap(pending.pop());
       if (seen.add(value)) {
         Collection<?> parts = partsIfFixed(value);
         if (parts == null) {

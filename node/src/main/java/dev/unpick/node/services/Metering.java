@@ -96,6 +96,9 @@ final class Metering {
           ConstantDescs.CD_CallSite,
           ConstantDescs.CD_MethodHandle);
 
+  private static final Pattern UNORDERED =
+      Pattern.compile("java/util/(Set|Map)\\.(of|ofEntries|copyOf)");
+  private static final ClassDesc FIXED_ORDER = ClassDesc.of(FixedOrder.class.getName());
   private static final ClassDesc OUTSIDE_STATE = ClassDesc.of(OutsideState.class.getName());
 
   /** A method counts as one more call for each so many locals and operands. */
@@ -264,6 +267,9 @@ final class Metering {
             .invokevirtual(
                 FUEL, "refuseInHandler", MethodTypeDesc.of(CD_void, ConstantDescs.CD_String))
             .with(call);
+      } else if (UNORDERED.matcher(owner + "." + name).matches()) {
+        ClassDesc kind = call.owner().asSymbol();
+        code.with(call).invokestatic(FIXED_ORDER, "of", MethodTypeDesc.of(kind, kind));
       } else if (wait != null) {
         Kind kind =
             switch (call.opcode()) {

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whether the classes that one jar has loaded so far could give a handler something that changes
- * from run to run. If so, the engine runs its handlers twice and compares, so that a cache or a
- * meter passes and a counter does not.
+ * from run to run, or from process to process. If so, the engine runs its handlers twice and
+ * compares, so that a cache or a meter passes and a counter does not. A repair also checks that
+ * they still reproduce their records.
  */
 public final class OutsideState {
   /** Calls whose only use is to learn the time or to draw a number. */
@@ -35,7 +36,10 @@ public final class OutsideState {
   /** Calls that have honest uses too, such as timing something for a log. */
   private static final Pattern DOUBTFUL =
       Pattern.compile(
-          "java/lang/System\\.(nanoTime|identityHashCode|(set|clear)Propert).*"
+          "java/lang/System\\.(nanoTime|identityHashCode|getenv|(get|set|clear)Propert).*"
+              + "|java/lang/(Long\\.getLong|Integer\\.getInteger|Boolean\\.getBoolean).*"
+              + "|java/(time/ZoneId\\.system|util/(TimeZone|Locale)\\.get)Default.*|java/net/InetAddress\\..*"
+              + "|java/util/(IdentityHashMap\\.|stream/Collectors\\.toUnmodifiable(Set|Map)).*"
               + "|java/lang/(Thread|Runtime|ProcessHandle|management/.*|invoke/VarHandle)\\..*"
               + "|java/lang/reflect/Field\\.set.*|java/util/(Gregorian)?Calendar\\..*"
               + "|java/io/(RandomAccess)?File.*|java/nio/(file|channels)/.*|javax/crypto/.*");

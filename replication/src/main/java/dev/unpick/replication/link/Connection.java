@@ -95,7 +95,12 @@ final class Connection {
     if (length < 0 || length > maxBodyBytes) {
       close("a frame of " + length + " bytes is over the limit of " + maxBodyBytes);
     } else {
-      body = new byte[length];
+      try {
+        body = new byte[length];
+      } catch (OutOfMemoryError _) {
+        // Vert.x would log it and go on, and the body's bytes would be read as headers.
+        close("there is no memory for a frame of " + length + " bytes");
+      }
     }
   }
 
