@@ -12,9 +12,42 @@ import java.time.Duration;
  * @param sliceSteps how many actions one slice of repair visits or publishes
  * @param beforeHandler run before each piece of a service's code, so that a host that meters loops
  *     can reset its count
+ * @param actionBytes the most that one live action may add to a batch
  */
 public record Settings(
-    String cluster, Duration retention, int cacheEntries, int sliceSteps, Runnable beforeHandler) {
+    String cluster,
+    Duration retention,
+    int cacheEntries,
+    int sliceSteps,
+    Runnable beforeHandler,
+    long actionBytes) {
+  private static final long USUAL_HEAP_BYTES = 512 << 20;
+
+  /** Less than the largest entry of the log, by what shares a batch with such an action. */
+  private static final long MOST_ACTION_BYTES = 48 << 20;
+
+  private static final int HEAP_PER_ACTION_BYTE = 20;
+
+  /** For a host with a node's usual heap. */
+  public Settings(
+      String cluster,
+      Duration retention,
+      int cacheEntries,
+      int sliceSteps,
+      Runnable beforeHandler) {
+    this(
+        cluster,
+        retention,
+        cacheEntries,
+        sliceSteps,
+        beforeHandler,
+        actionBytesFor(USUAL_HEAP_BYTES));
+  }
+
+  public static long actionBytesFor(long heapBytes) {
+    return Math.min(heapBytes / HEAP_PER_ACTION_BYTE, MOST_ACTION_BYTES);
+  }
+
   public static Settings defaults(String cluster) {
     return new Settings(cluster, Duration.ofDays(30), 2048, 32, () -> {});
   }

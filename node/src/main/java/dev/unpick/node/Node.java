@@ -136,7 +136,8 @@ public final class Node implements AutoCloseable {
         cluster.retention(),
         usual.cacheEntries(),
         usual.sliceSteps(),
-        beforeHandler);
+        beforeHandler,
+        Settings.actionBytesFor(Runtime.getRuntime().maxMemory()));
   }
 
   private static LinkConfig links(Cluster cluster, NodeSpec self) {

@@ -39,6 +39,7 @@ final class LargeRowsTest {
   private static final Field<Long> TOTAL = SUM.integer("total");
 
   private static final Endpoint<Job> PAGINATE = endpoint("library", "paginate");
+  private static final Endpoint<Job> TRANSLATE = endpoint("library", "translate");
   private static final Endpoint<Job> ADD_PAGES = endpoint("desk", "addPages");
   private static final Endpoint<Job> ADD_LENGTHS = endpoint("desk", "addLengths");
   private static final Endpoint<Job> ORDER_PAGES = endpoint("desk", "orderPages");
@@ -49,6 +50,7 @@ final class LargeRowsTest {
           Service.named("library")
               .tables(DOC)
               .handler(Handler.of(PAGINATE, 1, LargeRowsTest::paginate))
+              .handler(Handler.of(TRANSLATE, 1, LargeRowsTest::translate))
               .build(),
           Service.named("desk")
               .tables(SUM)
@@ -73,6 +75,13 @@ final class LargeRowsTest {
   private static void paginate(Context context, Job job) {
     for (Row row : context.scan(DOC, doc(job.first()), doc(ROWS), (int) job.count())) {
       row.set(PAGES, 7L);
+    }
+  }
+
+  private static void translate(Context context, Job job) {
+    for (Row row : context.scan(DOC, "shelf/", (int) job.count())) {
+      int length = job.first() == 0 ? CHARS : row.get(BODY).length();
+      row.set(BODY, Character.toString(0x4e00 + (int) job.first()).repeat(length));
     }
   }
 
@@ -173,6 +182,16 @@ final class LargeRowsTest {
 
     unpick.as("ann").call(PAGINATE, new Job("shelf", 0, 83));
     assertThat(unpick.get(PAGES, doc(82))).isEqualTo(7);
+  }
+
+  /** Each limit of its own is kept, and the rows are 9 MB. But the record holds them thrice. */
+  @Test
+  void anActionTooLargeForTheHeapFailsAndWritesNothing() {
+    unpick.as("ann").call(TRANSLATE, new Job("shelf", 0, 15));
+
+    assertThatThrownBy(() -> unpick.as("ann").call(TRANSLATE, new Job("shelf", 1, 15)))
+        .hasMessageContaining("this node's memory allows");
+    assertThat(unpick.get(BODY, doc(0))).startsWith(Character.toString(0x4e00));
   }
 
   @Test

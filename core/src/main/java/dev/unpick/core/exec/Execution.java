@@ -4,7 +4,6 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
-import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
@@ -314,14 +313,6 @@ final class Execution implements Context {
     return false;
   }
 
-  private boolean leavesTooMuch(List<Write> writes) {
-    var quota = Quota.ofBytes(Limits.ROW_BYTES + 1L);
-    for (var rest = writes.iterator(); rest.hasNext() && !quota.isSpent(); ) {
-      quota.spend(source.rowBytes(rest.next()));
-    }
-    return quota.isSpent();
-  }
-
   Run finish(Run.Status status, String input, String answer) {
     throwIfInterrupted();
     if (status == Run.Status.DONE && replacesTooMuch()) {
@@ -343,17 +334,17 @@ final class Execution implements Context {
     }
     var writes = new ArrayList<Write>();
     rows.values().forEach(row -> row.addWriteTo(writes));
-    if (leavesTooMuch(writes)) {
-      return finish(Run.Status.FAILED, input, Run.ROWS_TOO_LARGE);
-    }
-    return new Run(
-        status,
-        input,
-        answer,
-        reads,
-        writes,
-        List.copyOf(calls.values()),
-        List.copyOf(effects.values()),
-        List.copyOf(serials.values()));
+    var run =
+        new Run(
+            status,
+            input,
+            answer,
+            reads,
+            writes,
+            List.copyOf(calls.values()),
+            List.copyOf(effects.values()),
+            List.copyOf(serials.values()));
+    String tooLarge = source.whyTooLarge(run);
+    return tooLarge == null ? run : finish(Run.Status.FAILED, input, tooLarge);
   }
 }

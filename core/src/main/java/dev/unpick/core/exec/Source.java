@@ -3,8 +3,9 @@ package dev.unpick.core.exec;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
-import dev.unpick.model.history.Write;
+import dev.unpick.model.history.Run;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The data as one action sees it: live, or at its position in a draft. Any method may suspend. */
 public interface Source {
@@ -19,11 +20,11 @@ public interface Source {
   }
 
   /**
-   * The size of a row after a write, to hold a live action to its limit: it saves all its rows
-   * whole, in one batch. This is not a read.
+   * Why a run that succeeded cannot be saved, or null if it can. Only a live action has to fit in
+   * one batch. This is not a read.
    */
-  default long rowBytes(Write write) {
-    return 0;
+  default @Nullable String whyTooLarge(Run run) {
+    return null;
   }
 
   boolean atLeast(RowRef row, int cell, long floor);

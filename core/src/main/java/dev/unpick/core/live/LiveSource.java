@@ -8,10 +8,11 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
-import dev.unpick.model.history.Write;
+import dev.unpick.model.history.Run;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The data as an action sees it now. */
 final class LiveSource implements Source {
@@ -37,13 +38,8 @@ final class LiveSource implements Source {
   }
 
   @Override
-  public long rowBytes(Write write) {
-    Cells before = write.isWholeRow() ? Cells.EMPTY : parts.rows().get(write.row());
-    long bytes = 0;
-    for (int cell = Math.max(before.width(), write.values().width()) - 1; cell > 0; cell--) {
-      bytes += (write.sets(cell) ? write.values() : before).get(cell).textBytes();
-    }
-    return bytes;
+  public @Nullable String whyTooLarge(Run run) {
+    return ActionSize.excess(run, parts.rows(), parts.settings().actionBytes());
   }
 
   @Override

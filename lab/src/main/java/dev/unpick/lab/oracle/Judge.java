@@ -102,7 +102,7 @@ final class Judge {
       // What it replaces is no read, so the limit's verdict stands too, whatever is there now.
       boolean again =
           thorough
-              && !last.leftTooMuch()
+              && !last.wasTooLarge()
               && code(subject, input).presence() == Presence.LOADED
               && subject.recorded().revisions().stream()
                   .allMatch(one -> codeClock(one.verdict()) == 0);

@@ -33,9 +33,8 @@ public record Run(
   public static final String REPLACES_TOO_MUCH =
       "An action may overwrite or delete at most " + Limits.REPLACED_BYTES + " bytes of values";
 
-  /** The answer of a run that failed at {@link Limits#ROW_BYTES}. */
-  public static final String ROWS_TOO_LARGE =
-      "The rows that an action changes may hold at most " + Limits.ROW_BYTES + " bytes of values";
+  /** How the answer begins of a live run that did not fit in a batch. */
+  public static final String TOO_LARGE = "The action is too large: ";
 
   /** How a run ended. */
   public enum Status {
@@ -68,8 +67,8 @@ public record Run(
   }
 
   /** It depends on values that are not among its reads, too. */
-  public boolean leftTooMuch() {
-    return status == Status.FAILED && answer.equals(ROWS_TOO_LARGE);
+  public boolean wasTooLarge() {
+    return status == Status.FAILED && answer.startsWith(TOO_LARGE);
   }
 
   /** The write that takes effect on a row, if any. */
