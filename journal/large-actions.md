@@ -57,16 +57,4 @@ undone as before. The test kit's determinism check sees only the handler, and is
 **Reads got the same limit.** A call that read and then deleted 300 parts failed, but its record kept all that it had read, and undoing it stopped a
 replica. Reads are recorded, so this limit can be checked as they happen, and a replay always agrees. That case was tried again only in the test kit.
 
-## What is still open
-
-One action is one entry, and it can be too large alone.
-
-- **A scan loads every row that it finds**, whether or not the handler reads it. So does touching any field of a row.
-- **A repair can enlarge what an action replaces** without running it, as when it undoes the writes that had emptied some
-  rows before a purge. A `keep` can too. Neither is checked.
-- **Other text takes up to three bytes a character.** The repair of 20 actions that each wrote 16 parts of Chinese did not
-  finish in 60 s, and in one run a replica stopped. With 2 GB heaps it took 25 s. With 5 parts, 60 actions took 11 s in
-  512 MB. Raising JRaft's 32 MiB of entries in memory to 80 did not help.
-
-Not tried: large look-ups, scouts over large actions, many large amendments that overtake their calls, and repeated
-repairs of one large action, whose record keeps every revision.
+What this left open, and what became of it, is in [Bounds in bytes](byte-bounds.md).

@@ -1,0 +1,49 @@
+# Bounds in bytes
+
+[Large actions](large-actions.md) bounded each batch by size, and left a caveat in the docs. Programs written outside the project then stopped
+default nodes with legal use, in five ways. Each had a limit, but the limit counted items.
+
+| Work | What was unbounded in 0.3.0 | Now |
+|---|---|---|
+| A handler counts 1,500 rows of 200 KB | A scan decoded its whole page, and the cache kept every row that was touched until the next drain | One page of 1 MiB at a time. Past 4 MiB the cache keeps only the last row |
+| Many exports of rows of 250 KB at once | The same scan, and any number of answers | Queries wait for a later drain, and a node builds three pages at once |
+| 3,000 calls each look up a small field of a large row | A fetch carried the whole row, and all were answered in one drain | Large cells come only when read. A drain answers 4 MiB. Waiting actions hold 16 MiB |
+| 256 look-ups, one after another | Nothing, but the first was 3 s old before the last arrived, so the chain started again for ever | Each round trip also renews what is half as old |
+| Four bodies that stall, without a token | The room was bounded, but whoever came first kept it | Whoever has been slow for longest makes way, and small requests have a reserve |
+
+## One rule
+
+A step spends the bytes that it loads or builds from a `Quota`, and the item that passes the limit is the last. So a step always gets somewhere, and
+takes at most its quota and one item. Pages of the store, queries and drains are such steps. What is held across steps, as fetched rows and HTTP
+bodies are, needs a second rule for who gives way. Among waiting actions it is the youngest, so the oldest always ends. Among clients it is the slowest.
+
+| Option | Why not, or why |
+|---|---|
+| Reserve room before each fetch | The size is unknown, and fetches to a partition that is down would keep all the room. Not built. |
+| Refuse queries when a drain is full | One command asks many partitions, and any refusal would fail it. Not built. |
+| Make the store's `scan` return short pages silently | A caller that takes a short page for the end would lose rows. The quota is an argument, and says whether the end was reached. |
+| Store large cells apart from their row | It would make a small change to a large row cheap, and needs a new format for rows. Not built. |
+
+## The one item
+
+The largest item is an action. Each of its limits was met alone, but not their sum, and a small change saves its whole row. These are single runs on
+three default nodes of a machine at a load average of about 50, with eight or twelve such actions sent at once to two partitions. Each overwrites values of Chinese text that it has read.
+
+| Entry, by calculation | Result |
+|---|---|
+| 16 MB | All done in 7.8 s, with no election |
+| 25 MB | All done in 28 s, with 13 elections and no lack of memory |
+| 54 MB | The entries of 25 MB that set it up, then rows of 16 MB, ran a replica out of memory once. None of these was done in 120 s |
+
+A fixed limit of 16 MiB would have failed actions that 0.3.0 ran well on larger heaps. So the limit is a twentieth of the heap. It may differ from node to node because only
+live actions are held to it, and a replay lets that verdict stand. It is for one action: a node that leads many partitions, each with such actions at
+the same moment, was not tried.
+
+The run at 54 MB also showed that Vert.x logs an `OutOfMemoryError` and goes on, which left a link reading a body as headers. The link now closes.
+
+## Why the checks missed these
+
+The simulator's values are a few bytes, and a seed lasts about a second, so no byte bound and no age limit was ever reached. The tests of large values measured
+entries of the log, and none measured messages or what a read loads. The tests of the HTTP limits had no client that was slow.
+`LargeRowsTest` now measures messages, entries and drains with large rows, and runs chains of look-ups past the age limit. `AllowanceTest` and `ApiTest` have slow clients.
+No test measures the heap itself.
