@@ -35,7 +35,7 @@ three default nodes of a machine at a load average of about 50, with eight or tw
 | 25 MB | All done in 28 s, with 13 elections and no lack of memory |
 | 54 MB | The entries of 25 MB that set it up, then rows of 16 MB, ran a replica out of memory once. None of these was done in 120 s |
 
-A fixed limit of 16 MiB would have failed actions that 0.3.0 ran well on larger heaps. So the limit is a twentieth of the heap. It may differ from node to node because only
+A fixed limit of 16 MiB would have failed actions that 0.3.0 ran well on larger heaps. So the limit is a 24th of the heap. It may differ from node to node because only
 live actions are held to it, and a replay lets that verdict stand. It is for one action: a node that leads many partitions, each with such actions at
 the same moment, was not tried.
 

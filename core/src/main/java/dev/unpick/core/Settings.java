@@ -26,7 +26,7 @@ public record Settings(
   /** Less than the largest entry of the log, by what shares a batch with such an action. */
   private static final long MOST_ACTION_BYTES = 48 << 20;
 
-  private static final int HEAP_PER_ACTION_BYTE = 20;
+  private static final int HEAP_PER_ACTION_BYTE = 24;
 
   /** For a host with a node's usual heap. */
   public Settings(

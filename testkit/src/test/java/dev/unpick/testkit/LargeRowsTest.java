@@ -132,12 +132,12 @@ final class LargeRowsTest {
     assertThat(sentBytes).isLessThan(CHARS);
   }
 
-  /** Together they read 60 MB, so most have to give up what they hold, and start again. */
+  /** Together they read 80 MB, so most have to give up what they hold, and start again. */
   @Test
   void callsThatEachLookUpManyLargeFieldsTakeTurns() {
-    unpick.as("ann").call(ORDER_LENGTHS, new Job("order", 50, 6));
+    unpick.as("ann").call(ORDER_LENGTHS, new Job("order", ROWS, 4));
 
-    assertTotals(50, 6 * CHARS);
+    assertTotals(ROWS, 4 * CHARS);
     assertThat(largestMessage).isLessThan(MAX_DRAIN_BYTES);
   }
 
