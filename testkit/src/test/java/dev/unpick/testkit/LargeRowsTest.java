@@ -3,10 +3,13 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.codec.BatchCodec;
+import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
@@ -210,6 +213,28 @@ final class LargeRowsTest {
     assertThat(answeredAt).hasSize(ROWS);
     assertThat(answeredAt.stream().distinct())
         .hasSizeGreaterThan(ROWS * 2 * CHARS / MAX_DRAIN_BYTES);
+  }
+
+  @Test
+  void aPageOfAnExportEndsAtItsBytesAndTheNextGoesOn() {
+    var inspection =
+        new Inspection(
+            cluster.catalog(),
+            asks ->
+                asks.stream()
+                    .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
+                    .toList(),
+            Viewer.operator("ops"));
+    int rows = 0;
+    String cursor = null;
+    do {
+      Page<Query.KeyedRow> page = inspection.exportRows("library", "doc", new Paging(cursor, 500));
+      assertThat(page.items()).hasSizeLessThan(10);
+      rows += page.items().size();
+      cursor = page.next();
+    } while (cursor != null);
+
+    assertThat(rows).isEqualTo(ROWS);
   }
 
   private void slowCommitsTo(long micros) {

@@ -4,6 +4,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
+import dev.unpick.model.Quota;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -154,14 +155,16 @@ final class Partitions {
       cursor = parts[1].isEmpty() || !partitions.contains(partition) ? null : fromUrlSafe(parts[1]);
     }
     var items = new ArrayList<T>();
-    for (int queries = 0; index < partitions.size(); queries++) {
-      if (items.size() >= paging.limit() || queries == QUERIES_PER_PAGE) {
+    var quota = new Quota(QUERIES_PER_PAGE, Quota.PAGE_BYTES);
+    while (index < partitions.size()) {
+      if (items.size() >= paging.limit() || quota.isSpent()) {
         return new Page<>(
             items, partitions.get(index) + "~" + (cursor == null ? "" : toUrlSafe(cursor)));
       }
       Listing<T> part =
           listing.apply(partitions.get(index), new Paging(cursor, paging.limit() - items.size()));
       items.addAll(part.items());
+      quota.spend(Json.write(part.items()).length());
       cursor = part.next();
       index += cursor == null ? 1 : 0;
     }

@@ -11,7 +11,7 @@ import java.util.TreeSet;
  * needs.
  */
 final class FetchedRoom {
-  /** What one action may read fits, with the small cells that come unasked. */
+  /** The oldest tenant may hold more, up to twice what one action may read. */
   private static final long BYTES = 16 << 20;
 
   private static final long PATROL_MICROS = 150_000;

@@ -26,6 +26,9 @@ public final class Lookups {
   private static final int RESENDS_PER_FLUSH = 1000;
   private static final int ID_BITS = 40;
 
+  /** Large cells are slow to come, and asking again too soon would make them slower. */
+  private static final int LARGE_WAITS = 8;
+
   /** With this many fetches open, an action asks only for the row at which it has stopped. */
   private static final int MAX_PREFETCHES = 65_536;
 
@@ -84,6 +87,7 @@ public final class Lookups {
     final List<Reader> readers = new ArrayList<>(1);
     long lastDone;
     long sentAt;
+    int waits;
 
     Pending(Ask ask) {
       address = ask.address;
@@ -251,6 +255,9 @@ public final class Lookups {
       oldest.getValue().readers.removeIf(reader -> reader.abandoned);
       if (oldest.getValue().readers.isEmpty()) {
         ended(oldest.getValue().address);
+      } else if (oldest.getValue().needed != 0 && ++oldest.getValue().waits % LARGE_WAITS != 0) {
+        oldest.getValue().sentAt = now;
+        sent.put(oldest.getKey(), oldest.getValue());
       } else {
         send(oldest.getKey(), oldest.getValue(), now);
       }

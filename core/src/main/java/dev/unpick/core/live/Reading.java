@@ -21,7 +21,10 @@ import dev.unpick.sdk.Table;
 
 /** Serves reads of this partition's rows, to clients and to other partitions. */
 public final class Reading {
-  /** How much text of a row a look-up gets without asking. */
+  /**
+   * How much text of a row a look-up gets without asking, beside as much again as it has asked for.
+   * So reading all of a wide row takes a few round trips.
+   */
   private static final int UNASKED_CHARS = 4096;
 
   private record FetchId(int reader, long id) {}
@@ -109,7 +112,7 @@ public final class Reading {
 
   private static long largeCells(Cells values, long unasked) {
     long large = 0;
-    long room = UNASKED_CHARS;
+    long room = UNASKED_CHARS + values.only(~unasked).chars();
     for (int cell = 1; cell < values.width(); cell++) {
       long chars = Cells.has(unasked, cell) ? values.get(cell).chars() : 0;
       if (chars > room) {
