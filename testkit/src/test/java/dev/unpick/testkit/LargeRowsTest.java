@@ -8,6 +8,7 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
@@ -235,6 +236,24 @@ final class LargeRowsTest {
     } while (cursor != null);
 
     assertThat(rows).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aRowThatIsMoreThanAQuerysBudgetIsStillExported() {
+    Table wide = Table.of("attic", "wide");
+    var fields = IntStream.range(0, 25).mapToObj(at -> wide.text("f" + at)).toList();
+    var attic = TestCluster.of(Service.named("attic").tables(wide).build());
+    attic.as("ann").insert(wide, "box", Map.of());
+    fields.forEach(field -> attic.as("ann").set(field, "box", "x".repeat(CHARS)));
+
+    Reply page =
+        attic
+            .cluster()
+            .call(
+                attic.cluster().partitionOf("attic", "box"),
+                new Query.ListRows("wide", new Paging(null, 500)));
+
+    assertThat(((Query.Rows) page).items()).extracting(Query.KeyedRow::key).containsExactly("box");
   }
 
   private void slowCommitsTo(long micros) {

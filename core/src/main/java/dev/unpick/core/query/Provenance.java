@@ -63,7 +63,7 @@ final class Provenance {
             "\uffff".repeat(Limits.KEY_CHARS + 1),
             limit + 1,
             (key, cells) -> {
-              if (rows.size() == limit || evidence.budget.isSpent()) {
+              if (rows.size() == limit || (!rows.isEmpty() && evidence.budget.isSpent())) {
                 next.add(rows.getLast().key());
                 return false;
               }
