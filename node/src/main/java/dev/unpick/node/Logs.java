@@ -38,6 +38,10 @@ final class Logs {
     context.getLogger("dev.unpick").setLevel(level);
     // The MCP SDK warns of each mistake that it has already told its client about.
     context.getLogger("io.modelcontextprotocol").setLevel(Level.ERROR);
+    // The Raft library warns of every refused vote. Replication logs what matters itself.
+    context
+        .getLogger("io.microraft")
+        .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
     // The Raft library reports each failed dial. Replication logs what matters itself.
     context
         .getLogger("com.alipay")

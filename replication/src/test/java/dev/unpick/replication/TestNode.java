@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.unpick.replication.jraft.JraftReplication;
 import dev.unpick.replication.link.LinkConfig;
 import dev.unpick.replication.link.Links;
+import dev.unpick.replication.micro.MicroReplication;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -34,7 +35,10 @@ final class TestNode implements LogListener, AutoCloseable {
     name = config.self();
     entries.addAll(initial);
     links = Links.open(config, InstantSource.system());
-    replication = new JraftReplication(links, marks);
+    replication =
+        Boolean.getBoolean("unpick.jraft")
+            ? new JraftReplication(links, marks)
+            : new MicroReplication(links, marks);
     try {
       log = replication.open("test", folder, members, this);
     } catch (IOException e) {

@@ -20,6 +20,7 @@ import dev.unpick.replication.jraft.JraftReplication;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.Links;
+import dev.unpick.replication.micro.MicroReplication;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -87,7 +88,9 @@ final class HostedGroups implements Groups {
     services =
         new Services(
             config,
-            new JraftReplication(links, config.marks()),
+            Boolean.getBoolean("unpick.jraft")
+                ? new JraftReplication(links, config.marks())
+                : new MicroReplication(links, config.marks()),
             machines,
             clock,
             new DiskSpace(Files.getFileStore(config.data()), links.self()),

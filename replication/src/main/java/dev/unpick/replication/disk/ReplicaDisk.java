@@ -1,0 +1,166 @@
+package dev.unpick.replication.disk;
+
+import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.LogRecord;
+import dev.unpick.replication.Position;
+import dev.unpick.replication.upgrade.JraftFormats;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's {@code vote} and {@code log/}. Each write is synced, and then moves the {@link Mark},
+ * before it returns. One thread at a time writes, and any may read.
+ */
+public final class ReplicaDisk implements Closeable {
+  private static final long SEGMENT_BYTES = 8 << 20;
+  private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
+
+  private final Mark mark;
+  private final VoteFile votes;
+  private final SegmentLog log;
+  private boolean provenCurrent;
+  private List<LogRecord> found = new ArrayList<>();
+
+  /**
+   * Opens the files, and makes the log go on from the snapshot.
+   *
+   * @param snapshot the last entry that the latest snapshot covers
+   * @throws CorruptionException if entries are missing between the two
+   */
+  public ReplicaDisk(Path directory, @Nullable Path marks, Position snapshot) throws IOException {
+    Durable.createDirectories(directory);
+    mark = new Mark(marks, directory);
+    Mark.Promises promised = mark.read();
+    votes = new VoteFile(directory);
+    // Replicas append the same bytes, and should not all start a new file for the same entry.
+    long segmentBytes = ThreadLocalRandom.current().nextLong(SEGMENT_BYTES * 7 / 8, SEGMENT_BYTES);
+    log = new SegmentLog(directory.resolve("log"), segmentBytes, this::note);
+    try {
+      fit(snapshot, promised);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Whether the mark showed, at opening, that nothing promised was lost. */
+  public boolean provenCurrent() {
+    return provenCurrent;
+  }
+
+  /** The entries after the snapshot, as they were at opening and without their data. Ask once. */
+  public List<LogRecord> takeOutline() {
+    List<LogRecord> outline = found;
+    found = List.of();
+    return outline;
+  }
+
+  public VoteFile.Vote vote() {
+    return votes.vote();
+  }
+
+  /** Null if the log does not hold that index. */
+  public @Nullable LogRecord read(long index) throws IOException {
+    byte[] record = log.read(index);
+    return record == null ? null : decode(record);
+  }
+
+  /** Starts moving the mark, now that the disk is known to be current. Any thread may. */
+  public void trust() throws IOException {
+    mark.arm();
+  }
+
+  public void save(VoteFile.Vote vote) throws IOException {
+    votes.save(vote);
+    mark.noteVote(vote.term(), !vote.candidate().isEmpty());
+  }
+
+  public void append(List<byte[]> records, Position last) throws IOException {
+    if (log.lastIndex() + records.size() != last.index()) {
+      throw new IOException(
+          records.size() + " entries after " + log.lastIndex() + " do not end at " + last);
+    }
+    log.append(records);
+    mark.noteLast(last);
+  }
+
+  public void dropAfter(Position last) throws IOException {
+    // The mark goes back first, or a crash in between would look like a lost entry.
+    mark.noteLast(last);
+    log.dropAfter(last.index());
+  }
+
+  /** Drops every entry, for a snapshot that is on disk. */
+  public void restartAfter(Position snapshot) throws IOException {
+    mark.noteLast(snapshot);
+    log.restartAt(snapshot.index() + 1);
+  }
+
+  public void dropBefore(long index) throws IOException {
+    log.dropBefore(index);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (mark) {
+      log.close();
+    }
+  }
+
+  private void fit(Position snapshot, Mark.@Nullable Promises promised) throws IOException {
+    if (log.firstIndex() > snapshot.index() + 1) {
+      throw new CorruptionException(
+          "The log lacks the entries from %s to %s"
+              .formatted(snapshot.index() + 1, log.firstIndex() - 1));
+    }
+    provenCurrent =
+        promised != null
+            && holdsVote(promised)
+            && (promised.last().index() <= snapshot.index() || holds(promised.last()));
+    if (!provenCurrent) {
+      // It would not follow what this disk promises from now on.
+      mark.erase();
+    }
+    if (log.firstIndex() <= snapshot.index() && !holds(snapshot)) {
+      // A fetched snapshot has overtaken the log.
+      log.restartAt(snapshot.index() + 1);
+    }
+    int kept = Math.toIntExact(log.lastIndex() - snapshot.index());
+    found = new ArrayList<>(found.subList(found.size() - kept, found.size()));
+    mark.noteVote(vote().term(), !vote().candidate().isEmpty());
+    mark.noteLast(kept == 0 ? snapshot : new Position(found.getLast().term(), log.lastIndex()));
+  }
+
+  /** Whether the term and the vote that were promised are here, or have been overtaken. */
+  private boolean holdsVote(Mark.Promises promised) {
+    VoteFile.Vote vote = vote();
+    return vote.term() > promised.term()
+        || (vote.term() == promised.term() && !(promised.voted() && vote.candidate().isEmpty()));
+  }
+
+  private boolean holds(Position position) throws IOException {
+    LogRecord record = read(position.index());
+    return record != null && record.term() == position.term();
+  }
+
+  private void note(byte[] bytes) {
+    LogRecord record = decode(bytes);
+    found.add(
+        record instanceof LogRecord.Data ? new LogRecord.Data(record.term(), NO_BYTES) : record);
+  }
+
+  private static LogRecord decode(byte[] record) {
+    try {
+      return JraftFormats.isEntry(record) ? JraftFormats.entry(record) : LogRecord.decode(record);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,486 @@
+package dev.unpick.replication.micro;
+
+import dev.unpick.replication.LogListener;
+import dev.unpick.replication.LogRecord;
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Members;
+import dev.unpick.replication.Position;
+import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.disk.ReplicaDisk;
+import dev.unpick.replication.snapshot.Seal;
+import dev.unpick.replication.snapshot.SnapshotFetch;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of a log. All that it hears and says passes here, through its {@link DiskGate}. */
+final class Group implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(Group.class);
+
+  static final int TICK_MILLIS = 100;
+
+  /** A vote that arrives later than this after it was asked for does not count. */
+  static final int VOTE_LIFETIME_MILLIS = 2000;
+
+  private static final int HANDOVER_TICKS = 10;
+  private static final String STOPPED = "The replica has stopped";
+
+  private final String name;
+  private final Host host;
+  private final LogListener listener;
+  private final DiskGate gate = new DiskGate();
+  private final Proposals proposals = new Proposals();
+  private final Promises promises = new Promises();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final Turn turn;
+  private final ReplicaDisk disk;
+  private final WriteQueue writes;
+  private final Applier applier;
+  private final Consensus consensus;
+  private final Elections elections;
+  private final Membership membership;
+  private final Snapshotter snapshotter;
+  private final DiskProver prover;
+  private @Nullable Followers followers;
+  private @Nullable String successor;
+  private int handoverTicks;
+  private boolean toldSuccessor;
+
+  /** The term that the listener has been told this replica leads in, or zero. */
+  private long servingTerm;
+
+  private boolean mayBlock;
+  private volatile LogStatus status;
+
+  /** Opens the files. Nothing is heard or said before {@link #start}. */
+  Group(String name, Path directory, List<String> firstMembers, LogListener listener, Host host)
+      throws IOException {
+    this.name = name;
+    this.host = host;
+    this.listener = listener;
+    Members first = Members.of(firstMembers);
+    Opening found = Opening.read(directory, host.marks(), first, listener);
+    Seal seal = found.seal();
+    disk = found.disk();
+    turn = new Turn(name, host, this::settle, this::fail);
+    writes = new WriteQueue(disk, turn, found.last());
+    applier =
+        new Applier(
+            turn,
+            disk,
+            listener,
+            found.snapshots().covered(),
+            seal == null ? first : seal.members());
+    consensus = new Consensus(name, host.self(), first, host.logWindow(), writes, this::committed);
+    elections = new Elections(host, turn, consensus, writes, gate, applier);
+    membership = new Membership(host.self(), turn, consensus);
+    var fetch = new SnapshotFetch(name, listener, found.snapshots(), directory.resolve("fetching"));
+    snapshotter =
+        new Snapshotter(
+            name, host, turn, consensus, writes, applier, found.snapshots(), fetch, listener);
+    prover = new DiskProver(name, turn, gate, consensus, writes, this::describe, this::trustDisk);
+    try {
+      consensus.start(
+          disk.vote(),
+          seal == null ? null : Model.snapshot(seal.last(), seal.members()),
+          found.entries());
+      if (disk.provenCurrent()) {
+        disk.trust();
+        gate.lift();
+      }
+    } catch (IOException | RuntimeException e) {
+      disk.close();
+      throw e;
+    }
+    status = describe();
+  }
+
+  void start() {
+    turn.take(
+        () -> {
+          elections.suspect();
+          prover.tick();
+        });
+  }
+
+  boolean isClosed() {
+    return closed.get();
+  }
+
+  void tick() {
+    turn.take(
+        () -> {
+          prover.tick();
+          elections.tick();
+          snapshotter.tick();
+          applier.start(true);
+          if (followers != null) {
+            followers.tick();
+          }
+          if (successor != null && ++handoverTicks > HANDOVER_TICKS && consensus.leads()) {
+            // The listener has ended this term, and no term starts twice.
+            elections.stand();
+          }
+        });
+  }
+
+  void peerLost(String peer) {
+    turn.take(() -> elections.peerLost(peer));
+  }
+
+  /** Responds once, on any thread. */
+  void handle(String peer, Message request, Consumer<Message> respond) {
+    CompletableFuture<Message> response =
+        promises.make(it -> it.complete(new Message.Refusal(STOPPED)));
+    var _ = response.thenAccept(respond);
+    turn.take(
+        () -> {
+          switch (request) {
+            case Message.Append append -> whenDurable(response, append(peer, append));
+            case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
+            case Message.AskStatus(boolean confirm) -> answerStatus(confirm, response);
+            case Message.ReadFile read -> snapshotter.serve(read, response::complete);
+            case Message.TakeOver order -> {
+              elections.takeOver(order);
+              whenDurable(response, new Message.Done());
+            }
+            case Message.CheckSnapshot() -> {
+              snapshotter.verify();
+              whenDurable(response, new Message.Done());
+            }
+            default -> whenDurable(response, new Message.Refusal("That is not a request"));
+          }
+        });
+  }
+
+  @Override
+  public void propose(long term, byte[] entry, Proposal proposal) {
+    Proposals.Slot slot = proposals.admit(entry.length, proposal);
+    if (slot == null) {
+      return;
+    }
+    var payload = new Payload(new LogRecord.Data(term, ByteBuffer.wrap(entry)).encode(), slot);
+    if (!turn.take(() -> replicate(term, payload, slot))) {
+      slot.fail(STOPPED);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmLeadership(long term) {
+    CompletableFuture<Boolean> confirmed = promises.make(it -> it.complete(false));
+    turn.take(
+        () -> {
+          if (followers != null && followers.term() == term) {
+            followers.confirm(confirmed);
+          } else {
+            turn.then(() -> confirmed.complete(false));
+          }
+        });
+    return confirmed;
+  }
+
+  @Override
+  public @Nullable String leader() {
+    return leader(status);
+  }
+
+  @Override
+  public LogStatus status() {
+    LogStatus seen = status;
+    return new LogStatus(
+        seen.node(),
+        seen.term(),
+        leader(seen),
+        seen.last(),
+        applier.applied().index(),
+        seen.disk(),
+        seen.members(),
+        seen.waitingFor());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> snapshot() {
+    CompletableFuture<Boolean> saved = promises.make(it -> it.complete(false));
+    turn.take(() -> snapshotter.save(saved));
+    return saved;
+  }
+
+  @Override
+  public boolean transferLeadership(String node) {
+    boolean[] started = {false};
+    turn.take(
+        () -> {
+          if (followers != null
+              && successor == null
+              && !consensus.isChangingMembers()
+              && !node.equals(host.self())
+              && consensus.members().voters().contains(node)) {
+            successor = node;
+            handoverTicks = 0;
+            toldSuccessor = false;
+            started[0] = true;
+          }
+        });
+    return started[0];
+  }
+
+  @Override
+  public void standAgain(long term) {
+    turn.take(
+        () -> {
+          if (consensus.leads() && consensus.term() == term) {
+            elections.stand();
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> changeMembers(List<String> members) {
+    List<String> wanted = Members.of(members).voters();
+    CompletableFuture<List<String>> changed =
+        promises.make(it -> it.completeExceptionally(new IOException(STOPPED)));
+    turn.take(() -> membership.change(wanted, changed));
+    return changed;
+  }
+
+  @Override
+  public void resumeWithout(Set<String> gone) {
+    if (gone.contains(host.self()) || !status.members().contains(host.self())) {
+      throw new IllegalArgumentException(host.self() + " would not be a member of " + name);
+    }
+    LOG.warn("{}: resuming without {}, on an operator's word", name, gone);
+    turn.take(
+        () -> {
+          membership.shrinkIfNoMajority(gone);
+          prover.excuse(gone);
+        });
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      turn.stop();
+      release();
+      try (disk) {
+        turn.awaitTasks();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } catch (IOException e) {
+        LOG.warn("{}: the replica did not close cleanly", name, e);
+      }
+    }
+  }
+
+  private @Nullable String leader(LogStatus seen) {
+    return turn.isStopped() ? null : seen.leader();
+  }
+
+  private Message append(String peer, Message.Append append) {
+    if (!gate.mayFollow()) {
+      return DiskGate.UNPROVEN;
+    }
+    Message.Appended answer = consensus.append(peer, append);
+    if (answer.term() == append.term()) {
+      elections.reassure();
+      if (append.offersSnapshot() && !answer.matched()) {
+        snapshotter.offered(peer, append.previous());
+      }
+    }
+    if (append.records().isEmpty()) {
+      applier.start(true);
+    }
+    mayBlock = host.maySyncInline();
+    return answer;
+  }
+
+  private void whenDurable(CompletableFuture<Message> response, Message answer) {
+    writes.whenDurable(() -> turn.then(() -> response.complete(answer)));
+  }
+
+  private void answerStatus(boolean confirm, CompletableFuture<Message> response) {
+    LogStatus now = describe();
+    var confirmed = new CompletableFuture<Boolean>();
+    var _ = confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes)));
+    if (confirm && followers != null) {
+      followers.confirm(confirmed);
+    } else {
+      turn.then(() -> confirmed.complete(false));
+    }
+  }
+
+  private void replicate(long term, Payload payload, Proposals.Slot slot) {
+    if (servingTerm != term || term == 0) {
+      turn.then(() -> slot.fail("This replica does not lead in that term"));
+      return;
+    }
+    var _ =
+        consensus
+            .node()
+            .replicate(payload)
+            .whenComplete(
+                (_, error) -> {
+                  if (error != null) {
+                    turn.then(() -> slot.fail("This replica no longer leads"));
+                  }
+                });
+  }
+
+  private void committed(LogEntry entry) {
+    applier.add(entry);
+    long term = entry.getTerm();
+    if (Model.TERM_START.equals(entry.getOperation())
+        && consensus.leads()
+        && term == consensus.term()
+        && successor == null) {
+      servingTerm = term;
+      LOG.info("{}: leading in term {}", name, term);
+      applier.call(() -> listener.leadershipStarted(term));
+    }
+  }
+
+  private void trustDisk() throws IOException {
+    disk.trust();
+    gate.lift();
+    if (consensus.leader() == null) {
+      elections.suspect();
+    }
+  }
+
+  /** Follows up on whatever a step has changed. */
+  private void settle() throws IOException {
+    prover.check();
+    followRole();
+    if (followers != null) {
+      followers.countOwnDisk();
+      followRole();
+    }
+    if (followers != null) {
+      lead(followers);
+    }
+    for (Consensus.Said said; (said = consensus.nextSaid()) != null; ) {
+      pass(said.peer(), said.message());
+    }
+    long needed = applier.applied().index();
+    writes.release(followers == null ? needed : Math.min(needed, followers.leastMatchIndex()));
+    applier.start(false);
+    writes.start(mayBlock);
+    mayBlock = false;
+    publish(describe());
+  }
+
+  private void followRole() {
+    if (followers != null && !followers.isCurrent()) {
+      if (!consensus.members().voters().contains(host.self())) {
+        // Nobody else would notice that it has gone.
+        String best =
+            Collections.max(
+                consensus.members().voters(), Comparator.comparingLong(followers::matchIndex));
+        turn.request(best, new Message.TakeOver(followers.term(), consensus.last()), _ -> {});
+      }
+      followers.end();
+      followers = null;
+      successor = null;
+      membership.leadershipEnded();
+      stopServing();
+      consensus.restartIfEnded();
+    }
+    if (followers == null && consensus.leads()) {
+      followers = new Followers(host.self(), turn, consensus, writes, disk, snapshotter::toOffer);
+    }
+  }
+
+  private void lead(Followers current) {
+    if (successor != null) {
+      stopServing();
+      if (!toldSuccessor && current.matchIndex(successor) == consensus.last().index()) {
+        toldSuccessor = true;
+        turn.request(successor, new Message.TakeOver(current.term(), consensus.last()), _ -> {});
+      }
+    } else if (servingTerm != 0) {
+      membership.advance(current);
+    }
+  }
+
+  private void stopServing() {
+    if (servingTerm != 0) {
+      servingTerm = 0;
+      LOG.info("{}: no longer leading", name);
+      applier.call(listener::leadershipEnded);
+    }
+  }
+
+  private void pass(String peer, RaftMessage message) {
+    switch (message) {
+      case PreVoteRequest ask ->
+          elections.pass(
+              peer,
+              new Message.AskVote(
+                  ask.getTerm(), true, new Position(ask.getLastLogTerm(), ask.getLastLogIndex())));
+      case VoteRequest ask ->
+          elections.pass(
+              peer,
+              new Message.AskVote(
+                  ask.getTerm(), false, new Position(ask.getLastLogTerm(), ask.getLastLogIndex())));
+      default -> {
+        if (followers != null && followers.term() == message.getTerm()) {
+          followers.pass(peer, message);
+        }
+      }
+    }
+  }
+
+  private LogStatus describe() {
+    // A leader sends entries before they are on its own disk, and they count as its log.
+    Position last = consensus.leads() ? consensus.last() : writes.durableLast();
+    return new LogStatus(
+        host.self(),
+        consensus.term(),
+        consensus.leader(),
+        last,
+        applier.applied().index(),
+        gate.disk(),
+        consensus.members().voters(),
+        gate.waitingFor());
+  }
+
+  private void publish(LogStatus now) {
+    LogStatus before = status;
+    status = now;
+    if (now.leader() != null
+        && !now.leads()
+        && (now.term() != before.term() || before.leader() == null)) {
+      LOG.info("{}: following {} in term {}", name, now.leader(), now.term());
+    }
+    if (!now.members().equals(before.members())) {
+      LOG.info("{}: the members are {}", name, now.members());
+    }
+  }
+
+  /** From here on the replica is silent. */
+  private void fail(Exception cause) {
+    release();
+    if (!closed.get()) {
+      listener.failed(cause);
+    }
+  }
+
+  private void release() {
+    snapshotter.cancelFetch();
+    proposals.failAll(STOPPED);
+    promises.breakAll();
+  }
+}

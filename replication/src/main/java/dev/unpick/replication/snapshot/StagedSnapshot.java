@@ -1,0 +1,103 @@
+package dev.unpick.replication.snapshot;
+
+import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.PeerSnapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a leader's snapshot that have arrived so far, whole or in part. Their folder
+ * outlasts a kill, and they serve any later snapshot that lists the same name and checksum.
+ */
+final class StagedSnapshot {
+  private final Downloads downloads;
+  private final Map<String, String> checksums;
+  private final Path staging;
+  private boolean arrivedDamaged;
+
+  StagedSnapshot(Downloads downloads, Map<String, String> checksums, Path staging)
+      throws IOException {
+    this.downloads = downloads;
+    this.checksums = Map.copyOf(checksums);
+    this.staging = Files.createDirectories(staging);
+    for (String name : checksums.keySet()) {
+      if (!name.matches("\\w[\\w.-]*")) {
+        throw new CorruptionException("It lists a file outside its folder");
+      }
+    }
+    Set<Path> wanted = checksums.keySet().stream().map(this::pathOf).collect(Collectors.toSet());
+    deleteIf(staging, file -> !wanted.contains(file));
+  }
+
+  static void clear(Path staging) throws IOException {
+    if (Files.exists(staging)) {
+      deleteIf(staging, _ -> true);
+    }
+  }
+
+  /** Whether a file from the leader failed its check, which clears the replica's own of blame. */
+  boolean arrivedDamaged() {
+    return arrivedDamaged;
+  }
+
+  void dropUnlessCulpritIsKnown() throws IOException {
+    if (!arrivedDamaged) {
+      clear(staging);
+    }
+  }
+
+  /** Fetches into a folder. A file that the replica's own snapshot has is only linked. */
+  PeerSnapshot into(Path folder, Snapshots.@Nullable Snapshot own) {
+    return new PeerSnapshot() {
+      @Override
+      public Map<String, String> files() {
+        return checksums;
+      }
+
+      @Override
+      public void fetch(String name, Check check) throws IOException {
+        Path source =
+            own != null
+                    && Objects.equals(own.seal().files().get(name), checksums.get(name))
+                    && Files.exists(own.folder().resolve(name))
+                ? own.folder().resolve(name)
+                : download(name, check);
+        Files.createLink(folder.resolve(name), source);
+      }
+    };
+  }
+
+  private Path download(String name, PeerSnapshot.Check check) throws IOException {
+    Path file = pathOf(name);
+    try {
+      downloads.complete(name, file);
+      check.accept(file);
+      return file;
+    } catch (CorruptionException e) {
+      arrivedDamaged = true;
+      Files.deleteIfExists(file);
+      throw e;
+    }
+  }
+
+  private Path pathOf(String name) {
+    return staging.resolve(
+        name + "." + Integer.toHexString(checksums.getOrDefault(name, "").hashCode()));
+  }
+
+  private static void deleteIf(Path folder, Predicate<Path> unwanted) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.filter(unwanted).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+}
