@@ -22,11 +22,14 @@ public final class ReplicaDisk implements Closeable {
   private static final long SEGMENT_BYTES = 8 << 20;
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
+  /** An entry without its data, and whether release 0.3.0 wrote it. */
+  public record Outlined(LogRecord record, boolean fromJraft) {}
+
   private final Mark mark;
   private final VoteFile votes;
   private final SegmentLog log;
   private boolean provenCurrent;
-  private List<LogRecord> found = new ArrayList<>();
+  private List<Outlined> found = new ArrayList<>();
 
   /**
    * Opens the files, and makes the log go on from the snapshot.
@@ -55,9 +58,9 @@ public final class ReplicaDisk implements Closeable {
     return provenCurrent;
   }
 
-  /** The entries after the snapshot, as they were at opening and without their data. Ask once. */
-  public List<LogRecord> takeOutline() {
-    List<LogRecord> outline = found;
+  /** The entries after the snapshot, as they were at opening. Ask once. */
+  public List<Outlined> takeOutline() {
+    List<Outlined> outline = found;
     found = List.of();
     return outline;
   }
@@ -135,7 +138,7 @@ public final class ReplicaDisk implements Closeable {
     int kept = Math.toIntExact(log.lastIndex() - snapshot.index());
     found = new ArrayList<>(found.subList(found.size() - kept, found.size()));
     mark.noteVote(vote().term(), !vote().candidate().isEmpty());
-    mark.noteLast(kept == 0 ? snapshot : new Position(found.getLast().term(), log.lastIndex()));
+    mark.noteLast(kept == 0 ? snapshot : new Position(found.getLast().record().term(), log.lastIndex()));
   }
 
   /** Whether the term and the vote that were promised are here, or have been overtaken. */
@@ -152,8 +155,7 @@ public final class ReplicaDisk implements Closeable {
 
   private void note(byte[] bytes) {
     LogRecord record = decode(bytes);
-    found.add(
-        record instanceof LogRecord.Data ? new LogRecord.Data(record.term(), NO_BYTES) : record);
+    found.add(new Outlined(record instanceof LogRecord.Data ? new LogRecord.Data(record.term(), NO_BYTES) : record, JraftFormats.isEntry(bytes)));
   }
 
   private static LogRecord decode(byte[] record) {

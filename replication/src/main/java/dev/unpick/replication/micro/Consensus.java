@@ -66,7 +66,6 @@ final class Consensus {
   private @Nullable RaftMessage response;
   private Members members;
   private long firstIndex;
-  private long handedIndex;
 
   /** The consumer is given each committed entry once, in order. */
   Consensus(
@@ -87,6 +86,8 @@ final class Consensus {
 
   /** Starts a new node, as a follower, in place of any earlier one. */
   void start(VoteFile.Vote vote, @Nullable SnapshotEntry snapshot, List<LogEntry> entries) {
+    // MicroRaft cannot restore a snapshot whose voters differ from the first ones in this node.
+    Members first = snapshot == null ? firstMembers : Model.members(snapshot.getGroupMembersView().getMembers(), snapshot.getGroupMembersView().getVotingMembers());
     var restored =
         new RestoredRaftState(
             FACTORY
@@ -94,7 +95,7 @@ final class Consensus {
                 .setLocalEndpoint(self)
                 .setVoting(true)
                 .build(),
-            Model.view(0, firstMembers),
+            Model.view(0, first),
             FACTORY
                 .createRaftTermPersistentStateBuilder()
                 .setTerm(Math.toIntExact(vote.term()))
@@ -126,21 +127,8 @@ final class Consensus {
                 .setClock(patience)
                 .build();
     firstIndex = (snapshot == null ? 0 : snapshot.getIndex()) + 1;
-    handedIndex = Math.max(handedIndex, firstIndex - 1);
     node.start().join();
     said.clear();
-  }
-
-  /** A leader that has removed itself ends. It may be added again, so it goes on as a follower. */
-  void restartIfEnded() {
-    if (node().getStatus() == RaftNodeStatus.TERMINATED) {
-      RaftLog log = state().log();
-      List<LogEntry> entries =
-          LongStream.rangeClosed(log.snapshotIndex() + 1, last().index())
-              .mapToObj(log::getLogEntry)
-              .toList();
-      start(vote(), log.snapshotIndex() == 0 ? null : log.snapshotEntry(), entries);
-    }
   }
 
   RaftNodeImpl node() {
@@ -336,10 +324,7 @@ final class Consensus {
 
   private void hand(long index) {
     LogEntry entry = state().log().getLogEntry(index);
-    if (index > handedIndex) {
-      handedIndex = index;
-      committed.accept(entry);
-    }
+    committed.accept(entry);
     int period = node().getConfig().getCommitCountToTakeSnapshot();
     if (index % period == 0) {
       // MicroRaft is about to want a snapshot at once, unless it finds that it has one.

@@ -345,7 +345,6 @@ final class Followers {
     }
   }
 
-  /** The leader counts too, unless it is leaving. */
   private boolean isMajority(Predicate<Follower> counts) {
     List<String> voters = consensus.members().voters();
     int count = 0;

@@ -36,7 +36,6 @@ final class Group implements ReplicatedLog {
   /** A vote that arrives later than this after it was asked for does not count. */
   static final int VOTE_LIFETIME_MILLIS = 2000;
 
-  private static final int HANDOVER_TICKS = 10;
   private static final String STOPPED = "The replica has stopped";
 
   private final String name;
@@ -52,13 +51,11 @@ final class Group implements ReplicatedLog {
   private final Applier applier;
   private final Consensus consensus;
   private final Elections elections;
+  private final Handover handover;
   private final Membership membership;
   private final Snapshotter snapshotter;
   private final DiskProver prover;
   private @Nullable Followers followers;
-  private @Nullable String successor;
-  private int handoverTicks;
-  private boolean toldSuccessor;
 
   /** The term that the listener has been told this replica leads in, or zero. */
   private long servingTerm;
@@ -87,7 +84,8 @@ final class Group implements ReplicatedLog {
             seal == null ? first : seal.members());
     consensus = new Consensus(name, host.self(), first, host.logWindow(), writes, this::committed);
     elections = new Elections(host, turn, consensus, writes, gate, applier);
-    membership = new Membership(host.self(), turn, consensus);
+    handover = new Handover(host.self(), turn, consensus, elections);
+    membership = new Membership(host.self(), turn, consensus, handover);
     var fetch = new SnapshotFetch(name, listener, found.snapshots(), directory.resolve("fetching"));
     snapshotter =
         new Snapshotter(
@@ -131,10 +129,8 @@ final class Group implements ReplicatedLog {
           if (followers != null) {
             followers.tick();
           }
-          if (successor != null && ++handoverTicks > HANDOVER_TICKS && consensus.leads()) {
-            // The listener has ended this term, and no term starts twice.
-            elections.stand();
-          }
+          handover.tick();
+          membership.tick();
         });
   }
 
@@ -154,6 +150,9 @@ final class Group implements ReplicatedLog {
             case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
             case Message.AskStatus(boolean confirm) -> answerStatus(confirm, response);
             case Message.ReadFile read -> snapshotter.serve(read, response::complete);
+            case Message.ChangeMembers(List<String> wanted) -> turn.then(() -> {
+                  var _ = changeMembers(wanted).handle((_, error) -> response.complete(error == null ? new Message.Done() : new Message.Refusal(String.valueOf(error.getMessage()))));
+                });
             case Message.TakeOver order -> {
               elections.takeOver(order);
               whenDurable(response, new Message.Done());
@@ -222,19 +221,7 @@ final class Group implements ReplicatedLog {
   @Override
   public boolean transferLeadership(String node) {
     boolean[] started = {false};
-    turn.take(
-        () -> {
-          if (followers != null
-              && successor == null
-              && !consensus.isChangingMembers()
-              && !node.equals(host.self())
-              && consensus.members().voters().contains(node)) {
-            successor = node;
-            handoverTicks = 0;
-            toldSuccessor = false;
-            started[0] = true;
-          }
-        });
+    turn.take(() -> started[0] = handover.begin(node));
     return started[0];
   }
 
@@ -345,7 +332,7 @@ final class Group implements ReplicatedLog {
     if (Model.TERM_START.equals(entry.getOperation())
         && consensus.leads()
         && term == consensus.term()
-        && successor == null) {
+        && !handover.isUnderWay()) {
       servingTerm = term;
       LOG.info("{}: leading in term {}", name, term);
       applier.call(() -> listener.leadershipStarted(term));
@@ -366,10 +353,14 @@ final class Group implements ReplicatedLog {
     followRole();
     if (followers != null) {
       followers.countOwnDisk();
-      followRole();
-    }
-    if (followers != null) {
-      lead(followers);
+      if (servingTerm != 0) {
+        membership.advance(followers);
+      }
+      if (handover.advance(followers)) {
+        stopServing();
+      }
+    } else {
+      membership.follow();
     }
     for (Consensus.Said said; (said = consensus.nextSaid()) != null; ) {
       pass(said.peer(), said.message());
@@ -384,34 +375,12 @@ final class Group implements ReplicatedLog {
 
   private void followRole() {
     if (followers != null && !followers.isCurrent()) {
-      if (!consensus.members().voters().contains(host.self())) {
-        // Nobody else would notice that it has gone.
-        String best =
-            Collections.max(
-                consensus.members().voters(), Comparator.comparingLong(followers::matchIndex));
-        turn.request(best, new Message.TakeOver(followers.term(), consensus.last()), _ -> {});
-      }
       followers.end();
       followers = null;
-      successor = null;
-      membership.leadershipEnded();
       stopServing();
-      consensus.restartIfEnded();
     }
     if (followers == null && consensus.leads()) {
       followers = new Followers(host.self(), turn, consensus, writes, disk, snapshotter::toOffer);
-    }
-  }
-
-  private void lead(Followers current) {
-    if (successor != null) {
-      stopServing();
-      if (!toldSuccessor && current.matchIndex(successor) == consensus.last().index()) {
-        toldSuccessor = true;
-        turn.request(successor, new Message.TakeOver(current.term(), consensus.last()), _ -> {});
-      }
-    } else if (servingTerm != 0) {
-      membership.advance(current);
     }
   }
 

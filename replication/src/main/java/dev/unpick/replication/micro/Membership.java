@@ -1,4 +1,6 @@
 package dev.unpick.replication.micro;
+import java.util.Collections;
+import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,15 +19,24 @@ final class Membership {
   /** A newcomer votes once it is this close to the end of the log. */
   private static final int CAUGHT_UP_ENTRIES = 100;
 
+  private static final int MAX_HANDOVER_TICKS = 30;
+
   private record Order(List<String> wanted, CompletableFuture<List<String>> result) {}
 
   private final String self;
   private final Turn turn;
   private final Consensus consensus;
+  private final Handover handover;
   private @Nullable Order order;
+
+  /** Below zero unless the order waits for another leader. */
+  private int handoverTicks;
+
+  private boolean passedOn;
   private boolean forced;
 
-  Membership(String self, Turn turn, Consensus consensus) {
+  Membership(String self, Turn turn, Consensus consensus, Handover handover) {
+    this.handover = handover;
     this.self = self;
     this.turn = turn;
     this.consensus = consensus;
@@ -34,6 +45,8 @@ final class Membership {
   void change(List<String> wanted, CompletableFuture<List<String>> result) {
     if (order == null && consensus.leads()) {
       order = new Order(wanted, result);
+      handoverTicks = -1;
+      passedOn = false;
     } else {
       String reason =
           order == null ? "This replica does not lead" : "Its members are already being changed";
@@ -51,18 +64,28 @@ final class Membership {
       // From here on the log says who is a member.
       forced = false;
       propose(now);
-    } else if (order != null) {
+    } else if (order != null && !passedOn) {
       stepTowards(order.wanted(), now, followers);
     }
   }
 
-  /** A leader that leaves ends at the moment that its change commits. */
-  void leadershipEnded() {
-    if (order != null) {
-      boolean reached =
-          !consensus.isChangingMembers()
-              && Set.copyOf(consensus.members().voters()).equals(Set.copyOf(order.wanted()));
-      finish(reached ? null : "The leader changed");
+  /** After each step of a replica that does not lead. */
+  void follow() {
+    String leader = consensus.leader();
+    if (order == null || passedOn) {
+      return;
+    }
+    if (handoverTicks < 0) {
+      finish("The leader changed");
+    } else if (leader != null) {
+      passedOn = true;
+      turn.request(leader, new Message.ChangeMembers(order.wanted()), answer -> finish(answer instanceof Message.Refusal(String reason) ? reason : null));
+    }
+  }
+
+  void tick() {
+    if (order != null && !passedOn && handoverTicks >= 0 && ++handoverTicks > MAX_HANDOVER_TICKS) {
+      finish("No other replica took over from the leader");
     }
   }
 
@@ -86,11 +109,19 @@ final class Membership {
     forced = true;
   }
 
-  /** Newcomers come first, and a leader that is leaving goes last. */
+  /**
+   * Newcomers come first. A leader that is leaving hands over for its own removal: after a power
+   * cut it might have the only log that can win, and by that log be unable to stand.
+   */
   private void stepTowards(List<String> wanted, Members now, Followers followers) {
     List<String> voters = new ArrayList<>(now.voters());
     List<String> joining = wanted.stream().filter(member -> !voters.contains(member)).toList();
     List<String> leaving = voters.stream().filter(member -> !wanted.contains(member)).toList();
+    if (joining.isEmpty() && leaving.equals(List.of(self))) {
+      handoverTicks = Math.max(0, handoverTicks);
+      handover.begin(Collections.max(wanted, Comparator.comparingLong(followers::matchIndex)));
+      return;
+    }
     if (joining.isEmpty()) {
       if (!leaving.isEmpty()) {
         voters.remove(leaving.getFirst().equals(self) ? leaving.getLast() : leaving.getFirst());
@@ -121,7 +152,7 @@ final class Membership {
 
   private void finish(@Nullable String failure) {
     CompletableFuture<List<String>> result = requireNonNull(order).result();
-    List<String> voters = consensus.members().voters();
+    List<String> voters = order.wanted();
     order = null;
     turn.then(
         () -> {

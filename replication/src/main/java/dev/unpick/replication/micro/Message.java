@@ -33,6 +33,9 @@ sealed interface Message {
   /** Tells a follower that has the whole log to stand at once. */
   record TakeOver(long term, Position last) implements Message {}
 
+  /** From a former leader, which could not remove itself. */
+  record ChangeMembers(List<String> wanted) implements Message {}
+
   /** Asks about a replica, and maybe that it have its leadership confirmed first. */
   record AskStatus(boolean confirm) implements Message {}
 

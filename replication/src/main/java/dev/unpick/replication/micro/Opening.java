@@ -33,7 +33,7 @@ record Opening(ReplicaDisk disk, Snapshots snapshots, @Nullable Seal seal, List<
     var disk = new ReplicaDisk(directory, marks, snapshots.covered());
     try {
       snapshots.deleteLeftovers();
-      List<LogRecord> outline = disk.takeOutline();
+      List<ReplicaDisk.Outlined> outline = disk.takeOutline();
       if (snapshots.latest() == null && outline.isEmpty() && listener.hasInitialState()) {
         seed(disk, snapshots, first, listener);
       }
@@ -66,14 +66,15 @@ record Opening(ReplicaDisk disk, Snapshots snapshots, @Nullable Seal seal, List<
     disk.restartAfter(position);
   }
 
-  private static List<LogEntry> entries(@Nullable Seal seal, List<LogRecord> outline) {
+  private static List<LogEntry> entries(@Nullable Seal seal, List<ReplicaDisk.Outlined> outline) {
     long index = seal == null ? 0 : seal.last().index();
     Members members = seal == null ? null : seal.members();
     List<LogEntry> entries = new ArrayList<>();
-    for (LogRecord record : outline) {
+    for (ReplicaDisk.Outlined found : outline) {
+LogRecord record = found.record();
       // MicroRaft takes a change as proof that the one before it has committed. That is not so of
       // the repetitions in a log of 0.3.0.
-      boolean repeats =
+      boolean repeats = found.fromJraft() &&
           record instanceof LogRecord.Change change && change.members().hasSameAs(members);
       members = record instanceof LogRecord.Change change ? change.members() : members;
       entries.add(

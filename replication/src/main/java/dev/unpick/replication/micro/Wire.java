@@ -1,5 +1,6 @@
 package dev.unpick.replication.micro;
 
+import dev.unpick.replication.micro.Message.ChangeMembers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.replication.LogStatus;
@@ -61,6 +62,7 @@ final class Wire {
           text(out.put((byte) 7).putLong(snapshot), name).putLong(offset);
       case Chunk(byte[] bytes) -> out.put((byte) 8).putInt(bytes.length).put(bytes);
       case CheckSnapshot() -> out.put((byte) 9);
+      case ChangeMembers(List<String> wanted) -> names(out.put((byte) 12), wanted);
       case Done() -> out.put((byte) 10);
       case Refusal(String reason) -> text(out.put((byte) 11), reason);
     }
@@ -89,6 +91,7 @@ final class Wire {
           case 9 -> new CheckSnapshot();
           case 10 -> new Done();
           case 11 -> new Refusal(text(in));
+          case 12 -> new ChangeMembers(names(in));
           default -> throw new IllegalArgumentException("No message has the tag " + tag);
         });
   }
@@ -105,6 +108,7 @@ final class Wire {
       case Chunk chunk -> chunk.bytes().length;
       case Status(LogStatus status, _) ->
           TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size());
+      case ChangeMembers change -> TEXT_BYTES * change.wanted().size();
       case ReadFile _, Refusal _ -> TEXT_BYTES;
       default -> 0;
     };

@@ -1,5 +1,10 @@
 package dev.unpick.replication.micro;
+import org.slf4j.LoggerFactory;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.AppenderBase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +32,8 @@ import org.apache.commons.io.FileUtils;
  * entries. It notes a violation whenever what they are told breaks a promise of the log.
  */
 final class SimulatedCluster implements AutoCloseable {
+  private static final Logger LIBRARY = (Logger) LoggerFactory.getLogger("io.microraft");
+
   final SimulatedNetwork network;
   final Map<String, Replica> replicas = new TreeMap<>();
   final List<String> violations = new ArrayList<>();
@@ -34,11 +41,22 @@ final class SimulatedCluster implements AutoCloseable {
   /** Every entry that any replica was given, in order. */
   final List<String> history = new ArrayList<>();
 
-  int snapshotsFetched;
 
   private final Path root;
   private final int logWindow;
   private final Map<Long, String> leaders = new HashMap<>();
+  private final Thread thread = Thread.currentThread();
+
+  /** MicroRaft only logs what its handlers throw. */
+  private final AppenderBase<ILoggingEvent> swallowed = new AppenderBase<>() {
+    @Override
+    protected void append(ILoggingEvent event) {
+      if (event.getThrowableProxy() != null && Thread.currentThread().equals(thread)) {
+        violations.add(ThrowableProxyUtil.asString(event.getThrowableProxy()));
+      }
+    }
+  };
+
   private long latestCommittingTerm;
   private int entries;
 
@@ -46,6 +64,8 @@ final class SimulatedCluster implements AutoCloseable {
     this.root = root;
     this.logWindow = logWindow;
     network = new SimulatedNetwork(seed);
+    swallowed.start();
+    LIBRARY.addAppender(swallowed);
   }
 
   void start(String name, List<String> firstMembers) throws IOException {
@@ -96,6 +116,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    LIBRARY.detachAppender(swallowed);
     replicas.values().forEach(replica -> replica.log.close());
   }
 
@@ -182,7 +203,6 @@ final class SimulatedCluster implements AutoCloseable {
     public Map<String, String> buildSnapshot(PeerSnapshot offered, Path own, Path directory)
         throws IOException {
       offered.fetch("state", _ -> {});
-      snapshotsFetched++;
       return offered.files();
     }
 
