@@ -138,7 +138,8 @@ public final class ReplicaDisk implements Closeable {
     int kept = Math.toIntExact(log.lastIndex() - snapshot.index());
     found = new ArrayList<>(found.subList(found.size() - kept, found.size()));
     mark.noteVote(vote().term(), !vote().candidate().isEmpty());
-    mark.noteLast(kept == 0 ? snapshot : new Position(found.getLast().record().term(), log.lastIndex()));
+    mark.noteLast(
+        kept == 0 ? snapshot : new Position(found.getLast().record().term(), log.lastIndex()));
   }
 
   /** Whether the term and the vote that were promised are here, or have been overtaken. */
@@ -155,7 +156,10 @@ public final class ReplicaDisk implements Closeable {
 
   private void note(byte[] bytes) {
     LogRecord record = decode(bytes);
-    found.add(new Outlined(record instanceof LogRecord.Data ? new LogRecord.Data(record.term(), NO_BYTES) : record, JraftFormats.isEntry(bytes)));
+    found.add(
+        new Outlined(
+            record instanceof LogRecord.Data ? new LogRecord.Data(record.term(), NO_BYTES) : record,
+            JraftFormats.isEntry(bytes)));
   }
 
   private static LogRecord decode(byte[] record) {

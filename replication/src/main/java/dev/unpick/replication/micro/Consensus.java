@@ -10,11 +10,9 @@ import dev.unpick.replication.disk.VoteFile;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
-import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
@@ -38,7 +36,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +84,12 @@ final class Consensus {
   /** Starts a new node, as a follower, in place of any earlier one. */
   void start(VoteFile.Vote vote, @Nullable SnapshotEntry snapshot, List<LogEntry> entries) {
     // MicroRaft cannot restore a snapshot whose voters differ from the first ones in this node.
-    Members first = snapshot == null ? firstMembers : Model.members(snapshot.getGroupMembersView().getMembers(), snapshot.getGroupMembersView().getVotingMembers());
+    Members first =
+        snapshot == null
+            ? firstMembers
+            : Model.members(
+                snapshot.getGroupMembersView().getMembers(),
+                snapshot.getGroupMembersView().getVotingMembers());
     var restored =
         new RestoredRaftState(
             FACTORY

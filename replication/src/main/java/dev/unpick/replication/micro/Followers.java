@@ -39,6 +39,9 @@ final class Followers {
 
   private static final int MAX_APPEND_BYTES = 1 << 20;
 
+  private static final int MAX_SPARED_ENTRIES = 16;
+  private static final boolean SPARE = !Boolean.getBoolean("unpick.nospare");
+
   /** Stands for MicroRaft's flow control number in a request that MicroRaft did not make. */
   private static final long OWN_REQUEST = 0;
 
@@ -51,6 +54,12 @@ final class Followers {
 
     /** The last append came to nothing. The next one follows an answered heartbeat. */
     boolean stalled;
+
+    /** The next append is held back, since others have been sent enough for a majority. */
+    boolean spared;
+
+    boolean catchingUp;
+    long sentIndex;
 
     Follower(String name) {
       this.name = name;
@@ -71,6 +80,11 @@ final class Followers {
   private final Map<String, Follower> followers = new TreeMap<>();
   private final Deque<Confirmation> confirmations = new ArrayDeque<>();
   private long requests;
+
+  /** The end of the log one tick ago. */
+  private long tickIndex;
+
+  private boolean isBusy;
 
   Followers(
       String self,
@@ -133,11 +147,15 @@ final class Followers {
 
   void tick() {
     followers.keySet().removeIf(name -> progress(name) == null);
+    isBusy = consensus.last().index() > tickIndex + 1;
+    tickIndex = consensus.last().index();
     for (RaftEndpoint member : consensus.state().remoteMembers()) {
       Follower follower = follower(Model.name(member));
       follower.ticksSinceHeard++;
       boolean isQuiet = ++follower.ticksSinceSent > 1;
-      if (follower.stalled
+      if (follower.spared) {
+        catchUp(follower);
+      } else if (follower.stalled
           || follower.ticksSinceSent >= HEARTBEAT_TICKS
           || (isQuiet && follower.toldCommitIndex < consensus.state().commitIndex())) {
         beat(follower);
@@ -185,8 +203,46 @@ final class Followers {
       }
     } else if (message instanceof AppendEntriesRequest append
         && append.getFlowControlSequenceNumber() != OWN_REQUEST) {
-      sendEntries(follower, append);
+      follower.spared = !follower.catchingUp && canSpare(follower);
+      follower.catchingUp = false;
+      if (!follower.spared) {
+        sendEntries(follower, append);
+      }
     }
+  }
+
+  /** After each step: sends what was held back, if that is needed after all. */
+  void recallSpared(boolean all) {
+    for (Follower follower : followers.values()) {
+      if (follower.spared && progress(follower.name) != null && (all || !canSpare(follower))) {
+        catchUp(follower);
+      }
+    }
+  }
+
+  /**
+   * A majority is enough for a commit. In a busy group the rest get their entries several at a
+   * time, and at once as soon as an entry finds the one before it uncommitted.
+   */
+  private boolean canSpare(Follower spare) {
+    long last = consensus.last().index();
+    long matched = matchIndex(spare.name);
+    return SPARE
+        && isBusy
+        && matched > 0
+        && last - matched < MAX_SPARED_ENTRIES
+        && consensus.state().commitIndex() >= last - 1
+        && !commitsOnHalf()
+        && !writes.isCacheHalfFull()
+        && isMajority(
+            other ->
+                !other.equals(spare) && !other.stalled && !other.spared && other.sentIndex >= last);
+  }
+
+  private void catchUp(Follower follower) {
+    follower.spared = false;
+    follower.catchingUp = true;
+    sendAgain(follower);
   }
 
   private boolean commitsOnHalf() {
@@ -267,6 +323,9 @@ final class Followers {
   private void send(Follower follower, Message.Append append, long flowNumber) {
     long number = ++requests;
     follower.ticksSinceSent = 0;
+    if (flowNumber != OWN_REQUEST) {
+      follower.sentIndex = append.previous().index() + append.records().size();
+    }
     follower.toldCommitIndex = Math.max(follower.toldCommitIndex, append.commitIndex());
     turn.request(
         follower.name,

@@ -16,8 +16,6 @@ import io.microraft.model.message.VoteRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +91,7 @@ final class Group implements ReplicatedLog {
     prover = new DiskProver(name, turn, gate, consensus, writes, this::describe, this::trustDisk);
     try {
       consensus.start(
-          disk.vote(),
+          found.vote(host.self()),
           seal == null ? null : Model.snapshot(seal.last(), seal.members()),
           found.entries());
       if (disk.provenCurrent()) {
@@ -150,9 +148,19 @@ final class Group implements ReplicatedLog {
             case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
             case Message.AskStatus(boolean confirm) -> answerStatus(confirm, response);
             case Message.ReadFile read -> snapshotter.serve(read, response::complete);
-            case Message.ChangeMembers(List<String> wanted) -> turn.then(() -> {
-                  var _ = changeMembers(wanted).handle((_, error) -> response.complete(error == null ? new Message.Done() : new Message.Refusal(String.valueOf(error.getMessage()))));
-                });
+            case Message.ChangeMembers(List<String> wanted) ->
+                turn.then(
+                    () -> {
+                      var _ =
+                          changeMembers(wanted)
+                              .handle(
+                                  (_, error) ->
+                                      response.complete(
+                                          error == null
+                                              ? new Message.Done()
+                                              : new Message.Refusal(
+                                                  String.valueOf(error.getMessage()))));
+                    });
             case Message.TakeOver order -> {
               elections.takeOver(order);
               whenDurable(response, new Message.Done());
@@ -362,8 +370,10 @@ final class Group implements ReplicatedLog {
     } else {
       membership.follow();
     }
-    for (Consensus.Said said; (said = consensus.nextSaid()) != null; ) {
-      pass(said.peer(), said.message());
+    passAll();
+    if (followers != null) {
+      followers.recallSpared(handover.isUnderWay());
+      passAll();
     }
     long needed = applier.applied().index();
     writes.release(followers == null ? needed : Math.min(needed, followers.leastMatchIndex()));
@@ -389,6 +399,12 @@ final class Group implements ReplicatedLog {
       servingTerm = 0;
       LOG.info("{}: no longer leading", name);
       applier.call(listener::leadershipEnded);
+    }
+  }
+
+  private void passAll() {
+    for (Consensus.Said said; (said = consensus.nextSaid()) != null; ) {
+      pass(said.peer(), said.message());
     }
   }
 

@@ -22,7 +22,11 @@ final class Handover {
 
   /** Returns false if it cannot start. */
   boolean begin(String node) {
-    if (!consensus.leads() || isUnderWay() || consensus.isChangingMembers() || node.equals(self) || !consensus.members().voters().contains(node)) {
+    if (!consensus.leads()
+        || isUnderWay()
+        || consensus.isChangingMembers()
+        || node.equals(self)
+        || !consensus.members().voters().contains(node)) {
       return false;
     }
     successor = node;

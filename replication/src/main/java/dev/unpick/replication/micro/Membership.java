@@ -1,6 +1,4 @@
 package dev.unpick.replication.micro;
-import java.util.Collections;
-import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,8 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.RaftGroupMembersView;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -79,7 +79,10 @@ final class Membership {
       finish("The leader changed");
     } else if (leader != null) {
       passedOn = true;
-      turn.request(leader, new Message.ChangeMembers(order.wanted()), answer -> finish(answer instanceof Message.Refusal(String reason) ? reason : null));
+      turn.request(
+          leader,
+          new Message.ChangeMembers(order.wanted()),
+          answer -> finish(answer instanceof Message.Refusal(String reason) ? reason : null));
     }
   }
 

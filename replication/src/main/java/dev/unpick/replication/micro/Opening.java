@@ -53,6 +53,13 @@ record Opening(ReplicaDisk disk, Snapshots snapshots, @Nullable Seal seal, List<
     return entries.isEmpty() ? snapshots.covered() : Model.position(entries.getLast());
   }
 
+  /** A snapshot can reach the disk before the term that it ends in, and a vote file can be lost. */
+  VoteFile.Vote vote(String self) {
+    return disk.vote().term() >= last().term()
+        ? disk.vote()
+        : new VoteFile.Vote(last().term(), self);
+  }
+
   /** Saves the listener's state as if it were the first entry, which no log will ever hold. */
   private static void seed(
       ReplicaDisk disk, Snapshots snapshots, Members first, LogListener listener)
@@ -71,11 +78,13 @@ record Opening(ReplicaDisk disk, Snapshots snapshots, @Nullable Seal seal, List<
     Members members = seal == null ? null : seal.members();
     List<LogEntry> entries = new ArrayList<>();
     for (ReplicaDisk.Outlined found : outline) {
-LogRecord record = found.record();
+      LogRecord record = found.record();
       // MicroRaft takes a change as proof that the one before it has committed. That is not so of
       // the repetitions in a log of 0.3.0.
-      boolean repeats = found.fromJraft() &&
-          record instanceof LogRecord.Change change && change.members().hasSameAs(members);
+      boolean repeats =
+          found.fromJraft()
+              && record instanceof LogRecord.Change change
+              && change.members().hasSameAs(members);
       members = record instanceof LogRecord.Change change ? change.members() : members;
       entries.add(
           Model.entry(++index, repeats ? new LogRecord.TermStart(record.term()) : record, null));

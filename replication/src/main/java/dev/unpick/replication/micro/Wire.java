@@ -1,6 +1,5 @@
 package dev.unpick.replication.micro;
 
-import dev.unpick.replication.micro.Message.ChangeMembers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.replication.LogStatus;
@@ -9,6 +8,7 @@ import dev.unpick.replication.micro.Message.Append;
 import dev.unpick.replication.micro.Message.Appended;
 import dev.unpick.replication.micro.Message.AskStatus;
 import dev.unpick.replication.micro.Message.AskVote;
+import dev.unpick.replication.micro.Message.ChangeMembers;
 import dev.unpick.replication.micro.Message.CheckSnapshot;
 import dev.unpick.replication.micro.Message.Chunk;
 import dev.unpick.replication.micro.Message.Done;

@@ -78,6 +78,10 @@ final class WriteQueue {
     return open != null && open.bytes > MAX_CACHED_BYTES;
   }
 
+  boolean isCacheHalfFull() {
+    return cachedBytes > MAX_CACHED_BYTES / 2;
+  }
+
   void save(VoteFile.Vote vote) {
     // A new term and the vote in it come one after the other, and need only one sync.
     Batch batch = open();

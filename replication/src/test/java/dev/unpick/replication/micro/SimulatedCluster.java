@@ -1,13 +1,12 @@
 package dev.unpick.replication.micro;
-import org.slf4j.LoggerFactory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AppenderBase;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.PeerSnapshot;
 import dev.unpick.replication.ReplicatedLog;
@@ -26,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.commons.io.FileUtils;
+import org.slf4j.LoggerFactory;
 
 /**
  * Real replicas with real files on a {@link SimulatedNetwork}. Each one's state is its list of
@@ -41,21 +41,21 @@ final class SimulatedCluster implements AutoCloseable {
   /** Every entry that any replica was given, in order. */
   final List<String> history = new ArrayList<>();
 
-
   private final Path root;
   private final int logWindow;
   private final Map<Long, String> leaders = new HashMap<>();
   private final Thread thread = Thread.currentThread();
 
   /** MicroRaft only logs what its handlers throw. */
-  private final AppenderBase<ILoggingEvent> swallowed = new AppenderBase<>() {
-    @Override
-    protected void append(ILoggingEvent event) {
-      if (event.getThrowableProxy() != null && Thread.currentThread().equals(thread)) {
-        violations.add(ThrowableProxyUtil.asString(event.getThrowableProxy()));
-      }
-    }
-  };
+  private final AppenderBase<ILoggingEvent> swallowed =
+      new AppenderBase<>() {
+        @Override
+        protected void append(ILoggingEvent event) {
+          if (event.getThrowableProxy() != null && Thread.currentThread().equals(thread)) {
+            violations.add(ThrowableProxyUtil.asString(event.getThrowableProxy()));
+          }
+        }
+      };
 
   private long latestCommittingTerm;
   private int entries;

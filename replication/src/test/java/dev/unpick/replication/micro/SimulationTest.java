@@ -139,7 +139,7 @@ class SimulationTest {
     }
     String name = leaders.isEmpty() || random.nextBoolean() ? pick(running) : pick(leaders).name;
     Replica replica = cluster.replicas.get(name);
-    switch (random.nextInt(20)) {
+    switch (random.nextInt(24)) {
       case 0, 1 -> cluster.kill(name);
       case 2 -> cluster.cutPower(name);
       case 3 -> {
@@ -166,6 +166,8 @@ class SimulationTest {
       case 12, 13 -> harmDisk(name);
       case 14 -> beginMove();
       case 15 -> startStopped();
+      case 16 -> NODES.forEach(each -> network.diskMillis.put(each, random.nextInt(100)));
+      case 17, 18 -> crashAtAcknowledgement(replica);
       default -> heal();
     }
   }
@@ -192,6 +194,23 @@ class SimulationTest {
     FileUtils.deleteDirectory(copy.toFile());
     backedUp = null;
     cluster.start(harmed, placed);
+  }
+
+  /** The others lose what they have not synced, and must go on without the leader. */
+  private void crashAtAcknowledgement(Replica leader) throws IOException {
+    CompletableFuture<Boolean> committed = leader.write();
+    for (int millis = 0; millis < 1000 && !committed.isDone(); millis++) {
+      network.runFor(1);
+    }
+    boolean leaderStaysDown = random.nextBoolean();
+    List<String> running = List.copyOf(cluster.replicas.keySet());
+    String absent = leaderStaysDown ? leader.name : pick(running);
+    running.forEach(cluster::kill);
+    for (String name : running) {
+      if (!name.equals(absent)) {
+        cluster.start(name, placed);
+      }
+    }
   }
 
   private void beginMove() throws IOException {
