@@ -2,7 +2,6 @@
   <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
     <encoder><pattern>%d{HH:mm:ss.SSS} %level [%thread] %logger{0}: %msg%n</pattern></encoder>
   </appender>
-  <logger name="com.alipay" level="OFF"/>
   <logger name="io.microraft" level="ERROR"/>
   <root level="WARN"><appender-ref ref="console"/></root>
 </configuration>

@@ -76,7 +76,7 @@ class ArchitectureTest {
               "java\\.security\\.SecureRandom",
               "java\\.util\\.(Random|SplittableRandom|Timer|Date)",
               "java\\.util\\.concurrent\\.(\\w*Executor\\w*|ForkJoin\\w*|ThreadLocalRandom|Semaphore|\\w*Blocking\\w*)",
-              "(io\\.vertx|io\\.netty|org\\.rocksdb|com\\.alipay|org\\.slf4j)\\..*"));
+              "(io\\.vertx|io\\.netty|org\\.rocksdb|io\\.microraft|org\\.slf4j)\\..*"));
 
   static Stream<String> layers() {
     return LAYERS.stream();

@@ -42,10 +42,6 @@ final class Logs {
     context
         .getLogger("io.microraft")
         .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
-    // The Raft library reports each failed dial. Replication logs what matters itself.
-    context
-        .getLogger("com.alipay")
-        .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.OFF : Level.INFO);
   }
 
   private static final class JsonLines extends LayoutBase<ILoggingEvent> {

@@ -12,7 +12,7 @@ public interface ReplicatedLog extends AutoCloseable {
   /** How many proposals may be undecided at once. */
   int MAX_PROPOSALS = 64;
 
-  /** Hears, exactly once, how a proposal ended. */
+  /** Hears, exactly once, how a proposal ended. Neither call may block. */
   interface Proposal {
     /** Called in log order with the listener's calls, in place of {@link LogListener#committed}. */
     void committed(long index);

@@ -2,10 +2,9 @@ package dev.unpick.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.unpick.replication.jraft.JraftReplication;
 import dev.unpick.replication.link.LinkConfig;
 import dev.unpick.replication.link.Links;
-import dev.unpick.replication.micro.MicroReplication;
+import dev.unpick.replication.raft.RaftReplication;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -35,10 +34,7 @@ final class TestNode implements LogListener, AutoCloseable {
     name = config.self();
     entries.addAll(initial);
     links = Links.open(config, InstantSource.system());
-    replication =
-        Boolean.getBoolean("unpick.jraft")
-            ? new JraftReplication(links, marks)
-            : new MicroReplication(links, marks);
+    replication = new RaftReplication(links, marks);
     try {
       log = replication.open("test", folder, members, this);
     } catch (IOException e) {

@@ -7,7 +7,6 @@ import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.replication.disk.Mark;
-import dev.unpick.replication.jraft.JraftReplication;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -98,7 +97,7 @@ final class Machines implements AutoCloseable {
     kill(node);
     for (GroupSpec group : nodes.cluster().groups()) {
       Path raft = GroupsConfig.replicaFolder(node.data(), group.number()).resolve("raft");
-      new Mark(JraftReplication.defaultMarks(), raft).erase();
+      new Mark(Mark.defaultFolder(), raft).erase();
     }
   }
 

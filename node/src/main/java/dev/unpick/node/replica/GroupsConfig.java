@@ -3,7 +3,7 @@ package dev.unpick.node.replica;
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
-import dev.unpick.replication.jraft.JraftReplication;
+import dev.unpick.replication.disk.Mark;
 import dev.unpick.replication.link.LinkConfig;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,7 +56,7 @@ public record GroupsConfig(
         Math.clamp(share, MIN_STORE_BYTES, MAX_STORE_BYTES),
         SNAPSHOT_BYTES,
         Duration.ofDays(1),
-        JraftReplication.defaultMarks());
+        Mark.defaultFolder());
   }
 
   /** Everything that a node keeps of one group. */

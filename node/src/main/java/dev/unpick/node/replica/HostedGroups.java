@@ -16,11 +16,10 @@ import dev.unpick.node.transport.Leaders;
 import dev.unpick.node.transport.ReplySink;
 import dev.unpick.node.transport.Router;
 import dev.unpick.replication.disk.Durable;
-import dev.unpick.replication.jraft.JraftReplication;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.Links;
-import dev.unpick.replication.micro.MicroReplication;
+import dev.unpick.replication.raft.RaftReplication;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -88,9 +87,7 @@ final class HostedGroups implements Groups {
     services =
         new Services(
             config,
-            Boolean.getBoolean("unpick.jraft")
-                ? new JraftReplication(links, config.marks())
-                : new MicroReplication(links, config.marks()),
+            new RaftReplication(links, config.marks()),
             machines,
             clock,
             new DiskSpace(Files.getFileStore(config.data()), links.self()),

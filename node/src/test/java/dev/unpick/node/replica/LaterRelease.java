@@ -16,11 +16,11 @@ final class LaterRelease {
 
   static void rewrite(Path raft, String part) throws IOException {
     switch (part) {
-      case "seal" -> raiseLastDigit(find(raft, "raft-seal-1"));
+      case "seal" -> raiseLastDigit(find(raft, "raft-seal-2"));
       case "log" -> raiseLastDigit(find(raft, ".log1"));
       case "vote" -> {
         byte[] longer = Arrays.copyOf(Files.readAllBytes(raft.resolve("vote")), 1024);
-        ByteBuffer.wrap(longer).putInt(4, 2).putInt(0, checksum(longer, 4, longer.length - 4));
+        ByteBuffer.wrap(longer).putInt(4, 9).putInt(0, checksum(longer, 4, longer.length - 4));
         Files.write(raft.resolve("vote"), longer);
       }
       default -> {
@@ -29,7 +29,7 @@ final class LaterRelease {
         int trailer = bytes.length - 20;
         ByteBuffer.wrap(bytes)
             .order(ByteOrder.LITTLE_ENDIAN)
-            .putInt(trailer + 12, 2)
+            .putInt(trailer + 12, 9)
             .putInt(trailer + 16, checksum(bytes, trailer, 16) ^ (int) Hashing.mix(trailer + 1L));
         Files.write(manifest, bytes);
       }
@@ -37,7 +37,7 @@ final class LaterRelease {
   }
 
   private static void raiseLastDigit(Path file) throws IOException {
-    Files.move(file, Path.of(file.toString().replaceFirst("1$", "2")));
+    Files.move(file, Path.of(file.toString().replaceFirst("\\d$", "9")));
   }
 
   private static Path find(Path folder, String ending) throws IOException {

@@ -208,7 +208,7 @@ class RecoveryTest {
       await("it refuses", () -> cluster.status("c").state() == State.FAILED);
 
       assertThat(cluster.status("c").problem())
-          .contains("has format", "2", "this release")
+          .contains("has format", "9", "this release")
           .doesNotContain("damaged");
       cluster.kill("c");
       assertThat(cluster.snapshotFiles("c")).isEqualTo(before);

@@ -54,6 +54,14 @@ public final class Mark implements Closeable {
     path = marks.resolve(UUID.nameUUIDFromBytes(name).toString());
   }
 
+  /** This user's directory in the machine's memory-backed storage, if it has any. */
+  public static @Nullable Path defaultFolder() {
+    Path memory = Path.of("/dev/shm");
+    return Files.isWritable(memory)
+        ? memory.resolve("unpick-marks-" + System.getProperty("user.name"))
+        : null;
+  }
+
   /** Anybody can make the folder first, and a forged mark would vouch for a rolled-back disk. */
   private static void checkPrivate(Path marks) throws IOException {
     var folder = Files.readAttributes(marks, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);

@@ -42,7 +42,7 @@ final class Segment implements Closeable {
   private final Path path;
   private final long firstIndex;
   private final FileChannel writer;
-  // JRaft interrupts threads that read the log, and an interrupt would close a channel for good.
+  // An interrupt of any thread that reads would close a channel for good.
   private final RandomAccessFile reader;
   private long fileBytes;
   private long[] offsets = new long[256];

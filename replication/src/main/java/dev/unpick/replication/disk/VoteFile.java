@@ -21,7 +21,12 @@ import java.util.zip.CRC32C;
  */
 public final class VoteFile {
   private static final int SECTOR_BYTES = 512;
-  private static final int VERSION = 1;
+
+  /**
+   * Version 1 has the same fields. The change keeps 0.3.0 from taking the new log entries for
+   * damage.
+   */
+  private static final int VERSION = 2;
 
   /** A term, and whom this replica voted for in it: nobody, if the candidate is empty. */
   public record Vote(long term, String candidate) {}
@@ -64,7 +69,7 @@ public final class VoteFile {
       throw new CorruptionException(path + " fails its checksum");
     }
     int version = sector.getInt();
-    if (version != VERSION) {
+    if (version > VERSION) {
       throw new LaterFormatException(path.toString(), Integer.toString(version));
     }
     long term = sector.getLong();

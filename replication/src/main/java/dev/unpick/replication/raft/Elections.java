@@ -1,0 +1,203 @@
+package dev.unpick.replication.raft;
+
+import dev.unpick.replication.ReplicatedLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides when a replica asks for votes. Whether it may vote or stand at all is for the {@link
+ * DiskGate} to say.
+ *
+ * <p>One fixed timeout is either slow after a crash or jumpy under load. So a replica is patient
+ * while it hears from a leader, and turns eager when the leader's connection closes or stays
+ * silent. Eagerness only starts pre-votes, which change nothing unless a majority is eager too.
+ */
+final class Elections {
+  // Counted in ticks, not in time, so that a pause of this process does not accuse the leader.
+  private static final int SILENT_TICKS = 8;
+
+  /** How long a candidate waits for votes. A slow disk must fit in. */
+  private static final int ROUND_TICKS = 10;
+
+  private static final int EAGER_MILLIS = 10;
+
+  /** Members take turns, so that votes are rarely split. */
+  private static final int TURN_MILLIS = 80;
+
+  private static final int RETRY_MILLIS = 200;
+  private static final int AFTER_SPLIT_MILLIS = 50;
+
+  private final Host host;
+  private final GroupLock lock;
+  private final Consensus consensus;
+  private final WriteQueue writes;
+  private final DiskGate gate;
+  private final Applier applier;
+  private int quietTicks;
+  private boolean eager;
+
+  /** Only the attempt that was planned last is made. */
+  private long attempts;
+
+  Elections(
+      Host host,
+      GroupLock lock,
+      Consensus consensus,
+      WriteQueue writes,
+      DiskGate gate,
+      Applier applier) {
+    this.host = host;
+    this.lock = lock;
+    this.consensus = consensus;
+    this.writes = writes;
+    this.gate = gate;
+    this.applier = applier;
+  }
+
+  void tick() {
+    if (consensus.leads()) {
+      reassure();
+    } else if (!eager && ++quietTicks >= (consensus.isCandidate() ? ROUND_TICKS : SILENT_TICKS)) {
+      suspect();
+    }
+  }
+
+  /** This replica has heard from a leader, or an election is under way. */
+  void reassure() {
+    quietTicks = 0;
+    eager = false;
+  }
+
+  void peerLost(String peer) {
+    if (peer.equals(consensus.leader())) {
+      suspect();
+    }
+  }
+
+  /** Takes it that there is no leader. */
+  void suspect() {
+    if (consensus.leads()) {
+      return;
+    }
+    List<String> candidates = new ArrayList<>(consensus.members().voters());
+    candidates.remove(consensus.leader());
+    // One that still has much to apply goes last: it would win, and then keep writers waiting.
+    boolean isBehind =
+        consensus.last().index() - applier.applied().index() > 2 * ReplicatedLog.MAX_PROPOSALS;
+    int place = Math.max(0, candidates.indexOf(host.self())) + (isBehind ? candidates.size() : 0);
+    if (consensus.isCandidate()) {
+      consensus.stepDown();
+    }
+    consensus.forgetLeader();
+    eager = true;
+    attemptAfter(EAGER_MILLIS + place * TURN_MILLIS);
+  }
+
+  /** Starts a new term at once, without a pre-vote. */
+  void stand() {
+    consensus.stepDown();
+    if (!mayStand()) {
+      return;
+    }
+    reassure();
+    consensus.node().toCandidate(false);
+    long term = consensus.term();
+    if (consensus.members().voters().size() == 1) {
+      writes.whenDurable(
+          () -> {
+            if (isCandidateIn(term)) {
+              consensus.node().toLeader();
+            }
+          });
+    }
+  }
+
+  void takeOver(Message.TakeOver order) {
+    if (order.term() == consensus.term() && order.last().equals(consensus.last())) {
+      stand();
+    }
+  }
+
+  Message vote(String peer, Message.AskVote ask) {
+    if (!gate.mayVoteFor(ask.last())) {
+      return DiskGate.UNPROVEN;
+    }
+    Message.Vote vote = consensus.vote(peer, ask);
+    int order = consensus.last().compareTo(ask.last());
+    if (ask.trial()) {
+      if (eager && (vote.granted() || order > 0)) {
+        // It gives a candidate time to win, or else its own log may be the only one that can.
+        attemptAfter(vote.granted() ? RETRY_MILLIS : 0);
+      }
+    } else if (vote.granted()) {
+      reassure();
+      consensus.node().leaderHeartbeatReceived();
+    } else if (isCandidateIn(ask.term())
+        && (order > 0 || (order == 0 && host.self().compareTo(peer) < 0))) {
+      // The vote may be split. The better candidate need not wait for the round to run out.
+      lock.after(
+          AFTER_SPLIT_MILLIS,
+          () -> {
+            if (isCandidateIn(ask.term())) {
+              stand();
+            }
+          });
+    }
+    return vote;
+  }
+
+  /** Sends MicroRaft's request for a vote, once the candidate's own is on disk. */
+  void pass(String peer, Message.AskVote ask) {
+    writes.whenDurable(
+        () -> {
+          if (!ask.trial() && isCandidateIn(ask.term())) {
+            reassure();
+          }
+          lock.request(peer, ask, answer -> answered(peer, ask, answer));
+        });
+    if (!ask.trial()) {
+      reassure();
+    }
+  }
+
+  private void answered(String peer, Message.AskVote ask, Message answer) {
+    if (!(answer instanceof Message.Vote vote)) {
+      return;
+    }
+    if (!vote.granted()) {
+      // MicroRaft learns nothing from a refused pre-vote, so the best log could stay in an old
+      // term.
+      consensus.learnTerm(vote.term());
+    } else if (!ask.trial() || (eager && mayStand() && ask.term() == consensus.term() + 1)) {
+      consensus.granted(peer, ask);
+    }
+  }
+
+  private void attemptAfter(int delayMillis) {
+    long attempt = ++attempts;
+    lock.after(
+        delayMillis,
+        () -> {
+          if (eager && attempt == attempts) {
+            attempt();
+          }
+        });
+  }
+
+  private void attempt() {
+    if (mayStand() && consensus.members().voters().size() == 1) {
+      stand();
+    } else if (mayStand()) {
+      consensus.node().runPreVote();
+    }
+    attemptAfter(RETRY_MILLIS + host.random(RETRY_MILLIS / 2));
+  }
+
+  private boolean mayStand() {
+    return gate.mayStand() && consensus.members().voters().contains(host.self());
+  }
+
+  private boolean isCandidateIn(long term) {
+    return consensus.isCandidate() && consensus.term() == term;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.unpick.replication.raft;
+
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All that a group needs of its process, apart from files. A simulation supplies its own. */
+interface Host {
+  String self();
+
+  /** Memory-backed storage for marks, if there is any. */
+  @Nullable Path marks();
+
+  /**
+   * The answer comes once, on any thread and maybe inside this call. No answer in time is a
+   * refusal.
+   */
+  void request(String peer, String group, Message request, Consumer<Message> answer);
+
+  /** Runs a task that may block. */
+  void execute(Runnable task);
+
+  /** Runs a task that does not block. */
+  void schedule(long delayMillis, Runnable task);
+
+  /** A number from zero up to, but not including, the bound. */
+  int random(int bound);
+
+  /** Whether the thread that received entries has nothing better to do than to sync them. */
+  boolean maySyncInline();
+
+  /**
+   * At each multiple of this index, the entries far behind are forgotten even without a snapshot.
+   */
+  int logWindow();
+}

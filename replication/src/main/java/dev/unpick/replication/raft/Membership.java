@@ -1,0 +1,168 @@
+package dev.unpick.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.replication.Members;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.RaftGroupMembersView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Changes who belongs to a group: one member at a time, or by force. */
+final class Membership {
+  /** A newcomer votes once it is this close to the end of the log. */
+  private static final int CAUGHT_UP_ENTRIES = 100;
+
+  private static final int MAX_HANDOVER_TICKS = 30;
+
+  private record Order(List<String> wanted, CompletableFuture<List<String>> result) {}
+
+  private final String self;
+  private final GroupLock lock;
+  private final Consensus consensus;
+  private final Handover handover;
+  private @Nullable Order order;
+
+  /** Below zero unless the order waits for another leader. */
+  private int handoverTicks;
+
+  private boolean passedOn;
+  private boolean forced;
+
+  Membership(String self, GroupLock lock, Consensus consensus, Handover handover) {
+    this.handover = handover;
+    this.self = self;
+    this.lock = lock;
+    this.consensus = consensus;
+  }
+
+  void change(List<String> wanted, CompletableFuture<List<String>> result) {
+    if (order == null && consensus.leads()) {
+      order = new Order(wanted, result);
+      handoverTicks = -1;
+      passedOn = false;
+    } else {
+      String reason =
+          order == null ? "This replica does not lead" : "Its members are already being changed";
+      lock.then(() -> result.completeExceptionally(new IOException(reason)));
+    }
+  }
+
+  /** After each step of a leader that has committed an entry. */
+  void advance(Followers followers) {
+    if (consensus.isChangingMembers()) {
+      return;
+    }
+    Members now = consensus.members();
+    if (forced || consensus.state().effectiveGroupMembers().getLogIndex() == 0) {
+      // From here on the log says who is a member.
+      forced = false;
+      propose(now);
+    } else if (order != null && !passedOn) {
+      stepTowards(order.wanted(), now, followers);
+    }
+  }
+
+  /** After each step of a replica that does not lead. */
+  void follow() {
+    String leader = consensus.leader();
+    if (order == null || passedOn) {
+      return;
+    }
+    if (handoverTicks < 0) {
+      finish("The leader changed");
+    } else if (leader != null) {
+      passedOn = true;
+      lock.request(
+          leader,
+          new Message.ChangeMembers(order.wanted()),
+          answer -> finish(answer instanceof Message.Refusal(String reason) ? reason : null));
+    }
+  }
+
+  void tick() {
+    if (order != null && !passedOn && handoverTicks >= 0 && ++handoverTicks > MAX_HANDOVER_TICKS) {
+      finish("No other replica took over from the leader");
+    }
+  }
+
+  /** Makes the survivors the whole group, without a vote, if they are too few to elect anyone. */
+  void shrinkIfNoMajority(Set<String> gone) {
+    List<String> voters = consensus.members().voters();
+    List<String> rest = voters.stream().filter(member -> !gone.contains(member)).toList();
+    if (rest.size() > voters.size() / 2) {
+      return;
+    }
+    consensus.stepDown();
+    RaftState state = consensus.state();
+    RaftGroupMembersView view =
+        Model.view(state.effectiveGroupMembers().getLogIndex(), Members.of(rest));
+    if (consensus.isChangingMembers()) {
+      state.revertGroupMembers();
+      state.updateGroupMembers(view.getLogIndex(), view.getMembers(), view.getVotingMembers(), 0);
+    } else {
+      state.installGroupMembers(view);
+    }
+    forced = true;
+  }
+
+  /**
+   * Newcomers come first. A leader that is leaving hands over for its own removal: after a power
+   * cut it might have the only log that can win, and by that log be unable to stand.
+   */
+  private void stepTowards(List<String> wanted, Members now, Followers followers) {
+    List<String> voters = new ArrayList<>(now.voters());
+    List<String> joining = wanted.stream().filter(member -> !voters.contains(member)).toList();
+    List<String> leaving = voters.stream().filter(member -> !wanted.contains(member)).toList();
+    if (joining.isEmpty() && leaving.equals(List.of(self))) {
+      handoverTicks = Math.max(0, handoverTicks);
+      handover.begin(Collections.max(wanted, Comparator.comparingLong(followers::matchIndex)));
+      return;
+    }
+    if (joining.isEmpty()) {
+      if (!leaving.isEmpty()) {
+        voters.remove(leaving.getFirst().equals(self) ? leaving.getLast() : leaving.getFirst());
+      }
+      if (Members.of(voters).equals(now)) {
+        finish(null);
+      } else {
+        propose(Members.of(voters));
+      }
+      return;
+    }
+    String newcomer = joining.getFirst();
+    long matched = followers.matchIndex(newcomer);
+    if (!now.learners().contains(newcomer)) {
+      propose(new Members(voters, List.of(newcomer)));
+    } else if (followers.isSilent(newcomer)) {
+      propose(Members.of(voters));
+      finish(newcomer + " does not answer, and so cannot catch up");
+    } else if (matched > 0 && matched + CAUGHT_UP_ENTRIES >= consensus.last().index()) {
+      voters.add(newcomer);
+      propose(Members.of(voters));
+    }
+  }
+
+  private void propose(Members members) {
+    var _ = consensus.node().replicate(Model.change(members));
+  }
+
+  private void finish(@Nullable String failure) {
+    CompletableFuture<List<String>> result = requireNonNull(order).result();
+    List<String> voters = order.wanted();
+    order = null;
+    lock.then(
+        () -> {
+          var _ =
+              failure == null
+                  ? result.complete(voters)
+                  : result.completeExceptionally(new IOException(failure));
+        });
+  }
+}

@@ -1,0 +1,54 @@
+package dev.unpick.replication.raft;
+
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Position;
+import java.util.List;
+
+/** What replicas say to each other. Each request has one response, or a {@link Refusal}. */
+@SuppressWarnings("ArrayRecordComponent")
+sealed interface Message {
+  /**
+   * Entries from the leader, or none.
+   *
+   * @param offersSnapshot the leader's snapshot ends at {@code previous}. A follower that does not
+   *     have that entry fetches it.
+   */
+  record Append(
+      long term, Position previous, long commitIndex, boolean offersSnapshot, List<byte[]> records)
+      implements Message {
+    /** Every follower matches this one, so it only asks whether the term still holds. */
+    static Append probe(long term) {
+      return new Append(term, Position.START, 0, false, List.of());
+    }
+  }
+
+  /** The index is where the logs match or, if they do not, where the follower's ends. */
+  record Appended(long term, boolean matched, long index) implements Message {}
+
+  /** A trial is a pre-vote, which changes nothing. */
+  record AskVote(long term, boolean trial, Position last) implements Message {}
+
+  record Vote(long term, boolean granted) implements Message {}
+
+  /** Tells a follower that has the whole log to stand at once. */
+  record TakeOver(long term, Position last) implements Message {}
+
+  /** From a former leader, which could not remove itself. */
+  record ChangeMembers(List<String> wanted) implements Message {}
+
+  /** Asks about a replica, and maybe that it have its leadership confirmed first. */
+  record AskStatus(boolean confirm) implements Message {}
+
+  record Status(LogStatus status, boolean confirmedLeader) implements Message {}
+
+  record ReadFile(long snapshot, String name, long offset) implements Message {}
+
+  record Chunk(byte[] bytes) implements Message {}
+
+  /** Tells a leader that its snapshot arrived damaged. */
+  record CheckSnapshot() implements Message {}
+
+  record Done() implements Message {}
+
+  record Refusal(String reason) implements Message {}
+}

@@ -1,0 +1,471 @@
+package dev.unpick.replication.raft;
+
+import dev.unpick.replication.LogListener;
+import dev.unpick.replication.LogRecord;
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Members;
+import dev.unpick.replication.Position;
+import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.disk.ReplicaDisk;
+import dev.unpick.replication.snapshot.Seal;
+import dev.unpick.replication.snapshot.SnapshotFetch;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of a log. All that it hears and says passes here, through its {@link DiskGate}. */
+final class RaftGroup implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+
+  static final int TICK_MILLIS = 100;
+
+  /** A vote that arrives later than this after it was asked for does not count. */
+  static final int VOTE_LIFETIME_MILLIS = 2000;
+
+  private static final String STOPPED = "The replica has stopped";
+
+  private final String name;
+  private final Host host;
+  private final LogListener listener;
+  private final DiskGate gate = new DiskGate();
+  private final Proposals proposals = new Proposals();
+  private final Promises promises = new Promises();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final GroupLock lock;
+  private final ReplicaDisk disk;
+  private final WriteQueue writes;
+  private final Applier applier;
+  private final Consensus consensus;
+  private final Elections elections;
+  private final Handover handover;
+  private final Membership membership;
+  private final Snapshotter snapshotter;
+  private final DiskProver prover;
+  private @Nullable Followers followers;
+
+  /** The term that the listener has been told this replica leads in, or zero. */
+  private long servingTerm;
+
+  private boolean mayBlock;
+  private volatile LogStatus status;
+
+  /** Opens the files. Nothing is heard or said before {@link #start}. */
+  RaftGroup(String name, Path directory, List<String> firstMembers, LogListener listener, Host host)
+      throws IOException {
+    this.name = name;
+    this.host = host;
+    this.listener = listener;
+    Members first = Members.of(firstMembers);
+    StoredReplica found = StoredReplica.read(directory, host.marks(), first, listener);
+    Seal seal = found.seal();
+    disk = found.disk();
+    lock = new GroupLock(name, host, this::settle, this::fail);
+    writes = new WriteQueue(disk, lock, found.last());
+    applier =
+        new Applier(
+            lock,
+            disk,
+            listener,
+            found.snapshots().covered(),
+            seal == null ? first : seal.members());
+    consensus = new Consensus(name, host.self(), first, host.logWindow(), writes, this::committed);
+    elections = new Elections(host, lock, consensus, writes, gate, applier);
+    handover = new Handover(host.self(), lock, consensus, elections);
+    membership = new Membership(host.self(), lock, consensus, handover);
+    var fetch = new SnapshotFetch(name, listener, found.snapshots(), directory.resolve("fetching"));
+    snapshotter =
+        new Snapshotter(
+            name, host, lock, consensus, writes, applier, found.snapshots(), fetch, listener);
+    prover = new DiskProver(name, lock, gate, consensus, writes, this::describe, this::trustDisk);
+    try {
+      consensus.start(
+          found.vote(host.self()),
+          seal == null ? null : Model.snapshot(seal.last(), seal.members()),
+          found.entries());
+      if (disk.provenCurrent()) {
+        disk.trust();
+        gate.lift();
+      }
+    } catch (IOException | RuntimeException e) {
+      disk.close();
+      throw e;
+    }
+    status = describe();
+  }
+
+  void start() {
+    lock.step(
+        () -> {
+          elections.suspect();
+          prover.tick();
+        });
+  }
+
+  boolean isClosed() {
+    return closed.get();
+  }
+
+  void tick() {
+    lock.step(
+        () -> {
+          prover.tick();
+          elections.tick();
+          snapshotter.tick();
+          applier.start(true);
+          if (followers != null) {
+            followers.tick();
+          }
+          handover.tick();
+          membership.tick();
+        });
+  }
+
+  void peerLost(String peer) {
+    lock.step(() -> elections.peerLost(peer));
+  }
+
+  /** Responds once, on any thread. */
+  void handle(String peer, Message request, Consumer<Message> respond) {
+    CompletableFuture<Message> response =
+        promises.make(it -> it.complete(new Message.Refusal(STOPPED)));
+    var _ = response.thenAccept(respond);
+    lock.step(
+        () -> {
+          switch (request) {
+            case Message.Append append -> whenDurable(response, append(peer, append));
+            case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
+            case Message.AskStatus(boolean confirm) -> answerStatus(confirm, response);
+            case Message.ReadFile read -> snapshotter.serve(read, response::complete);
+            case Message.ChangeMembers(List<String> wanted) ->
+                lock.then(
+                    () -> {
+                      var _ =
+                          changeMembers(wanted)
+                              .handle(
+                                  (_, error) ->
+                                      response.complete(
+                                          error == null
+                                              ? new Message.Done()
+                                              : new Message.Refusal(
+                                                  String.valueOf(error.getMessage()))));
+                    });
+            case Message.TakeOver order -> {
+              elections.takeOver(order);
+              whenDurable(response, new Message.Done());
+            }
+            case Message.CheckSnapshot() -> {
+              snapshotter.verify();
+              whenDurable(response, new Message.Done());
+            }
+            default -> whenDurable(response, new Message.Refusal("That is not a request"));
+          }
+        });
+  }
+
+  @Override
+  public void propose(long term, byte[] entry, Proposal proposal) {
+    Proposals.Slot slot = proposals.admit(entry.length, proposal);
+    if (slot == null) {
+      return;
+    }
+    var payload = new Payload(new LogRecord.Data(term, ByteBuffer.wrap(entry)).encode(), slot);
+    if (!lock.step(() -> replicate(term, payload, slot))) {
+      slot.fail(STOPPED);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmLeadership(long term) {
+    CompletableFuture<Boolean> confirmed = promises.make(it -> it.complete(false));
+    lock.step(
+        () -> {
+          if (followers != null && followers.term() == term) {
+            followers.confirm(confirmed);
+          } else {
+            lock.then(() -> confirmed.complete(false));
+          }
+        });
+    return confirmed;
+  }
+
+  @Override
+  public @Nullable String leader() {
+    return leader(status);
+  }
+
+  @Override
+  public LogStatus status() {
+    LogStatus seen = status;
+    return new LogStatus(
+        seen.node(),
+        seen.term(),
+        leader(seen),
+        seen.last(),
+        applier.applied().index(),
+        seen.disk(),
+        seen.members(),
+        seen.waitingFor());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> snapshot() {
+    CompletableFuture<Boolean> saved = promises.make(it -> it.complete(false));
+    lock.step(() -> snapshotter.save(saved));
+    return saved;
+  }
+
+  @Override
+  public boolean transferLeadership(String node) {
+    boolean[] started = {false};
+    lock.step(() -> started[0] = handover.begin(node));
+    return started[0];
+  }
+
+  @Override
+  public void standAgain(long term) {
+    lock.step(
+        () -> {
+          if (consensus.leads() && consensus.term() == term) {
+            elections.stand();
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> changeMembers(List<String> members) {
+    List<String> wanted = Members.of(members).voters();
+    CompletableFuture<List<String>> changed =
+        promises.make(it -> it.completeExceptionally(new IOException(STOPPED)));
+    lock.step(() -> membership.change(wanted, changed));
+    return changed;
+  }
+
+  @Override
+  public void resumeWithout(Set<String> gone) {
+    if (gone.contains(host.self()) || !status.members().contains(host.self())) {
+      throw new IllegalArgumentException(host.self() + " would not be a member of " + name);
+    }
+    LOG.warn("{}: resuming without {}, on an operator's word", name, gone);
+    lock.step(
+        () -> {
+          membership.shrinkIfNoMajority(gone);
+          prover.excuse(gone);
+        });
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      lock.stop();
+      release();
+      try (disk) {
+        lock.awaitTasks();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } catch (IOException e) {
+        LOG.warn("{}: the replica did not close cleanly", name, e);
+      }
+    }
+  }
+
+  private @Nullable String leader(LogStatus seen) {
+    return lock.isStopped() ? null : seen.leader();
+  }
+
+  private Message append(String peer, Message.Append append) {
+    if (!gate.mayFollow()) {
+      return DiskGate.UNPROVEN;
+    }
+    Message.Appended answer = consensus.append(peer, append);
+    if (answer.term() == append.term()) {
+      elections.reassure();
+      if (append.offersSnapshot() && !answer.matched()) {
+        snapshotter.offered(peer, append.previous());
+      }
+    }
+    if (append.records().isEmpty()) {
+      applier.start(true);
+    }
+    mayBlock = host.maySyncInline();
+    return answer;
+  }
+
+  private void whenDurable(CompletableFuture<Message> response, Message answer) {
+    writes.whenDurable(() -> lock.then(() -> response.complete(answer)));
+  }
+
+  private void answerStatus(boolean confirm, CompletableFuture<Message> response) {
+    LogStatus now = describe();
+    var confirmed = new CompletableFuture<Boolean>();
+    var _ = confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes)));
+    if (confirm && followers != null) {
+      followers.confirm(confirmed);
+    } else {
+      lock.then(() -> confirmed.complete(false));
+    }
+  }
+
+  private void replicate(long term, Payload payload, Proposals.Slot slot) {
+    if (servingTerm != term || term == 0) {
+      lock.then(() -> slot.fail("This replica does not lead in that term"));
+      return;
+    }
+    var _ =
+        consensus
+            .node()
+            .replicate(payload)
+            .whenComplete(
+                (_, error) -> {
+                  if (error != null) {
+                    lock.then(() -> slot.fail("This replica no longer leads"));
+                  }
+                });
+  }
+
+  private void committed(LogEntry entry) {
+    applier.add(entry);
+    long term = entry.getTerm();
+    if (Model.TERM_START.equals(entry.getOperation())
+        && consensus.leads()
+        && term == consensus.term()
+        && !handover.isUnderWay()) {
+      servingTerm = term;
+      LOG.info("{}: leading in term {}", name, term);
+      applier.call(() -> listener.leadershipStarted(term));
+    }
+  }
+
+  private void trustDisk() throws IOException {
+    disk.trust();
+    gate.lift();
+    if (consensus.leader() == null) {
+      elections.suspect();
+    }
+  }
+
+  /** Follows up on whatever a step has changed. */
+  private void settle() throws IOException {
+    prover.check();
+    followRole();
+    if (followers != null) {
+      followers.countOwnDisk();
+      if (servingTerm != 0) {
+        membership.advance(followers);
+      }
+      if (handover.advance(followers)) {
+        stopServing();
+      }
+    } else {
+      membership.follow();
+    }
+    passAll();
+    if (followers != null) {
+      followers.recallSpared(handover.isUnderWay());
+      passAll();
+    }
+    long needed = applier.applied().index();
+    writes.release(followers == null ? needed : Math.min(needed, followers.leastMatchIndex()));
+    applier.start(false);
+    writes.start(mayBlock);
+    mayBlock = false;
+    publish(describe());
+  }
+
+  private void followRole() {
+    if (followers != null && !followers.isCurrent()) {
+      followers.end();
+      followers = null;
+      stopServing();
+    }
+    if (followers == null && consensus.leads()) {
+      followers = new Followers(host.self(), lock, consensus, writes, disk, snapshotter::toOffer);
+    }
+  }
+
+  private void stopServing() {
+    if (servingTerm != 0) {
+      servingTerm = 0;
+      LOG.info("{}: no longer leading", name);
+      applier.call(listener::leadershipEnded);
+    }
+  }
+
+  private void passAll() {
+    for (Consensus.Said said; (said = consensus.nextSaid()) != null; ) {
+      pass(said.peer(), said.message());
+    }
+  }
+
+  private void pass(String peer, RaftMessage message) {
+    switch (message) {
+      case PreVoteRequest ask ->
+          elections.pass(
+              peer,
+              new Message.AskVote(
+                  ask.getTerm(), true, new Position(ask.getLastLogTerm(), ask.getLastLogIndex())));
+      case VoteRequest ask ->
+          elections.pass(
+              peer,
+              new Message.AskVote(
+                  ask.getTerm(), false, new Position(ask.getLastLogTerm(), ask.getLastLogIndex())));
+      default -> {
+        if (followers != null && followers.term() == message.getTerm()) {
+          followers.pass(peer, message);
+        }
+      }
+    }
+  }
+
+  private LogStatus describe() {
+    // A leader sends entries before they are on its own disk, and they count as its log.
+    Position last = consensus.leads() ? consensus.last() : writes.durableLast();
+    return new LogStatus(
+        host.self(),
+        consensus.term(),
+        consensus.leader(),
+        last,
+        applier.applied().index(),
+        gate.disk(),
+        consensus.members().voters(),
+        gate.waitingFor());
+  }
+
+  private void publish(LogStatus now) {
+    LogStatus before = status;
+    status = now;
+    if (now.leader() != null
+        && !now.leads()
+        && (now.term() != before.term() || before.leader() == null)) {
+      LOG.info("{}: following {} in term {}", name, now.leader(), now.term());
+    }
+    if (!now.members().equals(before.members())) {
+      LOG.info("{}: the members are {}", name, now.members());
+    }
+  }
+
+  /** From here on the replica is silent. */
+  private void fail(Exception cause) {
+    release();
+    if (!closed.get()) {
+      listener.failed(cause);
+    }
+  }
+
+  private void release() {
+    snapshotter.cancelFetch();
+    proposals.failAll(STOPPED);
+    promises.breakAll();
+  }
+}

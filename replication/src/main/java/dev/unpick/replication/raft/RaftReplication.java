@@ -1,0 +1,169 @@
+package dev.unpick.replication.raft;
+
+import dev.unpick.replication.LogListener;
+import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.Replication;
+import dev.unpick.replication.link.Lane;
+import dev.unpick.replication.link.Links;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Replication} on MicroRaft, with every group on the node's one set of links. */
+public final class RaftReplication implements Replication {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration VOTE_LIFETIME = Duration.ofMillis(RaftGroup.VOTE_LIFETIME_MILLIS);
+
+  /** About as many entries as a replica applies between snapshots, if they are all tiny. */
+  private static final int LOG_WINDOW = 1 << 17;
+
+  /** A group has only a few tasks at a time, and an idle one has none. */
+  private static final Executor WORKERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-worker-", 0).daemon().factory());
+
+  private final Links links;
+  private final @Nullable Path marks;
+  private final Host host = new ThisProcess();
+  private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("raft-timer").daemon().factory());
+
+  /**
+   * Starts serving Raft's lanes. The caller still owns the links.
+   *
+   * @param marks a directory in memory-backed storage, outside every replica's folder. With none,
+   *     each restart has to be treated as a disk that may have been rolled back.
+   */
+  public RaftReplication(Links links, @Nullable Path marks) {
+    this.links = links;
+    this.marks = marks;
+    links.serve(Lane.SNAPSHOTS, this::handle);
+    links.serve(
+        Lane.RAFT,
+        new Links.Service() {
+          @Override
+          public void handle(String peer, byte[] request, Consumer<byte[]> respond) {
+            RaftReplication.this.handle(peer, request, respond);
+          }
+
+          @Override
+          public void peerLost(String peer) {
+            groups.values().forEach(group -> group.peerLost(peer));
+          }
+        });
+    var _ =
+        timer.scheduleWithFixedDelay(
+            this::tick, RaftGroup.TICK_MILLIS, RaftGroup.TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public ReplicatedLog open(
+      String name, Path directory, List<String> firstMembers, LogListener listener)
+      throws IOException {
+    RaftGroup previous = groups.get(name);
+    if (previous != null && !previous.isClosed()) {
+      throw new IllegalStateException("The replica of " + name + " is already open");
+    }
+    var group = new RaftGroup(name, directory, firstMembers, listener, host);
+    groups.put(name, group);
+    group.start();
+    return group;
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    groups.values().forEach(RaftGroup::close);
+  }
+
+  private void tick() {
+    groups.values().removeIf(RaftGroup::isClosed);
+    groups.values().forEach(RaftGroup::tick);
+  }
+
+  private void handle(String peer, byte[] bytes, Consumer<byte[]> respond) {
+    Wire.Addressed request = Wire.decode(bytes);
+    Consumer<Message> answer = response -> respond.accept(Wire.encode("", response));
+    RaftGroup group = groups.get(request.group());
+    if (group == null) {
+      answer.accept(new Message.Refusal("No replica of " + request.group() + " is running there"));
+    } else {
+      group.handle(peer, request.message(), answer);
+    }
+  }
+
+  private final class ThisProcess implements Host {
+    @Override
+    public String self() {
+      return links.self();
+    }
+
+    @Override
+    public @Nullable Path marks() {
+      return marks;
+    }
+
+    @Override
+    public void request(String peer, String group, Message request, Consumer<Message> answer) {
+      Lane lane = request instanceof Message.ReadFile ? Lane.SNAPSHOTS : Lane.RAFT;
+      Duration timeout =
+          switch (request) {
+            case Message.AskVote _ -> VOTE_LIFETIME;
+            case Message.AskStatus _ -> STATUS_TIMEOUT;
+            default -> TIMEOUT;
+          };
+      var _ =
+          links
+              .request(peer, lane, Wire.encode(group, request), timeout)
+              .whenComplete(
+                  (bytes, error) ->
+                      answer.accept(
+                          error == null
+                              ? Wire.decode(bytes).message()
+                              : new Message.Refusal(String.valueOf(error.getMessage()))));
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      WORKERS.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+      try {
+        var _ = timer.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+      } catch (RejectedExecutionException _) {
+        // Every group is closing.
+      }
+    }
+
+    @Override
+    public int random(int bound) {
+      return ThreadLocalRandom.current().nextInt(bound);
+    }
+
+    /** The event loop of a process whose one replica follows has no other work. */
+    @Override
+    public boolean maySyncInline() {
+      return groups.size() == 1;
+    }
+
+    @Override
+    public int logWindow() {
+      return LOG_WINDOW;
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package dev.unpick.replication.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Position;
+import dev.unpick.replication.raft.Message.Append;
+import dev.unpick.replication.raft.Message.Appended;
+import dev.unpick.replication.raft.Message.AskStatus;
+import dev.unpick.replication.raft.Message.AskVote;
+import dev.unpick.replication.raft.Message.ChangeMembers;
+import dev.unpick.replication.raft.Message.CheckSnapshot;
+import dev.unpick.replication.raft.Message.Chunk;
+import dev.unpick.replication.raft.Message.Done;
+import dev.unpick.replication.raft.Message.ReadFile;
+import dev.unpick.replication.raft.Message.Refusal;
+import dev.unpick.replication.raft.Message.Status;
+import dev.unpick.replication.raft.Message.TakeOver;
+import dev.unpick.replication.raft.Message.Vote;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The bytes of a {@link Message}: its group's name, a tag, and its fields in order. */
+final class Wire {
+  /** Room for the fields of any message that has no entries, file or lists in it. */
+  private static final int FIXED_BYTES = 48;
+
+  private static final int MAX_TEXT_CHARS = 255;
+  private static final int TEXT_BYTES = 2 + 3 * MAX_TEXT_CHARS;
+
+  /** A response has no group. */
+  record Addressed(String group, Message message) {}
+
+  private Wire() {}
+
+  static byte[] encode(String group, Message message) {
+    ByteBuffer out =
+        text(ByteBuffer.allocate(2 + group.length() + FIXED_BYTES + varyingBytes(message)), group);
+    switch (message) {
+      case Append append -> {
+        position(out.put((byte) 0).putLong(append.term()), append.previous());
+        flag(out.putLong(append.commitIndex()), append.offersSnapshot())
+            .putInt(append.records().size());
+        for (byte[] record : append.records()) {
+          out.putInt(record.length).put(record);
+        }
+      }
+      case Appended(long term, boolean matched, long index) ->
+          flag(out.put((byte) 1).putLong(term), matched).putLong(index);
+      case AskVote(long term, boolean trial, Position last) ->
+          position(flag(out.put((byte) 2).putLong(term), trial), last);
+      case Vote(long term, boolean granted) -> flag(out.put((byte) 3).putLong(term), granted);
+      case TakeOver(long term, Position last) -> position(out.put((byte) 4).putLong(term), last);
+      case AskStatus(boolean confirm) -> flag(out.put((byte) 5), confirm);
+      case Status(LogStatus status, boolean confirmed) ->
+          flag(status(out.put((byte) 6), status), confirmed);
+      case ReadFile(long snapshot, String name, long offset) ->
+          text(out.put((byte) 7).putLong(snapshot), name).putLong(offset);
+      case Chunk(byte[] bytes) -> out.put((byte) 8).putInt(bytes.length).put(bytes);
+      case CheckSnapshot() -> out.put((byte) 9);
+      case ChangeMembers(List<String> wanted) -> names(out.put((byte) 12), wanted);
+      case Done() -> out.put((byte) 10);
+      case Refusal(String reason) -> text(out.put((byte) 11), reason);
+    }
+    // A few spare bytes cost less than a copy of an entry.
+    return out.remaining() <= FIXED_BYTES
+        ? out.array()
+        : Arrays.copyOf(out.array(), out.position());
+  }
+
+  static Addressed decode(byte[] bytes) {
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    String group = text(in);
+    byte tag = in.get();
+    return new Addressed(
+        group,
+        switch (tag) {
+          case 0 -> new Append(in.getLong(), position(in), in.getLong(), flag(in), records(in));
+          case 1 -> new Appended(in.getLong(), flag(in), in.getLong());
+          case 2 -> new AskVote(in.getLong(), flag(in), position(in));
+          case 3 -> new Vote(in.getLong(), flag(in));
+          case 4 -> new TakeOver(in.getLong(), position(in));
+          case 5 -> new AskStatus(flag(in));
+          case 6 -> new Status(status(in), flag(in));
+          case 7 -> new ReadFile(in.getLong(), text(in), in.getLong());
+          case 8 -> new Chunk(bytes(in, in.getInt()));
+          case 9 -> new CheckSnapshot();
+          case 10 -> new Done();
+          case 11 -> new Refusal(text(in));
+          case 12 -> new ChangeMembers(names(in));
+          default -> throw new IllegalArgumentException("No message has the tag " + tag);
+        });
+  }
+
+  private static int varyingBytes(Message message) {
+    return switch (message) {
+      case Append append -> {
+        int bytes = 0;
+        for (byte[] record : append.records()) {
+          bytes += Integer.BYTES + record.length;
+        }
+        yield bytes;
+      }
+      case Chunk chunk -> chunk.bytes().length;
+      case Status(LogStatus status, _) ->
+          TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size());
+      case ChangeMembers change -> TEXT_BYTES * change.wanted().size();
+      case ReadFile _, Refusal _ -> TEXT_BYTES;
+      default -> 0;
+    };
+  }
+
+  private static ByteBuffer status(ByteBuffer out, LogStatus status) {
+    text(
+        text(out, status.node()).putLong(status.term()),
+        Objects.requireNonNullElse(status.leader(), ""));
+    text(position(out, status.last()).putLong(status.appliedIndex()), status.disk().name());
+    return names(names(out, status.members()), status.waitingFor());
+  }
+
+  private static LogStatus status(ByteBuffer in) {
+    String node = text(in);
+    long term = in.getLong();
+    String leader = text(in);
+    return new LogStatus(
+        node,
+        term,
+        leader.isEmpty() ? null : leader,
+        position(in),
+        in.getLong(),
+        LogStatus.Disk.valueOf(text(in)),
+        names(in),
+        names(in));
+  }
+
+  private static List<byte[]> records(ByteBuffer in) {
+    List<byte[]> records = new ArrayList<>();
+    for (int left = in.getInt(); left > 0; left--) {
+      records.add(bytes(in, in.getInt()));
+    }
+    return records;
+  }
+
+  private static ByteBuffer names(ByteBuffer out, List<String> names) {
+    out.put((byte) names.size());
+    names.forEach(name -> text(out, name));
+    return out;
+  }
+
+  private static List<String> names(ByteBuffer in) {
+    return Stream.generate(() -> text(in)).limit(in.get()).toList();
+  }
+
+  private static ByteBuffer position(ByteBuffer out, Position position) {
+    return out.putLong(position.term()).putLong(position.index());
+  }
+
+  private static Position position(ByteBuffer in) {
+    return new Position(in.getLong(), in.getLong());
+  }
+
+  private static ByteBuffer flag(ByteBuffer out, boolean flag) {
+    return out.put((byte) (flag ? 1 : 0));
+  }
+
+  private static boolean flag(ByteBuffer in) {
+    return in.get() != 0;
+  }
+
+  /** Names always fit. Only a reason may be cut. */
+  private static ByteBuffer text(ByteBuffer out, String text) {
+    byte[] bytes = text.substring(0, Math.min(text.length(), MAX_TEXT_CHARS)).getBytes(UTF_8);
+    return out.putShort((short) bytes.length).put(bytes);
+  }
+
+  private static String text(ByteBuffer in) {
+    return new String(bytes(in, in.getShort()), UTF_8);
+  }
+
+  private static byte[] bytes(ByteBuffer in, int length) {
+    byte[] bytes = new byte[length];
+    in.get(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,204 @@
+package dev.unpick.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.replication.Position;
+import dev.unpick.replication.disk.ReplicaDisk;
+import dev.unpick.replication.disk.VoteFile;
+import io.microraft.model.log.LogEntry;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes to a replica's disk in order, a batch at a time and outside the group's lock. MicroRaft
+ * takes each write for done at once, so whatever rests on one must wait for {@link #whenDurable}.
+ */
+final class WriteQueue {
+  /** Beyond this, entries that are on disk leave memory even if somebody will need them. */
+  private static final long MAX_CACHED_BYTES = 8 << 20;
+
+  private static final long MAX_INLINE_BYTES = 256 << 10;
+  private static final long MAX_INLINE_NANOS = 5_000_000;
+
+  private static final class Batch {
+    final List<GroupLock.Step> writes = new ArrayList<>();
+    final List<Runnable> waiters = new ArrayList<>();
+    @Nullable Appends appends;
+    @Nullable Position last;
+    long bytes;
+    boolean durable;
+  }
+
+  /** Entries in a row, which share one sync. */
+  private final class Appends implements GroupLock.Step {
+    final List<byte[]> records = new ArrayList<>();
+    Position last = Position.START;
+
+    @Override
+    public void run() throws IOException {
+      disk.append(records, last);
+    }
+  }
+
+  private record Save(ReplicaDisk disk, VoteFile.Vote vote) implements GroupLock.Step {
+    @Override
+    public void run() throws IOException {
+      disk.save(vote);
+    }
+  }
+
+  private record Cached(long index, Payload payload, int bytes, Batch batch) {}
+
+  private final ReplicaDisk disk;
+  private final GroupLock lock;
+  private final Deque<Cached> cached = new ArrayDeque<>();
+  private long cachedBytes;
+  private @Nullable Batch open;
+  private @Nullable Batch running;
+  private Position durableLast;
+  private boolean wasQuick;
+
+  WriteQueue(ReplicaDisk disk, GroupLock lock, Position last) {
+    this.disk = disk;
+    this.lock = lock;
+    durableLast = last;
+  }
+
+  Position durableLast() {
+    return durableLast;
+  }
+
+  /** Two followers can commit without the leader's disk, but it must not fall behind for ever. */
+  boolean isFarBehind() {
+    return open != null && open.bytes > MAX_CACHED_BYTES;
+  }
+
+  /** If so, entries that a follower still lacks may soon have to be read from disk. */
+  boolean isCacheHalfFull() {
+    return cachedBytes > MAX_CACHED_BYTES / 2;
+  }
+
+  void save(VoteFile.Vote vote) {
+    // A new term and the vote in it come one after the other, and need only one sync.
+    Batch batch = open();
+    if (!batch.writes.isEmpty() && batch.writes.getLast() instanceof Save) {
+      batch.writes.removeLast();
+    }
+    add(new Save(disk, vote));
+  }
+
+  void append(LogEntry entry) {
+    byte[] record = requireNonNull(Model.record(entry));
+    Batch batch = open();
+    if (batch.appends == null) {
+      batch.appends = new Appends();
+      batch.writes.add(batch.appends);
+    }
+    batch.last = Model.position(entry);
+    batch.appends.last = batch.last;
+    batch.appends.records.add(record);
+    batch.bytes += record.length;
+    if (entry.getOperation() instanceof Payload payload) {
+      cached.add(new Cached(entry.getIndex(), payload, record.length, batch));
+      cachedBytes += record.length;
+    }
+  }
+
+  void dropAfter(Position last) {
+    while (!cached.isEmpty() && cached.getLast().index() > last.index()) {
+      cachedBytes -= cached.removeLast().bytes();
+    }
+    add(() -> disk.dropAfter(last)).last = last;
+  }
+
+  void restartAfter(Position snapshot) {
+    cached.clear();
+    cachedBytes = 0;
+    add(() -> disk.restartAfter(snapshot)).last = snapshot;
+  }
+
+  void dropBefore(long index) {
+    add(() -> disk.dropBefore(index));
+  }
+
+  /**
+   * Runs the action, in a step, once all that has been queued is on disk. Actions keep their order.
+   */
+  void whenDurable(Runnable action) {
+    Batch last = open == null ? running : open;
+    if (last == null) {
+      action.run();
+    } else {
+      last.waiters.add(action);
+    }
+  }
+
+  /** Lets go of the bytes of entries that are on disk, up to an index that nobody needs again. */
+  void release(long throughIndex) {
+    for (Cached first;
+        (first = cached.peek()) != null
+            && first.batch().durable
+            && (first.index() <= throughIndex || cachedBytes > MAX_CACHED_BYTES); ) {
+      cachedBytes -= cached.remove().bytes();
+      first.payload().record = null;
+    }
+  }
+
+  /**
+   * Starts on what is queued, unless a batch is under way.
+   *
+   * @param mayBlock whether a quick write may run on this thread, which saves two wake-ups
+   */
+  void start(boolean mayBlock) {
+    Batch batch = open;
+    if (batch == null || running != null) {
+      return;
+    }
+    open = null;
+    running = batch;
+    boolean onlyAppends = batch.writes.size() == 1 && batch.appends != null;
+    if (mayBlock && wasQuick && onlyAppends && batch.bytes <= MAX_INLINE_BYTES) {
+      lock.then(() -> lock.runTask(() -> write(batch)));
+    } else {
+      lock.inBackground(() -> write(batch));
+    }
+  }
+
+  private void write(Batch batch) throws IOException {
+    long start = System.nanoTime();
+    for (GroupLock.Step write : batch.writes) {
+      write.run();
+    }
+    boolean quick = System.nanoTime() - start < MAX_INLINE_NANOS;
+    lock.step(
+        () -> {
+          wasQuick = quick;
+          batch.durable = true;
+          batch.writes.clear();
+          batch.appends = null;
+          durableLast = Objects.requireNonNullElse(batch.last, durableLast);
+          running = null;
+          batch.waiters.forEach(Runnable::run);
+          batch.waiters.clear();
+        });
+  }
+
+  private Batch add(GroupLock.Step write) {
+    Batch batch = open();
+    batch.writes.add(write);
+    batch.appends = null;
+    return batch;
+  }
+
+  private Batch open() {
+    if (open == null) {
+      open = new Batch();
+    }
+    return open;
+  }
+}

@@ -1,0 +1,240 @@
+package dev.unpick.replication.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.AppenderBase;
+import dev.unpick.replication.LogListener;
+import dev.unpick.replication.PeerSnapshot;
+import dev.unpick.replication.ReplicatedLog;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.apache.commons.io.FileUtils;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Real replicas with real files on a {@link SimulatedNetwork}. Each one's state is its list of
+ * entries. It notes a violation whenever what they are told breaks a promise of the log.
+ */
+final class SimulatedCluster implements AutoCloseable {
+  private static final Logger LIBRARY = (Logger) LoggerFactory.getLogger("io.microraft");
+
+  final SimulatedNetwork network;
+  final Map<String, Replica> replicas = new TreeMap<>();
+  final List<String> violations = new ArrayList<>();
+
+  /** Every entry that any replica was given, in order. */
+  final List<String> history = new ArrayList<>();
+
+  private final Path root;
+  private final int logWindow;
+  private final Map<Long, String> leaders = new HashMap<>();
+  private final Thread thread = Thread.currentThread();
+
+  /** MicroRaft only logs what its handlers throw. */
+  private final AppenderBase<ILoggingEvent> swallowed =
+      new AppenderBase<>() {
+        @Override
+        protected void append(ILoggingEvent event) {
+          if (event.getThrowableProxy() != null && Thread.currentThread().equals(thread)) {
+            violations.add(ThrowableProxyUtil.asString(event.getThrowableProxy()));
+          }
+        }
+      };
+
+  private long latestCommittingTerm;
+  private int entries;
+
+  SimulatedCluster(Path root, long seed, int logWindow) {
+    this.root = root;
+    this.logWindow = logWindow;
+    network = new SimulatedNetwork(seed);
+    swallowed.start();
+    LIBRARY.addAppender(swallowed);
+  }
+
+  void start(String name, List<String> firstMembers) throws IOException {
+    var replica = new Replica(name);
+    replica.log =
+        new RaftGroup(
+            "test",
+            folder(name),
+            firstMembers,
+            replica,
+            network.host(name, marks(name), logWindow));
+    replicas.put(name, replica);
+    network.start(name, replica.log);
+  }
+
+  void kill(String name) {
+    replicas.remove(name);
+    network.stop(name, true);
+  }
+
+  void cutPower(String name) throws IOException {
+    replicas.remove(name);
+    network.stop(name, false);
+    FileUtils.deleteDirectory(marks(name).toFile());
+  }
+
+  Path folder(String name) {
+    return root.resolve(name);
+  }
+
+  /** All that think they lead. */
+  List<Replica> leaders() {
+    return replicas.values().stream().filter(replica -> replica.term > 0).toList();
+  }
+
+  void runUntil(String what, BooleanSupplier condition) {
+    for (long deadline = network.now() + 30_000; !condition.getAsBoolean(); network.runFor(10)) {
+      assertThat(violations).isEmpty();
+      if (network.now() > deadline) {
+        throw new AssertionError(
+            "Gave up waiting until "
+                + what
+                + ": "
+                + replicas.values().stream().map(it -> it.log.status()).toList());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    LIBRARY.detachAppender(swallowed);
+    replicas.values().forEach(replica -> replica.log.close());
+  }
+
+  private Path marks(String name) {
+    return root.resolve("marks-" + name);
+  }
+
+  final class Replica implements LogListener {
+    final String name;
+    final List<String> state = new ArrayList<>();
+    RaftGroup log;
+    long term;
+
+    Replica(String name) {
+      this.name = name;
+    }
+
+    CompletableFuture<Boolean> write() {
+      String entry = "entry " + ++entries;
+      long proposedIn = term;
+      var result = new CompletableFuture<Boolean>();
+      log.propose(
+          term,
+          entry.getBytes(UTF_8),
+          new ReplicatedLog.Proposal() {
+            @Override
+            public void committed(long index) {
+              latestCommittingTerm = Math.max(latestCommittingTerm, proposedIn);
+              take(entry);
+              result.complete(true);
+            }
+
+            @Override
+            public void failed(String reason) {
+              result.complete(false);
+            }
+          });
+      return result;
+    }
+
+    void confirm() {
+      boolean isDeposed = term < latestCommittingTerm;
+      var _ =
+          log.confirmLeadership(term)
+              .thenAccept(yes -> require(!yes || !isDeposed, "confirmed a term that had passed"));
+    }
+
+    @Override
+    public void committed(long index, ByteBuffer entry) {
+      take(UTF_8.decode(entry).toString());
+    }
+
+    @Override
+    public void leadershipStarted(long started) {
+      require(leaders.put(started, name) == null, "started term " + started + " again");
+      term = started;
+    }
+
+    @Override
+    public void leadershipEnded() {
+      term = 0;
+    }
+
+    @Override
+    public boolean hasInitialState() {
+      return false;
+    }
+
+    @Override
+    public CompletableFuture<Map<String, String>> saveSnapshot(Path directory) {
+      List<String> saved = List.copyOf(state);
+      var done = new CompletableFuture<Map<String, String>>();
+      try {
+        Files.write(directory.resolve("state"), saved);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      network.after(
+          network.random.nextInt(300), () -> done.complete(Map.of("state", "" + saved.hashCode())));
+      return done;
+    }
+
+    @Override
+    public Map<String, String> buildSnapshot(PeerSnapshot offered, Path own, Path directory)
+        throws IOException {
+      offered.fetch("state", _ -> {});
+      return offered.files();
+    }
+
+    @Override
+    public void loadSnapshot(Path directory, boolean fetched) throws IOException {
+      state.clear();
+      Files.readAllLines(directory.resolve("state")).forEach(this::take);
+    }
+
+    @Override
+    public void verifySnapshot(Path directory) {}
+
+    @Override
+    public void failed(Exception cause) {
+      var trace = new StringWriter();
+      cause.printStackTrace(new PrintWriter(trace));
+      require(false, "failed: " + trace);
+    }
+
+    private void take(String entry) {
+      if (state.size() == history.size()) {
+        history.add(entry);
+      }
+      String expected = history.get(state.size());
+      require(expected.equals(entry), "was given " + entry + " in place of " + expected);
+      state.add(entry);
+    }
+
+    private void require(boolean holds, String otherwise) {
+      if (!holds) {
+        violations.add("At %s ms, %s %s".formatted(network.now(), name, otherwise));
+      }
+    }
+  }
+}

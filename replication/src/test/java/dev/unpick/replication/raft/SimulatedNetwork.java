@@ -1,0 +1,177 @@
+package dev.unpick.replication.raft;
+
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Time, links and threads for real groups, all on one thread and from one seed. */
+final class SimulatedNetwork {
+  private record Event(long millis, long order, Runnable task) {}
+
+  final Random random;
+  final Map<String, RaftGroup> groups = new TreeMap<>();
+
+  /** Directions in which nothing arrives, as sender and receiver. */
+  final Set<List<String>> cut = new HashSet<>();
+
+  /** The longest that a node's background tasks wait. Its writes are lost if it stops meanwhile. */
+  final Map<String, Integer> diskMillis = new HashMap<>();
+
+  int lossPercent;
+  int delayMillis = 2;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::millis).thenComparingLong(Event::order));
+  private long now;
+  private long order;
+  private boolean servingFile;
+
+  SimulatedNetwork(long seed) {
+    random = new Random(seed);
+  }
+
+  long now() {
+    return now;
+  }
+
+  void after(long millis, Runnable task) {
+    events.add(new Event(now + millis, order++, task));
+  }
+
+  void runFor(long millis) {
+    long until = now + millis;
+    while (!events.isEmpty() && events.peek().millis() <= until) {
+      Event event = events.remove();
+      now = event.millis();
+      event.task().run();
+    }
+    now = until;
+  }
+
+  void start(String name, RaftGroup group) {
+    groups.put(name, group);
+    group.start();
+    after(random.nextInt(RaftGroup.TICK_MILLIS), () -> tick(group));
+  }
+
+  /** Peers notice at once if only the process has died. */
+  void stop(String name, boolean noticed) {
+    groups.remove(name).close();
+    if (noticed) {
+      groups.values().forEach(peer -> after(random.nextInt(5), () -> peer.peerLost(name)));
+    }
+  }
+
+  Host host(String self, Path marks, int logWindow) {
+    return new Host() {
+      @Override
+      public String self() {
+        return self;
+      }
+
+      @Override
+      public Path marks() {
+        return marks;
+      }
+
+      @Override
+      public void request(String peer, String group, Message request, Consumer<Message> answer) {
+        var once = new CompletableFuture<Message>();
+        var _ = once.thenAccept(answer);
+        if (request instanceof Message.ReadFile) {
+          // A fetch blocks its thread, and there is only one.
+          servingFile = true;
+          deliver(self, peer, request, once::complete);
+          servingFile = false;
+          once.complete(new Message.Refusal("lost"));
+          return;
+        }
+        after(RaftGroup.VOTE_LIFETIME_MILLIS, () -> once.complete(new Message.Refusal("lost")));
+        after(
+            delay(),
+            () ->
+                deliver(
+                    self,
+                    peer,
+                    request,
+                    response ->
+                        after(
+                            delay(),
+                            () -> {
+                              if (arrives(peer, self)) {
+                                once.complete(copy(response));
+                              }
+                            })));
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        if (servingFile) {
+          task.run();
+        } else {
+          after(random.nextInt(1 + diskMillis.getOrDefault(self, 2)), task);
+        }
+      }
+
+      @Override
+      public void schedule(long millis, Runnable task) {
+        after(millis, task);
+      }
+
+      @Override
+      public int random(int bound) {
+        return random.nextInt(bound);
+      }
+
+      @Override
+      public boolean maySyncInline() {
+        return false;
+      }
+
+      @Override
+      public int logWindow() {
+        return logWindow;
+      }
+    };
+  }
+
+  private void tick(RaftGroup group) {
+    if (!group.isClosed()) {
+      group.tick();
+      after(RaftGroup.TICK_MILLIS, () -> tick(group));
+    }
+  }
+
+  private void deliver(String from, String to, Message request, Consumer<Message> respond) {
+    RaftGroup group = groups.get(to);
+    if (!arrives(from, to)) {
+      return;
+    }
+    if (group == null) {
+      respond.accept(new Message.Refusal("down"));
+    } else {
+      group.handle(from, copy(request), respond);
+    }
+  }
+
+  private boolean arrives(String from, String to) {
+    return !cut.contains(List.of(from, to)) && random.nextInt(100) >= lossPercent;
+  }
+
+  private int delay() {
+    return random.nextInt(1 + delayMillis);
+  }
+
+  private static Message copy(Message message) {
+    return Wire.decode(Wire.encode("test", message)).message();
+  }
+}
