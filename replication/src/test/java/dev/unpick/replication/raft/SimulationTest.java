@@ -3,6 +3,7 @@ package dev.unpick.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Position;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -101,6 +102,50 @@ class SimulationTest {
 
       assertThat(network.now() - start).isLessThan(itsSocketsClose ? 150 : 1000);
     }
+  }
+
+  @Test
+  void aVoteThatWasGrantedOutlivesACrash() throws IOException {
+    try (var _ = begin(1, 3)) {
+      placed.forEach(cluster::kill);
+      cluster.start("a", placed);
+      network.diskMillis.put("a", 300);
+      assertThat(askForVote("a", "b", new Position(9, 9))).isEqualTo(new Message.Vote(10, true));
+      cluster.kill("a");
+      cluster.start("a", placed);
+
+      assertThat(askForVote("a", "c", new Position(9, 9))).isEqualTo(new Message.Vote(10, false));
+    }
+  }
+
+  @Test
+  void theBestLogWinsAlthoughItsTermIsFarBehind() throws IOException {
+    try (var _ = begin(1, 3)) {
+      cluster.kill("b");
+      cluster.runUntil("there is a leader", () -> cluster.leaders().size() == 1);
+      cluster.runUntil("it has written", cluster.leaders().getFirst().write()::isDone);
+      List.of("a", "c").forEach(cluster::kill);
+      cluster.start("b", placed);
+      askForVote("b", "c", new Position(0, -1));
+      cluster.start("a", placed);
+
+      cluster.runUntil("one leads", () -> !cluster.leaders().isEmpty());
+
+      assertThat(cluster.leaders().getFirst().state).containsExactly("entry 1");
+    }
+  }
+
+  /** In term 10. Returns at the moment of the answer. */
+  private Message askForVote(String voter, String candidate, Position last) {
+    var answer = new CompletableFuture<Message>();
+    network
+        .groups
+        .get(voter)
+        .handle(candidate, new Message.AskVote(10, false, last), answer::complete);
+    while (!answer.isDone()) {
+      network.runFor(1);
+    }
+    return answer.join();
   }
 
   private SimulatedCluster begin(long seed, int size) throws IOException {
