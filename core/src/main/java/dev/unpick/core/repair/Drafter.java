@@ -57,7 +57,7 @@ final class Drafter {
     var taken = new ArrayList<RepairQueue.Taken>();
     for (OpenKey key; !quota.isSpent() && (key = queue.first(through)) != null; ) {
       Position first = Objects.requireNonNull(key.readyAt);
-      if (first.isBefore(frontier) && !contexts.isInherited()) {
+      if (first.isBefore(frontier)) {
         throw new IllegalStateException(first + " is queued below the frontier " + frontier);
       }
       if (!first.isBefore(bound)) {

@@ -40,11 +40,6 @@ final class JobContexts {
     return staging.register(space, 'I', Codec.NUMBER, 0L);
   }
 
-  /** Whether an earlier release began this epoch. */
-  boolean isInherited() {
-    return inherited;
-  }
-
   Setting forJob(long through) {
     lastJob.setLazily(lastJob.get() + 1);
     return new Setting(

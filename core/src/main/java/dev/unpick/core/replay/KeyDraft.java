@@ -59,6 +59,9 @@ public final class KeyDraft {
     /** A plan stood in for one of its serial numbers. */
     static final int PREVIEWS = 64;
 
+    /** Its revision is still an earlier release's, since it waits for an answer. */
+    static final int INHERITED = 128;
+
     static final Codec<Entry> CODEC =
         new Codec<>(
             (out, e) -> out.signed(e.address).number(e.flags).list(e.steps, Step.CODEC.writer()),

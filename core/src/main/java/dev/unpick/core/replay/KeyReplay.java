@@ -124,7 +124,9 @@ public final class KeyReplay {
     String offered = offer != null ? offer.input() : offered(stored, earlier);
     KeyDraft.Entry old = draft.entries.get(position);
     boolean previewed = old != null && old.is(KeyDraft.Entry.PREVIEWS);
-    Revision reusable = previewed && setting.applying() ? null : was;
+    // An earlier release's plan is judged afresh. Once approved, others may have built on it.
+    boolean inherited = old == null ? was != null : old.is(KeyDraft.Entry.INHERITED);
+    Revision reusable = (setting.applying() ? previewed : inherited) ? null : was;
     var kind = setting.applying() ? SerialGrant.Kind.ISSUED : SerialGrant.Kind.PREVIEWED;
     var source = new DraftSource(view, stored, kind, serials(visit, reusable, kind));
     Revision revision;
@@ -152,8 +154,8 @@ public final class KeyReplay {
                 stored.action().run(), run, guard -> source.cell(guard.row(), guard.cell()));
     Run before = was == null ? published : was.run();
     List<Step> told = old == null ? List.of() : old.steps();
-    if (old == null && was != null && !before.writes().equals(run.writes())) {
-      told = new Footprint(view, source, position, published, before).steps;
+    if (old == null && was != null) {
+      told = Footprint.unknown(setting.schema(), published, before);
     }
     List<Finding> notices = spread.notices(position, told, footprint.steps, source);
 
@@ -171,7 +173,10 @@ public final class KeyReplay {
               : bench.writer.add(out -> entry.write(out, action));
       report(stored, old, was, entry, address, postings, previews);
       spread.calls(action, before, run);
-      List<Add> adds = takesBack(was) == takesBack(revision) ? List.of() : Add.of(published);
+      List<Add> adds =
+          takesBack(old == null ? null : was) == takesBack(revision)
+              ? List.of()
+              : Add.of(published);
       if (!adds.isEmpty()) {
         bench.findings.add(new Finding.TakenBack(position, adds, takesBack(revision)));
       }
@@ -181,7 +186,9 @@ public final class KeyReplay {
             ? null
             : new KeyDraft.Entry(
                 address,
-                flags(stored, entry) | (previews ? KeyDraft.Entry.PREVIEWS : 0),
+                flags(stored, entry)
+                    | (previews ? KeyDraft.Entry.PREVIEWS : 0)
+                    | (inherited && waiting != null ? KeyDraft.Entry.INHERITED : 0),
                 footprint.steps);
     if (!Objects.equals(next, old)) {
       draft.put(position, next);

@@ -41,6 +41,17 @@ final class OpenEpochs {
   /** An epoch that has only published has nothing else to convert, and must still be marked. */
   private static final char PUBLISHED_UP_TO = 'u';
 
+  /**
+   * It is dropped, and found again. Drafts below it are made again, and until they all have been,
+   * what they tell each other is not final.
+   */
+  private static final char FRONTIER = 'F';
+
+  /**
+   * The coordinator's last reports of the partitions, from which it would find the old frontier.
+   */
+  private static final char REPORTS = 'r';
+
   private static final long ENDLESS = -1;
 
   // What a step of a remote cell's values says.
@@ -71,13 +82,13 @@ final class OpenEpochs {
   static boolean convertSome(int group, Staging staging) {
     byte[] open = staging.store().get(Spaces.META, new byte[] {'E'});
     if (group == Catalog.COORDINATOR || open == null) {
-      return false;
+      return group == Catalog.COORDINATOR && dropReports(staging);
     }
     for (long epoch : new Decoder(open).list(Decoder::number)) {
       int space = Spaces.ofEpoch(epoch);
 
       // A draft comes before the queue, whose offers are newer.
-      for (char tag : new char[] {DRAFTS, QUEUE, REMOTE, PUBLISHED_UP_TO}) {
+      for (char tag : new char[] {DRAFTS, QUEUE, REMOTE, PUBLISHED_UP_TO, FRONTIER}) {
         byte[] end = tag == REMOTE ? new byte[] {REMOTE, 1} : new byte[] {(byte) (tag + 1)};
         var page =
             staging.store().scan(space, new byte[] {(byte) tag}, end, Quota.ofBytes(Growth.LIMIT));
@@ -88,6 +99,16 @@ final class OpenEpochs {
       }
     }
     return false;
+  }
+
+  private static boolean dropReports(Staging staging) {
+    byte[] end = {REPORTS + 1};
+    var page =
+        staging
+            .store()
+            .scan(Spaces.CONTROL, new byte[] {REPORTS}, end, Quota.ofBytes(Growth.LIMIT));
+    page.forEach(report -> staging.put(Spaces.CONTROL, report.key(), null));
+    return !page.isEmpty();
   }
 
   private void convert(char tag, List<Store.Entry> page) {
