@@ -64,6 +64,9 @@ final class Depot {
   /** Sets {@code copy} to the number of parcels. */
   final Endpoint<At> countParcels;
 
+  /** Sets {@code copy} to a serial number, if {@code value} is positive. */
+  final Endpoint<At> numberIfPositive;
+
   private final Map<String, Depot> all;
 
   Depot(String name, Map<String, Depot> all) {
@@ -88,6 +91,7 @@ final class Depot {
     restock = endpoint("restock", Amount.class);
     take = endpoint("take", Amount.class);
     countParcels = endpoint("countParcels", At.class);
+    numberIfPositive = endpoint("numberIfPositive", At.class);
   }
 
   private <I extends Record> Endpoint<I> endpoint(String handler, Class<I> input) {
@@ -111,6 +115,7 @@ final class Depot {
         .handler(Handler.of(restock, 1, (c, in) -> row(c).add(stock, in.amount)))
         .handler(Handler.of(take, 1, this::take))
         .handler(Handler.of(countParcels, 1, this::countParcels))
+        .handler(Handler.of(numberIfPositive, 1, this::numberIfPositive))
         .build();
   }
 
@@ -166,6 +171,12 @@ final class Depot {
       throw new Rejection("Not enough in stock");
     }
     row(context).add(stock, -in.amount);
+  }
+
+  private void numberIfPositive(Context context, At in) {
+    if (row(context).get(value) > 0) {
+      row(context).set(copy, context.serial("numbers", "number"));
+    }
   }
 
   private void countParcels(Context context, At in) {
