@@ -38,3 +38,15 @@ version, and accepted `handler-missing` whenever a deployment overlapped. A fail
 
 Now the simulator rolls three releases out one replica at a time, with crashes. They add handlers, drop versions and edit others in place, and the copies of the first can be lost. The oracle holds each action to the release of its position.
 `Rollout` checks each activation against what the replicas have, and `QuestionsAreListed` compares the listing with the records. The fault `deploy` edits a service again and again on real nodes.
+
+## Measured
+
+| Run | Result |
+|---|---|
+| `lab simulate`, seeds 1 to 4,000 | No failures, in 1,132,456 actions and 22,121 repairs |
+| `lab faults --minutes 3 --rate 500 --only add-service,deploy,kill,wiped-disk`, seed 149371080750010 | Right, with two deployments among 20 faults |
+| Planted in the simulator: `leader-activates-alone`, `new-call-runs-new-code`, `failed-call-unlisted`, `call-does-not-wait`, `code-comes-unnoticed` | Caught by seeds 2, 2, 2, 18 and 185 |
+| Planted on real nodes: `replay-runs-loaded-code` | Caught, with 2,548 wrong cells |
+
+The new simulator found one fault in the first version of this design, at seed 112. A request that waited for a look-up while a release was activated ran the old code at a new position. It is now refused as `unavailable`.
+The cost of loading an old release in a repair, with cold code, was not measured.

@@ -125,6 +125,10 @@ final class Leadership {
           new MachineDriver(machine, this, inbox, services.clock(), services.workers().budget());
       inbox.open();
       awaitsActivation = machine.awaitsActivation();
+      if (awaitsActivation) {
+        LOG.warn(
+            "{}: this node's jars are not active until every replica has the same", replica.name());
+      }
       serving = true;
     }
 
