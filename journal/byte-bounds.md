@@ -6,7 +6,7 @@ default nodes with legal use, in five ways. Each had a limit, but the limit coun
 | Work | What was unbounded in 0.3.0 | Now |
 |---|---|---|
 | A handler counts 1,500 rows of 200 KB | A scan decoded its whole page, and the cache kept every row that was touched until the next drain | One page of 1 MiB at a time. Past 4 MiB the cache keeps only the last row |
-| Many exports of rows of 250 KB at once | The same scan, and any number of answers | Queries wait for a later drain, and a node builds three pages at once |
+| Many exports of rows of 250 KB at once | The same scan, a page of 64 such queries, and any number of pages | A page ends at 1 MiB, queries wait for a later drain, and a node builds three pages at once |
 | 3,000 calls each look up a small field of a large row | A fetch carried the whole row, and all were answered in one drain | Large cells come only when read. A drain answers 4 MiB. Waiting actions hold 16 MiB |
 | 256 look-ups, one after another | Nothing, but the first was 3 s old before the last arrived, so the chain started again for ever | Each round trip also renews what is half as old |
 | Four bodies that stall, without a token | The room was bounded, but whoever came first kept it | Whoever has been slow for longest makes way, and small requests have a reserve |
@@ -33,13 +33,23 @@ three default nodes of a machine at a load average of about 50, with eight or tw
 |---|---|
 | 16 MB | All done in 7.8 s, with no election |
 | 25 MB | All done in 28 s, with 13 elections and no lack of memory |
-| 54 MB | The entries of 25 MB that set it up, then rows of 16 MB, ran a replica out of memory once. None of these was done in 120 s |
+| 54 MB | A replica ran out of memory already under the entries of 21 to 25 MB that set this up. None of 54 MB was done in 120 s |
+| 22 MB, just within the limit, which only wrote | Two runs: all done in 5.9 and 8.9 s, with no election |
 
 A fixed limit of 16 MiB would have failed actions that 0.3.0 ran well on larger heaps. So the limit is a 24th of the heap. It may differ from node to node because only
 live actions are held to it, and a replay lets that verdict stand. It is for one action: a node that leads many partitions, each with such actions at
 the same moment, was not tried.
 
 The run at 54 MB also showed that Vert.x logs an `OutOfMemoryError` and goes on, which left a link reading a body as headers. The link now closes.
+
+## Wrong guesses
+
+The first version passed all five programs. Their output, and a run with rows of 11 MB, showed three faults in it.
+
+- The exports no longer killed a node, but 88 of 100 were refused: each page still joined 64 queries, and took seconds. Now all 100 are answered.
+- Reading a row's 14 large fields one by one fetched all earlier ones each time, and each slow answer was asked for again after 150 ms. None of eight requests
+  ended. The source now adds as much again as was asked for, and large cells are asked for again after 1.2 s. All eight ended in 7.2 s.
+- A row larger than a query's budget spent it before the page had an item, which crashed the machine.
 
 ## Why the checks missed these
 
