@@ -38,7 +38,8 @@ three default nodes of a machine at a load average of about 50, with eight or tw
 
 A fixed limit of 16 MiB would have failed actions that 0.3.0 ran well on larger heaps. So the limit is a 24th of the heap. It may differ from node to node because only
 live actions are held to it, and a replay lets that verdict stand. It is for one action: a node that leads many partitions, each with such actions at
-the same moment, was not tried.
+the same moment, was not tried. Two partitions that saved entries of about 18 MB together stopped two replicas once in two runs, with an error in JRaft's log
+manager whose cause was not found. They reopened, and every request was answered. A bound across a node's partitions is still missing.
 
 The run at 54 MB also showed that Vert.x logs an `OutOfMemoryError` and goes on, which left a link reading a body as headers. The link now closes.
 

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes, alone and in batches. It stays on the I/O threads. */
 public final class DataRoutes {
+  /** A row is in its answer twice, in UTF-8 as fields and in base64 as a receipt. */
+  private static final int BYTES_PER_CHAR_SENT = 8;
+
   private final String self;
   private final Groups groups;
   private final Credentials credentials;
@@ -114,22 +117,30 @@ public final class DataRoutes {
                 respond(home, response, admission.disclose(received.identity(), reply), start));
   }
 
-  /** A large reply counts while it waits for the I/O thread, too. */
+  /** A large reply counts while it waits for the I/O thread and is encoded, too. */
   private void respond(Context home, HttpServerResponse response, Reply reply, long start) {
     long chars = Unsent.charsOf(reply);
     Allowance.Holding holding =
         chars > Allowance.SMALL_BYTES ? Unsent.ALLOWANCE.new Holding(() -> {}) : null;
-    Reply kept = holding == null || holding.take(chars) ? reply : Unsent.refusalFor(reply);
+    Reply kept =
+        holding == null || holding.take(BYTES_PER_CHAR_SENT * chars)
+            ? reply
+            : Unsent.refusalFor(reply);
     home.runOnContext(
         _ -> {
           metrics.answered(kept, System.nanoTime() - start);
-          if (holding != null) {
-            holding.close();
+          String body;
+          try {
+            body = kept instanceof Reply.Refused ? "" : json(kept);
+          } finally {
+            if (holding != null) {
+              holding.close();
+            }
           }
           if (kept instanceof Reply.Refused refusal) {
             Responses.refuse(response, refusal);
           } else {
-            Responses.json(response, 200, json(kept));
+            Responses.json(response, 200, body);
           }
         });
   }
