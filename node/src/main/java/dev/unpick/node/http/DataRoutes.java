@@ -13,6 +13,7 @@ import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.transport.ReplySink;
 import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
@@ -21,7 +22,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.CharBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +95,7 @@ public final class DataRoutes {
     if (admission.disclose(identity, reply) instanceof Reply.Refused refusal) {
       throw new RefusedException(refusal);
     }
-    return json(reply);
+    return json(reply).toString();
   }
 
   private void single(Op op, RoutingContext context, Routes.Received received) {
@@ -129,9 +129,9 @@ public final class DataRoutes {
     home.runOnContext(
         _ -> {
           metrics.answered(kept, System.nanoTime() - start);
-          String body;
+          Buffer body;
           try {
-            body = kept instanceof Reply.Refused ? "" : json(kept);
+            body = kept instanceof Reply.Refused ? Buffer.buffer() : json(kept);
           } finally {
             if (holding != null) {
               holding.close();
@@ -168,7 +168,7 @@ public final class DataRoutes {
     }
   }
 
-  private String json(Reply reply) {
+  private Buffer json(Reply reply) {
     var bytes = new ByteArrayOutputStream();
     try (JsonGenerator out = Results.open(bytes)) {
       out.writeStartObject();
@@ -177,7 +177,7 @@ public final class DataRoutes {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.toString(StandardCharsets.UTF_8);
+    return Buffer.buffer(bytes.toByteArray());
   }
 
   private void batch(RoutingContext context, CharBuffer body) {

@@ -7,6 +7,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.handler.HttpException;
@@ -26,8 +27,12 @@ public final class Responses {
   private Responses() {}
 
   public static void json(HttpServerResponse response, int status, String body) {
+    json(response, status, Buffer.buffer(Json.escapeSurrogates(body)));
+  }
+
+  static void json(HttpServerResponse response, int status, Buffer body) {
     response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, JSON);
-    if (!Unsent.end(response, Json.escapeSurrogates(body))) {
+    if (!Unsent.end(response, body)) {
       refuse(response, Unsent.NO_ROOM_FOR_ANSWER);
     }
   }

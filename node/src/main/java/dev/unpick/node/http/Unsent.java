@@ -2,6 +2,7 @@ package dev.unpick.node.http;
 
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 
 /** Rows and answers that have left a partition, and that their client has yet to read. */
@@ -39,7 +40,7 @@ final class Unsent {
   }
 
   /** Ends a response with a body that counts until it is written. False if there is no room. */
-  static boolean end(HttpServerResponse response, String body) {
+  static boolean end(HttpServerResponse response, Buffer body) {
     if (body.length() <= Allowance.SMALL_BYTES) {
       response.end(body); // The socket's buffer takes it at once.
       return true;
