@@ -31,7 +31,8 @@ class StoredRepairTest {
         "plan-with-guesses",
         "half-published",
         "half-published-with-guesses",
-        "final-but-unpublished"
+        "final-but-unpublished",
+        "draft-about-to-change"
       })
   void theThirdReleasesRepairIsFinished(String name) throws IOException {
     try (var file = getClass().getResourceAsStream("/stored/0.3.0/" + name + ".gz")) {
