@@ -4,9 +4,11 @@ import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.replication.disk.Mark;
+import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ public record GroupsConfig(
     long snapshotBytes,
     Duration scrubPeriod,
     @Nullable Path marks) {
+
+  /** The cores of the whole machine. A node's JVM is told of its share alone. */
+  public static final String CORES_PROPERTY = "unpick.cores";
 
   private static final long MIN_STORE_BYTES = 4 << 20;
   private static final long MAX_STORE_BYTES = 512 << 20;
@@ -57,6 +62,18 @@ public record GroupsConfig(
         SNAPSHOT_BYTES,
         Duration.ofDays(1),
         Mark.defaultFolder());
+  }
+
+  /** How crowded this machine is, counting the other nodes that have the same host. */
+  double replicasPerCore() {
+    Address own = links.peers().getOrDefault(links.self(), links.listen());
+    long replicas =
+        placement.replicas().stream()
+            .flatMap(List::stream)
+            .filter(node -> links.peers().getOrDefault(node, own).host().equals(own.host()))
+            .count();
+    return (double) replicas
+        / Integer.getInteger(CORES_PROPERTY, Runtime.getRuntime().availableProcessors());
   }
 
   /** Everything that a node keeps of one group. */

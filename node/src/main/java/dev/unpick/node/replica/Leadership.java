@@ -121,8 +121,11 @@ final class Leadership {
               term,
               services.clock().micros(),
               services.workers().forMachine(() -> replica.post(() -> resume(this::jobFinished))));
+      var pacer =
+          new Pacer(System.nanoTime(), Pacer.usualGapNanos(services.config().replicasPerCore()));
       driver =
-          new MachineDriver(machine, this, inbox, services.clock(), services.workers().budget());
+          new MachineDriver(
+              machine, this, inbox, services.clock(), services.workers().budget(), pacer);
       inbox.open();
       awaitsActivation = machine.awaitsActivation();
       if (awaitsActivation) {

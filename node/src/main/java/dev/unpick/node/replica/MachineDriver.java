@@ -62,7 +62,7 @@ final class MachineDriver {
   private final Inbox inbox;
   private final SteadyClock clock;
   private final Tickets tickets;
-  private final Pacer pacer = new Pacer(System.nanoTime());
+  private final Pacer pacer;
   private final Deque<Drain> unsettled = new ArrayDeque<>();
   private long unsettledBytes;
   private int slices;
@@ -75,7 +75,14 @@ final class MachineDriver {
   private long nextTickNanos = System.nanoTime();
   private long lastOutputNanos = System.nanoTime();
 
-  MachineDriver(Machine machine, Host host, Inbox inbox, SteadyClock clock, RepairBudget budget) {
+  MachineDriver(
+      Machine machine,
+      Host host,
+      Inbox inbox,
+      SteadyClock clock,
+      RepairBudget budget,
+      Pacer pacer) {
+    this.pacer = pacer;
     tickets = new Tickets(budget::served);
     this.machine = machine;
     this.host = host;
@@ -193,7 +200,7 @@ final class MachineDriver {
     undrained = false;
     workedSinceDrain = false;
     int drained = inputs;
-    int others = slices + (unsettled.isEmpty() ? 0 : 1);
+    boolean repairing = slices > 0;
     slices = 0;
     inputs = 0;
     inputBytes = 0;
@@ -206,11 +213,11 @@ final class MachineDriver {
     var drain = new Drain(ready.outputs());
     unsettled.add(drain);
     if (batch != null) {
-      pacer.sent(startNanos, drained, others);
+      pacer.sent(startNanos, drained, repairing);
       drain.bytes = host.propose(batch, () -> applied(drain, batch.id(), startNanos));
       unsettledBytes += drain.bytes;
     } else if (ready.needsBarrier()) {
-      pacer.sent(startNanos, drained, others);
+      pacer.sent(startNanos, drained, repairing);
       host.confirmLeadership(() -> release(drain));
     } else {
       release(drain);

@@ -1,22 +1,32 @@
 package dev.unpick.node.replica;
 
 /**
- * Spaces a leader's log entries. An entry costs much the same CPU whatever its size, so it waits
- * until it is worth sending, within limits that follow how long commits take.
+ * Spaces a leader's log entries. An entry costs much the same CPU whatever its size, so a group has
+ * a budget of them: one for each gap, and a few that it may save up.
  *
  * <ul>
- *   <li>A lone client is never kept waiting for company, and after a quiet spell the first entry
- *       goes out at once.
- *   <li>A busy group sends the next entry about when the last one commits.
+ *   <li>Traffic that stays within the budget never waits, nor does a short chain of look-ups.
+ *   <li>A group whose entries are full enough sends the next one about when the last one commits.
  *   <li>Commits that take longer than they can are a sign of a crowded machine. A group with little
  *       traffic then waits longer, which leaves the cores to those that have real work.
  * </ul>
  */
 final class Pacer {
-  static final long LONE_GAP_NANOS = 1_000_000;
+  static final long LEAST_GAP_NANOS = 1_000_000;
+  static final long CROWDED_GAP_NANOS = 10_000_000;
   static final long BUSY_GAP_NANOS = 4_000_000;
-  static final long USUAL_GAP_NANOS = 10_000_000;
   static final long MAX_YIELD_NANOS = 40_000_000;
+  static final int SAVED_ENTRIES = 8;
+
+  private static final long CORE_GAP_NANOS = 2_500_000;
+
+  /**
+   * Commits that are slower than the quickest by this much are the disk's or the network's doing.
+   */
+  private static final double JITTER_NANOS = 2_000_000;
+
+  /** By this much, and the machine is as good as crowded, however few replicas it has. */
+  private static final double STRAINED_NANOS = 6_000_000;
 
   /** From this many inputs on, they cost more than the entry that carries them. */
   private static final int WORTHWHILE_INPUTS = 32;
@@ -26,41 +36,44 @@ final class Pacer {
   /** The quickest commit is forgotten slowly, in case the network or the disk has changed. */
   private static final int FORGETTING = 8192;
 
-  /** Widens while waiting gathers more work, and narrows when it does not. */
-  private long patienceNanos = LONE_GAP_NANOS;
+  private final long usualGapNanos;
+
+  /** When the entries so far would have ended, had each waited for its gap. */
+  private long paidUntilNanos;
 
   private long lastNanos;
   private double meanInputs = 1;
-  private double meanGapNanos = USUAL_GAP_NANOS;
+  private double meanGapNanos;
   private long quickestCommitNanos = Long.MAX_VALUE;
   private double meanDelayNanos;
 
-  Pacer(long nowNanos) {
-    lastNanos = nowNanos - USUAL_GAP_NANOS;
+  Pacer(long nowNanos, long usualGapNanos) {
+    this.usualGapNanos = usualGapNanos;
+    meanGapNanos = (double) usualGapNanos;
+    lastNanos = nowNanos - usualGapNanos;
+    paidUntilNanos = nowNanos - SAVED_ENTRIES * usualGapNanos;
+  }
+
+  /** Shares out a machine's cores: about 400 entries a second to each, on any one replica. */
+  static long usualGapNanos(double replicasPerCore) {
+    return Math.clamp(
+        (long) (replicasPerCore * CORE_GAP_NANOS), LEAST_GAP_NANOS, CROWDED_GAP_NANOS);
   }
 
   /** Zero or less if an entry may go out now. One with repair in it yields less. */
   long nanosUntilDue(long nowNanos, boolean repairing) {
-    double commit = Math.min(quickestCommitNanos, USUAL_GAP_NANOS) + meanDelayNanos;
-    double shortest = Math.max(commit, BUSY_GAP_NANOS);
-    double yielded = Math.min((repairing ? 1 : 3) * meanDelayNanos, MAX_YIELD_NANOS);
-    double longest = patienceNanos < USUAL_GAP_NANOS ? patienceNanos : USUAL_GAP_NANOS + yielded;
-    double gathering = WORTHWHILE_INPUTS * meanGapNanos / meanInputs;
-    return lastNanos + (long) Math.min(Math.max(gathering, shortest), longest) - nowNanos;
+    return paidUntilNanos + gapNanos(repairing) - nowNanos;
   }
 
-  /**
-   * Notes an entry.
-   *
-   * @param inputs the commands and messages in it
-   * @param others its slices of repair, plus one if it overlaps an entry that has not committed yet
-   */
-  void sent(long nowNanos, int inputs, int others) {
+  /** Notes an entry, with the commands and messages in it. */
+  void sent(long nowNanos, int inputs, boolean repairing) {
+    long gap = gapNanos(repairing);
+    // One that was full has not waited, and leaves no debt.
+    paidUntilNanos =
+        nowNanos + Math.clamp(paidUntilNanos + gap - nowNanos, -SAVED_ENTRIES * gap, 0);
     meanGapNanos += (nowNanos - lastNanos - meanGapNanos) / SMOOTHING;
     meanInputs += (Math.max(1, inputs) - meanInputs) / SMOOTHING;
     lastNanos = nowNanos;
-    long next = inputs + others > 1 ? patienceNanos * 3 / 2 : patienceNanos * 7 / 8;
-    patienceNanos = Math.clamp(next, LONE_GAP_NANOS, USUAL_GAP_NANOS);
   }
 
   /** Notes how long an entry took to commit. */
@@ -69,5 +82,18 @@ final class Pacer {
     long delay = Math.min(nanos - quickestCommitNanos, MAX_YIELD_NANOS);
     quickestCommitNanos += delay / FORGETTING;
     meanDelayNanos += (delay - meanDelayNanos) / SMOOTHING;
+  }
+
+  private long gapNanos(boolean repairing) {
+    double strain =
+        Math.clamp((meanDelayNanos - JITTER_NANOS) / (STRAINED_NANOS - JITTER_NANOS), 0, 1);
+    // A repair wants every core, and more entries for live traffic would slow it.
+    double crowding = repairing ? 1 : Math.max(strain, (double) usualGapNanos / CROWDED_GAP_NANOS);
+    double usual = crowding * CROWDED_GAP_NANOS;
+    double commit = Math.min((double) quickestCommitNanos, usual) + meanDelayNanos;
+    double shortest = Math.max(commit, Math.min((double) BUSY_GAP_NANOS, usual));
+    double yielded = Math.min((repairing ? 1 : 3) * meanDelayNanos, (double) MAX_YIELD_NANOS);
+    double gathering = WORTHWHILE_INPUTS * meanGapNanos / meanInputs;
+    return (long) Math.min(Math.max(gathering, shortest), usual + crowding * yielded);
   }
 }
