@@ -27,7 +27,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random requests, repairs, holds, crashes, lost and repeated reports, and honest people. In the
@@ -37,11 +38,12 @@ class RandomOutboxTest {
   private static final int SEEDS = Integer.getInteger("outbox.seeds", 300);
   private static final List<EffectKind<Rig.Note>> KINDS = List.of(MAIL, LABEL, CHARGE, POSTING);
 
-  @Test
-  void receiversEndUpHoldingWhatIsRight() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void receiversEndUpHoldingWhatIsRight(boolean effectsMove) {
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
-        new Story(seed).play();
+        new Story(seed, effectsMove).play();
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("Seed " + seed, e);
       }
@@ -51,6 +53,7 @@ class RandomOutboxTest {
   private static final class Story {
     private final Rig rig = new Rig();
     private final Random random;
+    private final boolean effectsMove;
     private final List<EffectId> ids = new ArrayList<>();
     private final List<Attempt> onTheirWay = new ArrayList<>();
     private final List<Runnable> reports = new ArrayList<>();
@@ -59,7 +62,8 @@ class RandomOutboxTest {
     private final Map<String, Status> statuses = new HashMap<>();
     private boolean calm;
 
-    Story(int seed) {
+    Story(int seed, boolean effectsMove) {
+      this.effectsMove = effectsMove;
       random = new Random(seed);
     }
 
@@ -93,7 +97,7 @@ class RandomOutboxTest {
 
     private void step() {
       switch (random.nextInt(14)) {
-        case 0 -> ids.add(rig.request(anyEffect()));
+        case 0 -> ids.add(rig.request(anyEffect(ids.size())));
         case 1, 2 -> {
           if (!ids.isEmpty()) {
             rig.finish();
@@ -101,7 +105,7 @@ class RandomOutboxTest {
             random
                 .ints(3, 0, ids.size())
                 .distinct()
-                .forEach(n -> rig.revise(ids.get(n), anyEffect()));
+                .forEach(n -> rig.revise(ids.get(n), anyEffect(n)));
             if (random.nextInt(4) > 0) {
               rig.finish();
             }
@@ -128,11 +132,13 @@ class RandomOutboxTest {
       }
     }
 
-    private Run.@Nullable Effect anyEffect() {
+    /** Effects move only between actions that share a reference. */
+    private Run.@Nullable Effect anyEffect(int action) {
+      String prefix = effectsMove ? "r" : "r" + action + ".";
       EffectKind<Rig.Note> kind = random.nextBoolean() ? MAIL : KINDS.get(random.nextInt(4));
       return random.nextInt(4) == 0
           ? null
-          : effect(kind, "r" + random.nextInt(2), "v" + random.nextInt(3));
+          : effect(kind, prefix + random.nextInt(2), "v" + random.nextInt(3));
     }
 
     private void dispatch(Duration wait) {
@@ -178,17 +184,22 @@ class RandomOutboxTest {
       String to = attempt.kind() + " " + attempt.reference() + " ";
       String text = text(attempt.payload());
       if (attempt.amends().isEmpty()) {
-        assertThat(holds.put(attempt.key(), to + text)).isNull();
+        assertThat(holds.put(slot(attempt.key()), to + text)).isNull();
       }
       for (int n = 0; n < attempt.amends().size(); n++) {
         assertThat(actedAt).containsKey(attempt.amends().get(n));
-        String key = attempt.amends().get(n);
+        String slot = slot(attempt.amends().get(n));
         String[] change = text.split(",", -1)[n].replace("-", "").split(">", -1);
-        assertThat(holds.remove(key)).isEqualTo(to + change[0]);
+        assertThat(holds.remove(slot)).isEqualTo(to + change[0]);
         if (change.length == 2 && !change[1].equals("null")) {
-          holds.put(key, to + change[1]);
+          holds.put(slot, to + change[1]);
         }
       }
+    }
+
+    /** An effect that stays with its action may never stand twice, even under two keys. */
+    private String slot(String key) {
+      return effectsMove ? key : EffectId.tokenOf(key);
     }
 
     /** A person waits until nothing is on its way, and then asks the receiver. */

@@ -2,6 +2,7 @@ package dev.unpick.lab.faults;
 
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.storage.DiskStore;
@@ -45,9 +46,16 @@ final class Replicas {
           store.recordCount(),
           history.getValue(),
           digest(store, Spaces.ROWS),
-          digest(store, Spaces.REVISED) ^ digest(store, Spaces.REVISION_INDEX),
+          revisions(store) ^ digest(store, Spaces.REVISION_INDEX),
           digest(store, Spaces.REPAIRS));
     }
+  }
+
+  /** The index only points into each repair's blocks, so this reads what is in them. */
+  private static long revisions(Store store) {
+    var sum = new CRC32C();
+    new Archive(store).forEachRevised(revised -> sum.update(HistoryCodec.REVISED.encode(revised)));
+    return sum.getValue();
   }
 
   private static long digest(Store store, int space) {
