@@ -1,5 +1,7 @@
 # Quick failover without jumpy elections
 
+The scheme has outlived the library: see [MicroRaft](microraft.md). Silence now counts after 0.8 s.
+
 Writes must resume within a second of a leader's death, on a machine where 150 processes compete for the cores. With
 JRaft's one fixed timeout of 1 s, a spike measured a gap of 1.9 s: its timer is periodic, so it notices after one to two
 timeouts. A timeout short enough for the target would be shorter than the pauses of a loaded JVM.

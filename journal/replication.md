@@ -1,5 +1,7 @@
 # Replication: SOFAJRaft, on our own links and log
 
+[MicroRaft](microraft.md) has since replaced SOFAJRaft. The links and the log are still the ones chosen here.
+
 ## The library
 
 Early spikes, each one short run on three processes with fsync:
