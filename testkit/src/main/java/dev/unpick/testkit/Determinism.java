@@ -66,11 +66,14 @@ final class Determinism {
       Handler<I> handler, Context context, I input) {
     var tape = new Tape();
     Context taped = tape.wrap(Context.class, context);
+    String sent = Json.write(input);
     Object answer = handler.body().run(taped, input);
     tape.step("answer " + describe(answer), null);
     tape.played = 0;
+    // Only if the run changed it: a record's constructor need not accept what it has produced.
+    I again = Json.write(input).equals(sent) ? input : Json.read(sent, handler.endpoint().input());
     try {
-      tape.step("answer " + describe(handler.body().run(taped, input)), null);
+      tape.step("answer " + describe(handler.body().run(taped, again)), null);
     } catch (RuntimeException e) {
       findings.add(
           "%s version %d is not deterministic. Run again on the same reads: %s"

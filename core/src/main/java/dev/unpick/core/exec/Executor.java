@@ -61,7 +61,8 @@ public final class Executor {
 
   /**
    * Runs a program as an action. Whatever the service's code throws becomes a failed run. What the
-   * source throws is passed on, and so is a full heap: neither says anything about the action.
+   * source throws is passed on, and so is a full heap: neither says anything about the action. A
+   * program may be run again, and each run sees the input as it was sent.
    *
    * @throws Suspended if the source did
    */
@@ -75,12 +76,8 @@ public final class Executor {
         new Execution(
             release, release.ofPartition(service.firstPartition()), keys, action, source, watched);
     Run run = run(program, input, execution);
-    if (run.status() != Run.Status.FAILED
-        && program instanceof Program.Handled<?> handled
-        && watched != null
-        && watched.mayKeepState()) {
-      // The first run may have changed its input.
-      Run again = run(bind(release, handled.handler(), input), input, execution.again());
+    if (run.status() != Run.Status.FAILED && watched != null && watched.mayKeepState()) {
+      Run again = run(program, input, execution.again());
       String difference = Repeats.difference(run, again, watched);
       if (difference != null) {
         return execution.finish(Run.Status.FAILED, input, difference);
@@ -93,7 +90,7 @@ public final class Executor {
     Run.Status status;
     String answer;
     try {
-      answer = answer(program, execution);
+      answer = answer(program, input, execution);
       status = Run.Status.DONE;
     } catch (Rejection e) {
       answer = brief(String.valueOf(e.getMessage()));
@@ -107,11 +104,13 @@ public final class Executor {
     return execution.finish(status, input, answer);
   }
 
-  private String answer(Program program, Execution execution) {
+  private String answer(Program program, String input, Execution execution) {
     switch (program) {
       case Program.Handled<?> handled -> {
+        Program.Handled<?> fresh =
+            handled.isSpent() ? bind(handled.release(), handled.handler(), input) : handled;
         settings.beforeHandler().run();
-        Object answer = handled.run(execution);
+        Object answer = fresh.run(execution);
         return answer == null ? "" : execution.output(Json.write(answer));
       }
       case Program.Edit edit -> Edits.apply(edit, execution.row(edit.table(), edit.key()));

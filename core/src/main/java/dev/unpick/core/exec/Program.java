@@ -11,9 +11,37 @@ import org.jspecify.annotations.Nullable;
 /** A handler or an edit, bound to its decoded input. */
 public sealed interface Program {
   /** The handler sees the tables and the effect kinds of its own release. */
-  record Handled<I extends Record>(Catalog release, Handler<I> handler, I input)
-      implements Program {
+  final class Handled<I extends Record> implements Program {
+    private final Catalog release;
+    private final Handler<I> handler;
+    private final I input;
+    private boolean spent;
+
+    Handled(Catalog release, Handler<I> handler, I input) {
+      this.release = release;
+      this.handler = handler;
+      this.input = input;
+    }
+
+    public Catalog release() {
+      return release;
+    }
+
+    public Handler<I> handler() {
+      return handler;
+    }
+
+    I input() {
+      return input;
+    }
+
+    /** The handler has had the input, and may have changed it. */
+    boolean isSpent() {
+      return spent;
+    }
+
     @Nullable Object run(Context context) {
+      spent = true;
       return handler.body().run(context, input);
     }
   }
