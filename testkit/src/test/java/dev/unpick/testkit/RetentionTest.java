@@ -13,6 +13,8 @@ import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongToIntFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,6 +134,31 @@ final class RetentionTest {
     assertThat(repairedByRevoking("kept")).isTrue();
     run(Duration.ofDays(31));
     assertThat(repairedByRevoking("expired")).isFalse();
+  }
+
+  @Test
+  void revisionsLeaveTheStoreWithTheirHistory() {
+    damage("planned");
+    damage("repaired");
+    unpick.discard(unpick.plan("planned"));
+    assertThat(repairedByRevoking("repaired")).isTrue();
+    assertThat(epochsWithKeys(Spaces::ofEpoch)).isZero();
+
+    run(Duration.ofDays(29));
+    assertThat(epochsWithKeys(Spaces::ofRevisions)).isEqualTo(1);
+    assertThat(unpick.revised()).hasSize(1);
+
+    // Expired history is deleted once no receipt can cite it, which is over a day later.
+    run(Duration.ofDays(3));
+    assertThat(epochsWithKeys(Spaces::ofRevisions)).isZero();
+    assertThat(unpick.revised()).isEmpty();
+  }
+
+  private long epochsWithKeys(LongToIntFunction space) {
+    Store store = cluster.partitions().getFirst().store();
+    return LongStream.rangeClosed(1, 10)
+        .filter(epoch -> !store.scan(space.applyAsInt(epoch), new byte[0], null, 1).isEmpty())
+        .count();
   }
 
   private byte[] uptimeKey() {
