@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Quota;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
@@ -46,7 +47,7 @@ final class QuestionsAreListed implements Checker {
 
   private void addOpen(int partition, Set<String> open) {
     var archive = new Archive(replicas.stores().get(partition - 1));
-    for (Action action : archive.actions(0, Integer.MAX_VALUE)) {
+    for (Action action : archive.actions(0, Quota.ofBytes(Long.MAX_VALUE))) {
       if (action.run().status() == Run.Status.FAILED
           && !(action.origin() instanceof Origin.Request)) {
         open.add(new ActionId(partition, action.position()).toString());

@@ -132,7 +132,7 @@ public final class Archive {
   /** Those, and also the live calls that failed, in position order. It reads all history. */
   public Collection<Revised> revisedOrFailed() {
     var all = new TreeMap<Position, Revised>();
-    for (Action action : actions(0, Integer.MAX_VALUE)) {
+    for (Action action : actions(0, Quota.ofBytes(Long.MAX_VALUE))) {
       if (action.failsUnseen(action.run())) {
         all.put(action.position(), Revised.never(action));
       }
