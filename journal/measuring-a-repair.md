@@ -14,10 +14,12 @@ a read were considered:
 |---|---|
 | A cell is outside the closure if no revised write has it in its mask | An insert sets every cell. A handler that does `if (!exists) insert` would put the very field that vanished into the closure |
 | A cell is outside if it is the same before and after | It would blame a counter whose changed adds happen to cancel, and needs a second rule for live writes |
-| A cell is outside if no revision changes it otherwise than the first run did, by value | Chosen. Such a cell has one history, and a receipt's clock says exactly which value a read must have seen |
+| A cell is outside if no revision changes it otherwise than the first run did, by value | Built first. Such a cell has one history, and a receipt's clock says exactly which value a read must have seen |
 
-That history starts from the rows as they were loaded, so the check reads only the live actions and the revisions, and not
-100 million records. Rows are sampled from the stores and not from the repair's listings, which an engine could get wrong.
+That check read only the live actions and the revisions, and the figures below are its own. But it excused a cell for good once any
+revision had changed it, and the simulator had a second rule for the same promise. The benchmarks now use that one, `UnaffectedValues`:
+a value counts again once both histories have set it alike. The price is one more pass over all records, a thread for each partition.
+Rows are sampled from the stores and not from the repair's listings, which an engine could get wrong.
 
 With 10,000 rows that the agent created and others then annotated, 161 of 345 reads found the row missing, while every
 other count of that run was zero. `night`, `old`, `hot-row`, `vanishing-chain`, `queue` and `tpcc` gave none in 7,862 reads.

@@ -2,10 +2,13 @@ package dev.unpick.lab.bench;
 
 import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Span;
+import dev.unpick.lab.oracle.UnaffectedValues;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Store;
 import dev.unpick.node.config.NodeSpec;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -78,18 +81,23 @@ final class Meters implements AutoCloseable {
 
   /** The stores are those of the stopped cluster. */
   void check(
-      List<Store> stores, @Nullable PlantedFault fault, Figures figures, Consumer<String> warn) {
-    var check = new ReadCheck(bed.catalog(), stores, rows);
-    List<ReadCheck.Sighting> seen = reads().sightings();
+      List<Store> stores,
+      List<RepairView> repairs,
+      @Nullable PlantedFault fault,
+      Figures figures,
+      Consumer<String> warn) {
+    List<UnaffectedValues.Sighting> seen = reads().sightings();
     if (fault != null) {
       seen = fault.spoilReads(seen, stores);
     }
-    List<String> faults = seen.stream().flatMap(read -> check.fault(read).stream()).toList();
-    faults.stream().limit(MAX_EXAMPLES).forEach(warn);
+    var values = new UnaffectedValues();
+    seen.forEach(values::seen);
+    UnaffectedValues.Audit audit = values.audit(stores, repairs, ForkJoinPool.commonPool());
+    audit.wrong().stream().limit(MAX_EXAMPLES).forEach(read -> warn.accept("wrong_read: " + read));
     figures
-        .error("wrong_reads_meanwhile", faults.size())
+        .error("wrong_reads_meanwhile", audit.wrong().size())
         .put("reads_meanwhile", seen.size())
-        .put("reads_of_repaired_rows", seen.stream().filter(check::isOfRepairedRow).count());
+        .put("reads_of_repaired_rows", audit.ofRepairedRows());
     if (majorities != null) {
       majorities.report(Objects.requireNonNull(repair), stores, figures);
     }

@@ -1,6 +1,7 @@
 package dev.unpick.lab.bench;
 
 import dev.unpick.lab.oracle.Forgery;
+import dev.unpick.lab.oracle.UnaffectedValues.Sighting;
 import dev.unpick.lab.standin.Received;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
@@ -77,18 +78,30 @@ public enum PlantedFault {
             first.amends()));
   }
 
-  List<ReadCheck.Sighting> spoilReads(List<ReadCheck.Sighting> reads, List<Store> stores) {
+  List<Sighting> spoilReads(List<Sighting> reads, List<Store> stores) {
     if (this != VANISHED_ROW) {
       return reads;
     }
-    ReadCheck.Sighting real =
+    Sighting real =
         reads.stream()
-            .filter(
-                read -> read.fields() != null && RowSample.stored(stores, read.place()).exists())
+            .filter(read -> read.values().exists() && stillExists(read, stores))
             .findFirst()
             .orElseThrow(this::nowhereToPlant);
-    var missing = new ReadCheck.Sighting(real.place(), real.clock(), null);
+    var missing =
+        new Sighting(
+            real.partition(),
+            real.row(),
+            real.mask(),
+            Cells.EMPTY,
+            real.point(),
+            real.done(),
+            real.begun());
     return Stream.concat(reads.stream(), Stream.of(missing)).toList();
+  }
+
+  private static boolean stillExists(Sighting read, List<Store> stores) {
+    byte[] stored = stores.get(read.partition() - 1).get(Spaces.ROWS, Keys.of(read.row()));
+    return stored != null && Codec.CELLS.decode(stored).exists();
   }
 
   /** Takes an action whose new result is still in its row, and puts the old one back. */

@@ -1,18 +1,28 @@
 package dev.unpick.lab.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.Found;
 import dev.unpick.client.Request;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Span;
+import dev.unpick.lab.oracle.UnaffectedValues.Sighting;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.JsonValues;
+import dev.unpick.model.Position;
+import dev.unpick.model.Value;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Receipts;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Table;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads sampled rows as a client, and keeps what it sees during the repair. It also reads before
@@ -47,16 +57,48 @@ final class ReadWatch implements AutoCloseable {
     keeping = keep;
   }
 
-  List<ReadCheck.Sighting> sightings() {
+  List<Sighting> sightings() {
     var receipts = new Receipts(bed.cluster().name(), KeyRing.open(bed.cluster().secrets()));
     return answers.stream()
         .map(
             answer ->
-                new ReadCheck.Sighting(
+                sighting(
+                    bed.catalog(),
                     answer.place(),
                     receipts.verify(answer.found().receipt()).clock(),
                     answer.found().fields()))
         .toList();
+  }
+
+  /**
+   * An answer to a read of a whole row, which may have met any repair.
+   *
+   * @param clock its receipt's
+   * @param fields as the client got them; null if the row was missing
+   */
+  static Sighting sighting(
+      Catalog catalog, RowSample.Place place, long clock, @Nullable JsonNode fields) {
+    Table table = catalog.ofPartition(place.partition()).table(place.row().table());
+    Cells values = fields == null ? Cells.EMPTY : cells(table, fields);
+    return new Sighting(
+        place.partition(),
+        place.row(),
+        Cells.ALL,
+        values,
+        Position.after(clock),
+        0,
+        Integer.MAX_VALUE);
+  }
+
+  private static Cells cells(Table table, JsonNode fields) {
+    Cells cells = Cells.of(Value.Flag.TRUE);
+    for (Field<?> field : table.fields()) {
+      JsonNode json = fields.get(field.name());
+      if (json != null) {
+        cells = cells.with(field.number(), JsonValues.fromJson(field, json));
+      }
+    }
+    return cells;
   }
 
   @Override
@@ -67,7 +109,7 @@ final class ReadWatch implements AutoCloseable {
 
   private void read(RowSample rows, long gapMicros) {
     var random = new SplittableRandom();
-    for (long due = Span.nowMicros(); !stopping && !rows.loaded().isEmpty(); due += gapMicros) {
+    for (long due = Span.nowMicros(); !stopping && !rows.isEmpty(); due += gapMicros) {
       LoadGenerator.parkUntil(due);
       send(rows.pick(random));
     }

@@ -2,37 +2,29 @@ package dev.unpick.lab.bench;
 
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.Firm;
-import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.store.Archive;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
- * Rows to read during a repair, as the loaded history left them. They come from pages spread over
- * the history since the agent went wrong, and not from anything that the engine says.
+ * Rows to read during a repair. They come from pages spread over the history since the agent went
+ * wrong, and not from anything that the engine says.
  *
  * @param suspect written by the agent, or by an action that read such a row
  * @param others written by the other actions of those pages
- * @param lastClock no loaded action is later, and every live one is
  */
-record RowSample(
-    List<Place> suspect, List<Place> others, Map<Place, Cells> loaded, long lastClock) {
+record RowSample(List<Place> suspect, List<Place> others) {
   private static final int PAGES = 64;
   private static final int PAGE = 256;
   private static final int ROWS_OF_EACH_KIND = 500;
@@ -59,16 +51,11 @@ record RowSample(
         }
       }
     }
-    long end = stretches.getLast().toMicros();
-    var sample =
-        new RowSample(
-            some(suspect),
-            some(others),
-            new HashMap<>(),
-            stores.stream().mapToLong(store -> lastClock(store, end)).max().orElse(end));
-    Stream.concat(sample.suspect.stream(), sample.others.stream())
-        .forEach(place -> sample.loaded.put(place, stored(stores, place)));
-    return sample;
+    return new RowSample(some(suspect), some(others));
+  }
+
+  boolean isEmpty() {
+    return suspect.isEmpty() && others.isEmpty();
   }
 
   /** As often a suspect row as another. */
@@ -91,21 +78,5 @@ record RowSample(
     var all = new ArrayList<>(places);
     Collections.shuffle(all, new Random(all.size()));
     return List.copyOf(all.subList(0, Math.min(all.size(), ROWS_OF_EACH_KIND)));
-  }
-
-  static Cells stored(List<? extends Store> stores, Place place) {
-    byte[] stored = stores.get(place.partition() - 1).get(Spaces.ROWS, Keys.of(place.row()));
-    return stored == null ? Cells.EMPTY : Codec.CELLS.decode(stored);
-  }
-
-  private static long lastClock(Store store, long atLeast) {
-    var archive = new Archive(store);
-    long last = atLeast;
-    for (var page = archive.actions(last, PAGE);
-        !page.isEmpty();
-        page = archive.actions(last, PAGE)) {
-      last = page.getLast().position().clock();
-    }
-    return last;
   }
 }

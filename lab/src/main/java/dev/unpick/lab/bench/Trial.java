@@ -166,10 +166,13 @@ public final class Trial implements AutoCloseable {
       memory.report(figures);
     }
     traffic().close();
-    new Checker(bed, terminal).check(traffic().acknowledgements(), fault, figures);
+    var checker = new Checker(bed, terminal);
+    checker.check(traffic().acknowledgements(), fault, figures);
     try (var stores = new Stores(bed)) {
       workload.check(bed.catalog(), stores.all(), figures, terminal::warn);
-      withMeters(finished -> finished.check(stores.all(), fault, figures, terminal::warn));
+      withMeters(
+          finished ->
+              finished.check(stores.all(), checker.repairs(), fault, figures, terminal::warn));
     }
     right = figures.exitCode() == 0 || fault != null;
     return figures.put("check_s", Span.since(start).seconds());

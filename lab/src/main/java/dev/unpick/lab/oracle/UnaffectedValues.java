@@ -10,8 +10,8 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Store;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * Judges what was seen of rows while repairs ran: a value outside the closure must never change,
@@ -47,10 +48,15 @@ public final class UnaffectedValues {
     }
   }
 
-  private record Place(int partition, RowRef row) {}
+  /**
+   * What was found.
+   *
+   * @param wrong describes each sighting that was wrong
+   * @param ofRepairedRows how many were of a row that a repair under way changes at any position
+   */
+  public record Audit(List<String> wrong, long ofRepairedRows) {}
 
-  /** A row after an action, and the cells that the repair leaves alone. */
-  private record State(Position position, Cells cells, long unaffected) {}
+  private record Place(int partition, RowRef row) {}
 
   private final Map<Place, List<Sighting>> sightings = new LinkedHashMap<>();
 
@@ -61,43 +67,43 @@ public final class UnaffectedValues {
         .add(sighting);
   }
 
+  /** The sightings that were wrong, found on this thread. */
+  public List<String> wrong(List<? extends Store> stores, List<RepairView> repairs) {
+    return audit(stores, repairs, Runnable::run).wrong;
+  }
+
   /**
-   * Describes each sighting that was wrong.
+   * Passes once over each partition's history, and keeps none of it.
    *
    * @param stores as for {@link Oracle#of}, like the repairs
    */
-  public synchronized List<String> wrong(List<? extends Store> stores, List<RepairView> repairs) {
+  public synchronized Audit audit(
+      List<? extends Store> stores, List<RepairView> repairs, Executor readers) {
     List<Long> ranked =
         repairs.stream()
             .filter(repair -> repair.doneMicros() != 0)
             .sorted(Comparator.comparingLong(RepairView::order))
             .map(RepairView::id)
             .toList();
-    Map<Place, List<Revised>> writers = writers(stores);
-    var wrong = new ArrayList<String>();
-    sightings.forEach(
-        (place, seen) -> {
-          var row = new RowHistory(place.row, writers.getOrDefault(place, List.of()), ranked);
-          seen.forEach(sighting -> row.judge(sighting, wrong));
-        });
-    return wrong;
+    var rows = new LinkedHashMap<Place, RowHistory>();
+    sightings.forEach((place, seen) -> rows.put(place, new RowHistory(place.row, seen, ranked)));
+    Feed.onEach(List.copyOf(stores), readers, (partition, store) -> follow(partition, store, rows));
+    rows.values().forEach(row -> row.judgeThrough(Position.END));
+    return new Audit(
+        rows.values().stream().flatMap(row -> row.wrong.stream()).toList(),
+        rows.values().stream().filter(RowHistory::isRepaired).mapToLong(row -> row.seen).sum());
   }
 
-  /** For each row that was seen, the actions that wrote it in any run, in position order. */
-  private Map<Place, List<Revised>> writers(List<? extends Store> stores) {
-    var writers = new HashMap<Place, List<Revised>>();
-    for (int partition = 1; partition <= stores.size(); partition++) {
-      var feed = new Feed(partition, stores.get(partition - 1), Runnable::run);
-      for (Revised action = feed.next(); action != null; action = feed.next()) {
-        for (RowRef row : rowsWritten(action)) {
-          var place = new Place(partition, row);
-          if (sightings.containsKey(place)) {
-            writers.computeIfAbsent(place, _ -> new ArrayList<>()).add(action);
-          }
+  private static void follow(int partition, Store store, Map<Place, RowHistory> rows) {
+    var feed = new Feed(partition, store, Runnable::run);
+    for (Revised action = feed.next(); action != null; action = feed.next()) {
+      for (RowRef row : rowsWritten(action)) {
+        RowHistory history = rows.get(new Place(partition, row));
+        if (history != null) {
+          history.take(action);
         }
       }
     }
-    return writers;
   }
 
   private static Set<RowRef> rowsWritten(Revised action) {
@@ -109,78 +115,108 @@ public final class UnaffectedValues {
     return rows;
   }
 
-  /** One row through its writers, as each repair found it and left it. */
+  private static Cells visible(Cells cells) {
+    return cells.exists() ? cells : Cells.EMPTY;
+  }
+
+  /** One row, which is given its writers in position order and judges its sightings on the way. */
   private static final class RowHistory {
+    final int seen;
+    final List<String> wrong = new ArrayList<>();
     private final RowRef row;
-    private final List<Revised> writers;
     private final List<Long> ranked;
-    private final List<Position> positions;
-    private final Map<List<Integer>, List<State>> compared = new HashMap<>();
+    private final ArrayDeque<Sighting> unjudged = new ArrayDeque<>();
+    private final Map<List<Integer>, Comparison> comparisons = new HashMap<>();
+    private Position written = Position.START;
 
-    RowHistory(RowRef row, List<Revised> writers, List<Long> ranked) {
+    RowHistory(RowRef row, List<Sighting> sightings, List<Long> ranked) {
       this.row = row;
-      this.writers = writers;
       this.ranked = ranked;
-      positions = writers.stream().map(writer -> writer.action().position()).toList();
-    }
-
-    void judge(Sighting sighting, List<String> wrong) {
-      int written = writersBy(sighting.point);
-      int begun = Math.min(sighting.begun, ranked.size());
-      State right = states(sighting.done, Math.min(sighting.done + 1, begun)).get(written);
-      long judged = right.unaffected & sighting.mask;
-      for (int done = sighting.done + 1; done < begun; done++) {
-        judged &= states(done, done + 1).get(written).unaffected;
-      }
-      if (!World.agree(visible(sighting.values), right.cells, judged)) {
-        wrong.add(
-            "%s, although no repair changes %s, which holds since %s"
-                .formatted(sighting, right.cells.only(judged), right.position));
-      }
+      seen = sightings.size();
+      sightings.stream().sorted(Comparator.comparing(Sighting::point)).forEach(unjudged::add);
+      // Each has to follow the row from its first writer on.
+      sightings.forEach(this::comparisonsFor);
     }
 
     /** Calls that exist only in a replay count up to the next live writer, wherever they land. */
-    private int writersBy(Position point) {
-      int found = Collections.binarySearch(positions, point);
-      int count = found < 0 ? -found - 1 : found;
-      while (count < positions.size() && !positions.get(count).isLive()) {
-        count++;
+    void take(Revised writer) {
+      Position position = writer.action().position();
+      if (position.isLive()) {
+        judgeThrough(position);
       }
-      return count;
+      comparisons.values().forEach(comparison -> comparison.take(writer, row));
+      written = position;
     }
 
-    /** The row before its first writer and after each, comparing two numbers of repairs. */
-    private List<State> states(int before, int after) {
-      return compared.computeIfAbsent(List.of(before, after), _ -> compare(before, after));
-    }
-
-    private List<State> compare(int before, int after) {
-      var states = new ArrayList<>(List.of(new State(Position.START, Cells.EMPTY, Cells.ALL)));
-      Cells was = Cells.EMPTY;
-      Cells is = Cells.EMPTY;
-      long unaffected = Cells.ALL;
-      for (Revised writer : writers) {
-        Write old = write(writer, before);
-        Write repaired = write(writer, after);
-        was = old == null ? was : World.after(was, old);
-        is = repaired == null ? is : World.after(is, repaired);
-        unaffected |= old == null ? 0 : old.setMask();
-        unaffected &= ~visible(was).differences(visible(is));
-        states.add(new State(writer.action().position(), visible(was), unaffected));
+    void judgeThrough(Position point) {
+      while (!unjudged.isEmpty() && !point.isBefore(unjudged.getFirst().point)) {
+        judge(unjudged.removeFirst());
       }
-      return states;
     }
 
-    private @Nullable Write write(Revised writer, int repairs) {
+    boolean isRepaired() {
+      return comparisons.values().stream().anyMatch(comparison -> comparison.differed);
+    }
+
+    private void judge(Sighting sighting) {
+      List<Comparison> repairs = comparisonsFor(sighting);
+      Cells right = visible(repairs.getFirst().was);
+      long judged = sighting.mask;
+      for (Comparison repair : repairs) {
+        judged &= repair.unaffected;
+      }
+      if (!World.agree(visible(sighting.values), right, judged)) {
+        wrong.add(
+            "%s, although no repair changes %s, which holds since %s"
+                .formatted(sighting, right.only(judged), written));
+      }
+    }
+
+    /** One for each repair that it can have met. If there is none, one that finds no difference. */
+    private List<Comparison> comparisonsFor(Sighting sighting) {
+      int begun = Math.min(sighting.begun, ranked.size());
+      return IntStream.range(sighting.done, Math.max(begun, sighting.done + 1))
+          .mapToObj(done -> comparison(done, Math.min(done + 1, begun)))
+          .toList();
+    }
+
+    private Comparison comparison(int before, int after) {
+      return comparisons.computeIfAbsent(
+          List.of(before, after),
+          _ -> new Comparison(ranked.subList(0, before), ranked.subList(0, after)));
+    }
+  }
+
+  /** A row after its writers so far, under two lists of repairs. */
+  private static final class Comparison {
+    Cells was = Cells.EMPTY;
+    long unaffected = Cells.ALL;
+    boolean differed;
+    private Cells is = Cells.EMPTY;
+    private final List<Long> before;
+    private final List<Long> after;
+
+    Comparison(List<Long> before, List<Long> after) {
+      this.before = before;
+      this.after = after;
+    }
+
+    void take(Revised writer, RowRef row) {
+      Write old = run(writer, before).write(row);
+      Write repaired = run(writer, after).write(row);
+      was = old == null ? was : World.after(was, old);
+      is = repaired == null ? is : World.after(is, repaired);
+      long differences = visible(was).differences(visible(is));
+      unaffected = (unaffected | (old == null ? 0 : old.setMask())) & ~differences;
+      differed |= differences != 0;
+    }
+
+    private static Run run(Revised writer, List<Long> repairs) {
       Run run = writer.action().run();
       for (Revision revision : writer.revisions()) {
-        run = ranked.subList(0, repairs).contains(revision.repair()) ? revision.run() : run;
+        run = repairs.contains(revision.repair()) ? revision.run() : run;
       }
-      return run.write(row);
-    }
-
-    private static Cells visible(Cells cells) {
-      return cells.exists() ? cells : Cells.EMPTY;
+      return run;
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.lab.load.Span;
+import dev.unpick.lab.oracle.UnaffectedValues;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Json;
 import dev.unpick.model.RowRef;
@@ -19,10 +20,11 @@ import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The agent creates a row, and a handler that would otherwise have created it adds a note. */
-class ReadCheckTest {
+class ReadWatchTest {
   private static final Table CARDS = Table.of("desk", "cards");
   private static final Field<String> NAME = CARDS.text("name");
   private static final Field<String> NOTE = CARDS.text("note");
@@ -34,7 +36,7 @@ class ReadCheckTest {
       TestCluster.of(
           Service.named("desk")
               .tables(CARDS)
-              .handler(Handler.of(ADD, 1, ReadCheckTest::note))
+              .handler(Handler.of(ADD, 1, ReadWatchTest::note))
               .build());
 
   private final RowSample.Place place =
@@ -56,23 +58,29 @@ class ReadCheckTest {
     RowSample rows = RowSample.of(stores(), List.of(new Span(0, 1)));
     long second = unpick.as("ann").call(ADD, new Note("c", "second")).action().position().clock();
     unpick.revoke(Firm.PRICING_AGENT);
-    var check = new ReadCheck(unpick.cluster().catalog(), stores(), rows);
 
     assertThat(rows.suspect()).containsExactly(place);
-    assertThat(check.fault(read(first, Map.of("name", "wrong", "note", "first")))).isEmpty();
-    assertThat(check.fault(read(first, Map.of("note", "first")))).isEmpty();
-    assertThat(check.fault(read(second, Map.of("note", "second")))).isEmpty();
-    assertThat(check.fault(read(second, Map.of("note", "first")))).isPresent();
-    assertThat(check.fault(read(first, Map.of("name", "wrong")))).isPresent();
-    assertThat(check.fault(new ReadCheck.Sighting(place, first, null)))
-        .hasValueSatisfying(fault -> assertThat(fault).contains("read as missing", "first"));
+    assertThat(wrong(first, Map.of("name", "wrong", "note", "first"))).isEmpty();
+    assertThat(wrong(first, Map.of("note", "first"))).isEmpty();
+    assertThat(wrong(second, Map.of("note", "second"))).isEmpty();
+    assertThat(wrong(second, Map.of("note", "first"))).hasSize(1);
+    assertThat(wrong(first, Map.of("name", "wrong"))).hasSize(1);
+    assertThat(wrong(first, null))
+        .singleElement()
+        .asString()
+        .contains("no repair changes", "first");
   }
 
   private List<Store> stores() {
     return unpick.cluster().partitions().stream().<Store>map(Group::store).toList();
   }
 
-  private ReadCheck.Sighting read(long clock, Map<String, String> fields) {
-    return new ReadCheck.Sighting(place, clock, Json.MAPPER.<ObjectNode>valueToTree(fields));
+  private List<String> wrong(long clock, @Nullable Map<String, String> fields) {
+    ObjectNode json = fields == null ? null : Json.MAPPER.valueToTree(fields);
+    var values = new UnaffectedValues();
+    values.seen(ReadWatch.sighting(unpick.cluster().catalog(), place, clock, json));
+    UnaffectedValues.Audit audit = values.audit(stores(), unpick.repairs(), Runnable::run);
+    assertThat(audit.ofRepairedRows()).isEqualTo(1);
+    return audit.wrong();
   }
 }
