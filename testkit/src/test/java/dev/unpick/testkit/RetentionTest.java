@@ -148,7 +148,7 @@ final class RetentionTest {
     assertThat(epochsWithKeys(Spaces::ofRevisions)).isEqualTo(1);
     assertThat(unpick.revised()).hasSize(1);
 
-    // Expired history is deleted once no receipt can cite it, which is over a day later.
+    // Expired history is deleted a day later, once no retained action can have cited it.
     run(Duration.ofDays(3));
     assertThat(epochsWithKeys(Spaces::ofRevisions)).isZero();
     assertThat(unpick.revised()).isEmpty();
