@@ -38,5 +38,5 @@ widen either. By reading: TLS turns on for `listen: 0.0.0.0`, and an operator's 
   still judges tokens by it, so a client that asks that node is told that its token has expired.
 - `apply` through the API sets no limit on outside effects unless it is given one. The command line and the console do.
 - An edit of a handler version that shows only on the repaired values goes unnoticed.
-- Some [very large actions](large-actions.md#what-is-still-open) can still stop a replica with the default heap.
+- Some [very large actions](byte-bounds.md) can still stop a replica with the default heap.
 - Restarting a node that was declared gone is only warned of.

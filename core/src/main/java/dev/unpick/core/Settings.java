@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param retention how long history stays repairable
  * @param cacheEntries how many decoded entries each cache keeps. The store has a cache of bytes
  *     below them, and decoded entries that outlive a young collection lengthen its pause.
- * @param sliceSteps how many actions one slice of repair visits or publishes
+ * @param sliceSteps the unit in which a repair's slices and jobs are sized, in actions
  * @param beforeHandler run before each piece of a service's code, so that a host that meters loops
  *     can reset its count
  * @param actionBytes the most that one live action may add to a batch
