@@ -80,7 +80,9 @@ final class CheckpointFiles {
   }
 
   private static boolean isImmutable(Checkpoint.File file) {
-    return !file.name().contains(ROCKS_MARK) || file.name().endsWith(".sst");
+    return !file.name().contains(ROCKS_MARK)
+        || file.name().endsWith(".sst")
+        || file.name().endsWith(".blob");
   }
 
   private static String workingName(Checkpoint.File file) {

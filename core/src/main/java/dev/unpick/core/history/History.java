@@ -43,7 +43,7 @@ public final class History extends HistoryView {
 
   private History(
       int partition, Staging staging, Rows rows, CounterMarks counters, RevisionStore revisions) {
-    super(partition, staging.store(), new RevisionBlocks(staging.store(), revisions::uncommitted));
+    super(partition, staging.store(), new RevisionBlocks(staging.store(), revisions::recent));
     this.staging = staging;
     this.rows = rows;
     this.counters = counters;
@@ -64,7 +64,7 @@ public final class History extends HistoryView {
 
   /** For a job that writes no blocks. Any thread may ask. */
   public CommittedHistory committedIn(StoreReader reader) {
-    return new CommittedHistory(this, reader, new RevisionBlocks(reader, revisions::uncommitted));
+    return new CommittedHistory(this, reader, new RevisionBlocks(reader, revisions::recent));
   }
 
   public RevisionStore revisions() {

@@ -10,6 +10,7 @@ import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RevisionStore {
   private static final char KEPT_TAG = 'e';
+  private static final int RECENT_BYTES_PER_CACHE_ENTRY = 4096;
 
   private final Staging staging;
 
-  /** Workers read this too. A block leaves it only once the store has it. */
-  private final Map<BlockId, byte[]> uncommitted = new ConcurrentHashMap<>();
+  /**
+   * The latest blocks, which are read again most. Workers read it too. It has all that the store
+   * lacks.
+   */
+  private final Map<BlockId, byte[]> recent = new ConcurrentHashMap<>();
 
   private final ArrayDeque<Written> written = new ArrayDeque<>();
+  private final long maxRecentBytes;
+  private long recentBytes;
 
   /** By the clock when they closed, which is after all their actions. */
   private final Shelf<Kept, Long> kept;
@@ -43,6 +50,7 @@ public final class RevisionStore {
   }
 
   RevisionStore(Staging staging) {
+    maxRecentBytes = (long) RECENT_BYTES_PER_CACHE_ENTRY * staging.cacheEntries();
     this.staging = staging;
     kept = staging.shelf(Spaces.POSTINGS, KEPT_TAG, Kept::key, Codec.NUMBER);
     epochByRepair =
@@ -51,24 +59,36 @@ public final class RevisionStore {
 
   public void put(long epoch, long block, byte[] bytes) {
     var id = new BlockId(epoch, block);
-    uncommitted.put(id, bytes);
+    recent.put(id, bytes);
+    recentBytes += bytes.length;
     written.add(new Written(id, staging.openBatch()));
     staging.put(Spaces.ofRevisions(epoch), RevisionRef.blockKey(block), bytes);
   }
 
   /** Any thread may ask. */
-  public byte @Nullable [] uncommitted(long epoch, long block) {
-    return uncommitted.get(new BlockId(epoch, block));
+  public byte @Nullable [] recent(long epoch, long block) {
+    return recent.get(new BlockId(epoch, block));
   }
 
   void forgetCommitted() {
-    while (!written.isEmpty() && written.getFirst().batch <= staging.committedBatch()) {
-      uncommitted.remove(written.remove().id);
+    trimTo(maxRecentBytes);
+  }
+
+  private void trimTo(long bytes) {
+    while (recentBytes > bytes && written.getFirst().batch <= staging.committedBatch()) {
+      recentBytes -= Objects.requireNonNull(recent.remove(written.remove().id)).length;
     }
+  }
+
+  /** An epoch has closed without publishing anything. */
+  public void drop(long epoch) {
+    trimTo(0);
+    staging.drop(Spaces.ofRevisions(epoch));
   }
 
   /** An epoch has closed, and history points into its blocks. */
   public void keep(long epoch, long repair, long clock) {
+    trimTo(0);
     staging.release(Spaces.ofRevisions(epoch));
     kept.put(new Kept(clock, repair), epoch);
     epochByRepair.put(repair, epoch);

@@ -312,7 +312,7 @@ public final class Epoch {
     if (publisher.hasPublished()) {
       parts.history().revisions().keep(number, repair(), parts.clock().read());
     } else {
-      parts.staging().drop(Spaces.ofRevisions(number));
+      parts.history().revisions().drop(number);
     }
   }
 

@@ -35,7 +35,7 @@ public final class Workbench {
                 store,
                 (epoch, block) -> {
                   byte[] own = epoch == setting.epoch() ? writer.find(block) : null;
-                  return own != null ? own : revisions.uncommitted(epoch, block);
+                  return own != null ? own : revisions.recent(epoch, block);
                 }));
   }
 

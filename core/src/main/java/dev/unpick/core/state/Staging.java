@@ -52,6 +52,10 @@ public final class Staging {
     return store;
   }
 
+  public int cacheEntries() {
+    return cacheEntries;
+  }
+
   /** A buffer for encoding one value at a time. */
   public Encoder scratch() {
     return scratch;

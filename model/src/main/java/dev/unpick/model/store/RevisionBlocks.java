@@ -12,16 +12,19 @@ public final class RevisionBlocks {
   private static final int MAX_KEPT_BYTES = 64 << 10;
 
   private final StoreReader store;
-  private final BiFunction<Long, Long, byte @Nullable []> uncommitted;
+  private final BiFunction<Long, Long, byte @Nullable []> recent;
   private final @Nullable Kept[] kept = new Kept[SLOTS];
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Kept(long epoch, long block, byte[] bytes) {}
 
-  /** The function gives, by epoch and number, the blocks that the store may not have yet. */
-  public RevisionBlocks(StoreReader store, BiFunction<Long, Long, byte @Nullable []> uncommitted) {
+  /**
+   * The function gives, by epoch and number, the blocks that are in memory, and that the store may
+   * not have yet.
+   */
+  public RevisionBlocks(StoreReader store, BiFunction<Long, Long, byte @Nullable []> recent) {
     this.store = store;
-    this.uncommitted = uncommitted;
+    this.recent = recent;
   }
 
   /** The action may be null only if the entry has it. */
@@ -44,7 +47,7 @@ public final class RevisionBlocks {
     if (known != null && known.epoch == epoch && known.block == block) {
       return known.bytes;
     }
-    byte[] bytes = uncommitted.apply(epoch, block);
+    byte[] bytes = recent.apply(epoch, block);
     if (bytes != null) {
       return bytes;
     }
