@@ -89,8 +89,9 @@ final class Pace {
         ahead.pollLast();
       }
     }
-    return ++visits >= (width == FREE ? FIRST_SLICES * slice : Math.max(2 * width, 2 * narrowest))
-        && adapt();
+    int window = width == FREE ? FIRST_SLICES * slice : 2 * Math.max(width, narrowest);
+    // Once the repeats alone make the window wasteful, the rest of it would only add to the waste.
+    return (++visits >= window || 100 * repeats > WASTEFUL * window) && adapt();
   }
 
   private boolean adapt() {
