@@ -26,8 +26,8 @@ public final class CommittedHistory extends HistoryView {
   private static final int CACHED_ACTIONS = 64;
   private static final int CACHED_BYTES = 4096;
 
-  private final Presence revisedPositions;
-  private final Presence replayTerms;
+  private final Presence.Reader revisedPositions;
+  private final Presence.Reader replayTerms;
   private final TimelineSearch<Long, Boolean> replays;
   private final @Nullable Action[] actions = new Action[CACHED_ACTIONS];
   private @Nullable RevisionPage page;
@@ -35,8 +35,8 @@ public final class CommittedHistory extends HistoryView {
   /** Of the partition's own history it uses only what any thread may. */
   public CommittedHistory(History history, StoreReader store, RevisionBlocks blocks) {
     super(history.partition, store, blocks);
-    revisedPositions = history.revisedPositions;
-    replayTerms = history.replayTerms;
+    revisedPositions = history.revisedPositions.readerOf(store);
+    replayTerms = history.replayTerms.readerOf(store);
     replays = History.replaysIn(store);
   }
 
@@ -65,7 +65,7 @@ public final class CommittedHistory extends HistoryView {
 
   @Override
   boolean mayBeRevised(Position position) {
-    return revisedPositions.mayHold(store, position.clock() >> CLOCK_PAGE_SHIFT, position.hash());
+    return revisedPositions.mayHold(position.clock() >> CLOCK_PAGE_SHIFT, position.hash());
   }
 
   @Override
@@ -78,7 +78,7 @@ public final class CommittedHistory extends HistoryView {
 
   @Override
   @Nullable TimelineSearch<Long, Boolean> replays(long term) {
-    return replayTerms.mayHold(store, term >>> TERM_PAGE_SHIFT, term) ? replays : null;
+    return replayTerms.mayHold(term >>> TERM_PAGE_SHIFT, term) ? replays : null;
   }
 
   @Override

@@ -21,6 +21,7 @@ public final class Presence {
   private static final int BITS_PER_KEY = 2;
 
   private static final int HELD_PAGES = 4096;
+  private static final int READ_PAGES = 256;
   private static final long[] EMPTY = new long[WORDS];
 
   private static final Codec<long[]> CODEC = new Codec<>(Presence::write, Presence::read);
@@ -48,14 +49,34 @@ public final class Presence {
     return has(words(page), hash);
   }
 
-  /** For a worker. It knows at least the keys that are committed. */
-  public boolean mayHold(StoreReader store, long page, long hash) {
-    Page known = held[slot(page)];
-    if (known != null && known.number == page) {
-      return has(known.words, hash);
+  /** For one job on a worker. It knows at least the keys that were committed when it was made. */
+  public final class Reader {
+    private final StoreReader store;
+    private final @Nullable Page[] read = new Page[READ_PAGES];
+
+    private Reader(StoreReader store) {
+      this.store = store;
     }
-    byte[] bytes = store.get(space, Staging.tagged(tag, Keys.of(page)));
-    return bytes != null && has(CODEC.decode(bytes), hash);
+
+    public boolean mayHold(long page, long hash) {
+      Page known = held[slot(page)];
+      return has(known != null && known.number == page ? known.words : stored(page), hash);
+    }
+
+    private long[] stored(long page) {
+      int slot = (int) page & (READ_PAGES - 1);
+      Page known = read[slot];
+      if (known == null || known.number != page) {
+        byte[] bytes = store.get(space, Staging.tagged(tag, Keys.of(page)));
+        known = new Page(page, bytes == null ? EMPTY : CODEC.decode(bytes));
+        read[slot] = known;
+      }
+      return known.words;
+    }
+  }
+
+  public Reader readerOf(StoreReader store) {
+    return new Reader(store);
   }
 
   public void add(long page, long hash) {
