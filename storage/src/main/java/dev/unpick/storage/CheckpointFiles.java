@@ -80,9 +80,7 @@ final class CheckpointFiles {
   }
 
   private static boolean isImmutable(Checkpoint.File file) {
-    return !file.name().contains(ROCKS_MARK)
-        || file.name().endsWith(".sst")
-        || file.name().endsWith(".blob");
+    return !file.name().contains(ROCKS_MARK) || file.name().endsWith(".sst");
   }
 
   private static String workingName(Checkpoint.File file) {
