@@ -87,7 +87,8 @@ public final class NodeCommandLine {
    * A repair runs code that the JIT has not seen. By default that code waits for the optimising
    * compiler in a slow form that gathers profiles. These flags keep it in the quick form, with no
    * profiling, for as long as that compiler has a queue. With less inlining, it needs under half
-   * the CPU, makes code that is as quick, and loses less when one of its guesses turns out wrong.
+   * the CPU, and makes code that is as quick. It leaves out no branch for not having run yet, since
+   * a repair takes them, and the compiled code would be thrown away just when it is needed.
    */
   private static List<String> compilerFlags(Cluster cluster, NodeSpec node) {
     int cores = Runtime.getRuntime().availableProcessors();
@@ -98,7 +99,9 @@ public final class NodeCommandLine {
             "-XX:Tier3DelayOff=0",
             "-XX:MaxInlineLevel=6",
             "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=800");
+            "-XX:InlineSmallCode=800",
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0");
   }
 
   /**

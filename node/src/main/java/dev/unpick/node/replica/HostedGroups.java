@@ -94,8 +94,8 @@ final class HostedGroups implements Groups {
             courier,
             dispatcher,
             new LongAdder(),
-            new RepairWorkers(
-                Integer.getInteger("repair.threads", Runtime.getRuntime().availableProcessors())),
+            // One to spare, since a job also waits for the disk.
+            new RepairWorkers(Runtime.getRuntime().availableProcessors() + 1),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);

@@ -7,14 +7,18 @@ package dev.unpick.node.replica;
  * its jobs, and so shrinks with it. There is a floor, so a repair always ends.
  */
 final class RepairBudget {
-  static final double FLOOR_CORES = Double.parseDouble(System.getProperty("repair.floor", "0.25"));
+  static final double FLOOR_CORES = 0.25;
   static final long PERIOD_NANOS = 25_000_000;
 
   /** With no job for this long, what requests take is what they take without a repair. */
   static final long QUIET_NANOS = 1_000_000_000;
 
   private static final double TOLERATED_RATIO = 1.25;
-  private static final long TOLERATED_NANOS = Long.getLong("repair.tolerated", 5) * 1_000_000;
+  private static final long TOLERATED_NANOS = 10_000_000;
+
+  /** A flush or a collection alone makes the slowest request of a period take this long. */
+  private static final long UNREMARKABLE_NANOS = 30_000_000;
+
   private static final double SHRINK = 0.7;
   private static final double GROW = 1.15;
 
@@ -75,7 +79,8 @@ final class RepairBudget {
       usualNanos += (worstNanos - usualNanos) / (worstNanos > usualNanos ? RISE : FALL);
       cores = mostCores;
     } else {
-      boolean delayed = worstNanos > TOLERATED_RATIO * usualNanos + TOLERATED_NANOS;
+      boolean delayed =
+          worstNanos > Math.max(UNREMARKABLE_NANOS, TOLERATED_RATIO * usualNanos + TOLERATED_NANOS);
       cores =
           Math.clamp(
               cores * (delayed ? SHRINK : GROW), Math.min(FLOOR_CORES, mostCores), mostCores);
