@@ -216,7 +216,7 @@ function progress(repair, began) {
       h(
         "small",
         {},
-        `Writes to rows under repair were briefly paused ${plural(repair.fences, "time")}.`,
+        `Writes to a key under repair were paused ${plural(repair.fences, "time")}.`,
       ),
   ];
 }

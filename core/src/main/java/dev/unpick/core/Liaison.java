@@ -201,7 +201,8 @@ final class Liaison {
             followUpsTaken.get(),
             verdicts,
             drafts,
-            withheld.get());
+            withheld.get(),
+            repairs.fences());
     parts.post().send(Catalog.COORDINATOR, new Frame.Control(ControlCodec.REPORT.encode(report)));
     reportedAt = now;
     news = false;

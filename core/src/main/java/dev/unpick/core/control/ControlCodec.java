@@ -40,7 +40,8 @@ public final class ControlCodec {
         .number(report.firstFollowUp())
         .list(report.followUps(), HistoryCodec.VERDICT.writer())
         .list(report.drafts(), ControlCodec::writeProgress)
-        .list(report.withheld(), Encoder::number);
+        .list(report.withheld(), Encoder::number)
+        .number(report.fences());
   }
 
   private static Report readReport(Decoder in) {
@@ -58,7 +59,8 @@ public final class ControlCodec {
         in.list(HistoryCodec.VERDICT.reader()),
         in.list(ControlCodec::readProgress),
         // A report that was stored in format 1 ends here.
-        in.hasMore() ? in.list(Decoder::number) : List.of());
+        in.hasMore() ? in.list(Decoder::number) : List.of(),
+        in.hasMore() ? in.number() : 0);
   }
 
   private static void writeProgress(Encoder out, Report.Progress progress) {
@@ -167,9 +169,7 @@ public final class ControlCodec {
         .position(drive.frontier())
         .position(drive.drafted())
         .number(drive.clock())
-        .number(drive.fence())
-        .number(drive.fenceMicros())
-        .flag(drive.siege())
+        .flag(drive.wideFence())
         .map(drive.reported(), Encoder::count, Encoder::number);
   }
 
@@ -180,8 +180,6 @@ public final class ControlCodec {
         in.flag(),
         in.position(),
         in.position(),
-        in.number(),
-        in.count(),
         in.number(),
         in.flag(),
         in.map(Decoder::count, Decoder::number));

@@ -55,9 +55,7 @@ public record Directive(
    * @param frontier everything below is final; the start, unless the repair is being applied
    * @param drafted nothing below was left to draft anywhere; advice, which plans get too
    * @param clock the furthest clock among the partitions at work, so that none waits for its own
-   * @param fence the number of the latest fence, which lasts {@code fenceMicros} from when it is
-   *     heard
-   * @param siege fences also cover the cells that the repair keeps changing
+   * @param wideFence fences are to cover all cells in which damage circulates
    * @param reported by peer, the last of this partition's packets that the peer has reported
    */
   public record Drive(
@@ -67,9 +65,7 @@ public record Directive(
       Position frontier,
       Position drafted,
       long clock,
-      int fence,
-      long fenceMicros,
-      boolean siege,
+      boolean wideFence,
       Map<Integer, Long> reported) {}
 
   /**

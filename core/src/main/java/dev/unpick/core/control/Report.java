@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinClock history from here on is needed by a decision or a compensation
  * @param withheld the repairs whose effects wait here, and are left out of the counts
  * @param followUps verdicts on results, numbered from {@code firstFollowUp}
+ * @param fences how often the epoch that is being applied has fenced a key here
  */
 public record Report(
     Version version,
@@ -31,7 +32,8 @@ public record Report(
     long firstFollowUp,
     List<Ruling.Verdict> followUps,
     List<Progress> drafts,
-    List<Long> withheld) {
+    List<Long> withheld,
+    long fences) {
 
   /**
    * Where one epoch stands.

@@ -40,7 +40,7 @@ public final class Coordinator implements Machine {
   private final Staging staging;
   private final Post post = new Post(Catalog.COORDINATOR);
   private final Docket docket;
-  private final Register<Long> besiegedEpoch;
+  private final Register<Long> losingEpoch;
   private final Reports reports;
   private final Orders orders;
   private final Reversals reversals;
@@ -61,7 +61,7 @@ public final class Coordinator implements Machine {
     this.catalog = catalog;
     staging = new Staging(store, term, settings.cacheEntries());
     docket = new Docket(staging);
-    besiegedEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
+    losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
     reversals = new Reversals(docket, new VerdictIndex(staging));
@@ -303,7 +303,7 @@ public final class Coordinator implements Machine {
     for (Repair repair : docket.open()) {
       if (repair.epoch != 0) {
         epochs.add(repair.epoch);
-        courses.computeIfAbsent(repair.epoch, _ -> new Course(repair, reports, besiegedEpoch));
+        courses.computeIfAbsent(repair.epoch, _ -> new Course(repair, reports, losingEpoch));
       }
     }
     courses.keySet().retainAll(epochs);

@@ -16,13 +16,14 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * What this leader knows of one open epoch. Only a siege is stored: reports bring the rest back.
+ * What this leader knows of one open epoch. Only whether it loses to live traffic is stored:
+ * reports bring the rest back.
  */
 final class Course {
   private final Repair repair;
   private final Reports reports;
-  private final Register<Long> besiegedEpoch;
-  private final Fence fence;
+  private final Register<Long> losingEpoch;
+  private final FenceWidth fenceWidth;
   private final Map<Integer, Directive.Brief> briefs = new HashMap<>();
   private Frontier computed = new Frontier(Position.START, Map.of());
   private Position issued = Position.START;
@@ -36,9 +37,9 @@ final class Course {
   private int plannedRulings;
   private int caughtUpRulings;
 
-  Course(Repair repair, Reports reports, Register<Long> besiegedEpoch) {
-    this.besiegedEpoch = besiegedEpoch;
-    fence = new Fence(besiegedEpoch.get() == repair.epoch);
+  Course(Repair repair, Reports reports, Register<Long> losingEpoch) {
+    this.losingEpoch = losingEpoch;
+    fenceWidth = new FenceWidth(losingEpoch.get() == repair.epoch);
     this.repair = repair;
     this.reports = reports;
   }
@@ -62,6 +63,7 @@ final class Course {
     // Every draft below the frontier is in these same reports, so the directive that lets an effect
     // past the limit be published also withholds it.
     overLimit = repair.outsideLimit != null && outsideCount(shares()) > repair.outsideLimit;
+    repair.fences = Math.max(repair.fences, Math.clamp(fences(), 0, Integer.MAX_VALUE));
     if (position.equals(Position.END)) {
       return true;
     }
@@ -71,11 +73,21 @@ final class Course {
         computed.holders().keySet().stream()
             .anyMatch(partition -> reports.isSilent(partition, now));
     boolean old = position.clock() < repair.createdMicros;
-    repair.fences += fence.consider(issued.clock(), futile, old, now) ? 1 : 0;
-    if (fence.isSiege() != (besiegedEpoch.get() == repair.epoch)) {
-      besiegedEpoch.set(fence.isSiege() ? repair.epoch : 0);
+    fenceWidth.observe(issued.clock(), futile, old, now);
+    if (fenceWidth.isLosing() != (losingEpoch.get() == repair.epoch)) {
+      losingEpoch.set(fenceWidth.isLosing() ? repair.epoch : 0);
     }
     return false;
+  }
+
+  private long fences() {
+    long sum = 0;
+    for (int partition : reports.partitions()) {
+      Report report = reports.of(partition);
+      Report.Progress progress = reports.of(partition, repair.epoch);
+      sum += report != null && progress != null && progress.applying() ? report.fences() : 0;
+    }
+    return sum;
   }
 
   boolean hasCaughtUp() {
@@ -131,7 +143,7 @@ final class Course {
     return holders;
   }
 
-  Directive.Drive drive(int partition, Revocations before, long now) {
+  Directive.Drive drive(int partition, Revocations before) {
     Report.Progress progress = reports.of(partition, repair.epoch);
     var reported = new TreeMap<Integer, Long>();
     for (int peer : progress == null ? Set.<Integer>of() : progress.sent().keySet()) {
@@ -146,9 +158,7 @@ final class Course {
         issued,
         computed.position(),
         isApplying() ? reports.furthestClock() : 0,
-        fence.number(),
-        fence.remainingMicros(now),
-        fence.isSiege(),
+        fenceWidth.isWide(),
         reported);
   }
 

@@ -56,7 +56,7 @@ final class Director {
               books.changedEffects,
               List.copyOf(books.withheld),
               courses.stream()
-                  .map(course -> course.drive(partition, revocations.current(), now))
+                  .map(course -> course.drive(partition, revocations.current()))
                   .toList());
       Last last = sent.get(partition);
       if (last == null
@@ -87,7 +87,7 @@ final class Director {
       Report.Progress progress = report == null ? null : report.progress(drive.epoch());
       boolean idle = progress != null && progress.isIdle();
       if (drive.applying() != before.applying()
-          || drive.fence() != before.fence()
+          || drive.wideFence() != before.wideFence()
           || (drive.brief() != null
               && (before.brief() == null || before.brief().rulings() != drive.brief().rulings()))
           || (!idle

@@ -1,6 +1,7 @@
 package dev.unpick.core.live;
 
 import dev.unpick.core.exec.Program;
+import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
@@ -70,7 +71,7 @@ public final class Runner {
       return new Refused(Problem.UNAVAILABLE, "New code became active while it waited. Try again");
     }
     var position = Position.live(parts.clock().tick(now), parts.id());
-    var action =
+    var header =
         new Action(
             position,
             timestamps.next(now),
@@ -81,12 +82,7 @@ public final class Runner {
             Run.CANCELLED);
     Run run;
     try {
-      run =
-          task.program == null
-              ? Run.CANCELLED
-              : parts
-                  .executor()
-                  .run(action, task.input, task.program, new LiveSource(parts, reader));
+      run = execute(task, header, new LiveSource(parts, reader));
       if (run.isDone() && !task.receipts.isEmpty()) {
         List<Reads.Remote> cited = citations.check(task.receipts, run, reader);
         if (cited == null) {
@@ -98,7 +94,13 @@ public final class Runner {
       return new Fetching();
     }
     Repairs.Admission admission =
-        repairs.admit(task.origin, run, read -> suspicions(read, reader), task.amended, now);
+        repairs.admit(
+            header,
+            run,
+            source -> execute(task, header, source),
+            read -> suspicions(read, reader),
+            task.amended,
+            now);
     if (admission.refusal() != null) {
       return refuse(admission.refusal());
     }
@@ -107,12 +109,18 @@ public final class Runner {
         return new Refused(Problem.OVERLOADED, "Too many calls are waiting for " + call.service());
       }
     }
-    action = commit(action, run);
+    Action action = commit(header, run);
     admission.committed(action);
     if (!run.effects().isEmpty()) {
       outbox.requested(action, now);
     }
     return new Committed(action);
+  }
+
+  private Run execute(Task task, Action header, Source source) {
+    return task.program == null
+        ? Run.CANCELLED
+        : parts.executor().run(header, task.input, task.program, source);
   }
 
   private static Refused refuse(Problem problem) {

@@ -9,15 +9,20 @@ import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
  * Keeps live actions off cells under repair, for as long as that is what the repair needs to end.
  *
  * <p>A key whose draft keeps growing can switch only if it is left alone until the frontier has
  * passed it. So it is fenced while the frontier is that near, which lapses by itself in an outage.
- * Where damage spreads between keys as fast as it is repaired, the coordinator widens the fence to
- * every cell that the repair keeps changing. Losing a fence is always safe.
+ * Where damage spreads between keys as fast as it is repaired, the coordinator has the fence
+ * widened to every cell that is wrong or that the repair keeps changing. Losing either is safe.
+ * Only the fence around a key that is switching must hold, and it is stored with the key.
  */
 final class Fence {
   /** How near the clock the frontier must be for an overdue key to be fenced. */
@@ -26,9 +31,10 @@ final class Fence {
   /** A wide fence covers the cells that changed from this long before the frontier. */
   private static final long LATELY_MICROS = 5_000_000;
 
-  /** How long a new leader keeps up a wide fence without word from the coordinator. */
-  private static final long INHERITED_MICROS = 500_000;
+  /** A wide fence lasts this long without word from the coordinator: through its election. */
+  private static final long LEASE_MICROS = 1_000_000;
 
+  private static final int MAX_FENCED_KEYS = 1 << 16;
   private static final int MAX_SWITCHED_ROWS = 1 << 16;
   private static final long NARROW = 0;
 
@@ -43,7 +49,11 @@ final class Fence {
   /** The rows that have switched since then, oldest first. */
   private final LinkedHashMap<RowRef, Switched> switched = new LinkedHashMap<>();
 
-  private int number;
+  /** The keys that have had an action turned away since they last switched, oldest first. */
+  private final SequencedSet<String> fenced = new LinkedHashSet<>();
+
+  private final Register<Long> count;
+
   private long until;
   private boolean inherited;
 
@@ -55,41 +65,66 @@ final class Fence {
     this.keys = keys;
     this.frontier = frontier;
     widenedAt = parts.staging().register(space, 's', Codec.NUMBER, NARROW);
+    count = parts.staging().register(space, '0', Codec.NUMBER, 0L);
     inherited = isWidened();
   }
 
   void drive(Directive.Drive drive, long now) {
-    if (drive.siege() != isWidened()) {
-      widenedAt.set(drive.siege() ? Math.max(1, clock.read()) : NARROW);
+    if (drive.wideFence() != isWidened()) {
+      widenedAt.set(drive.wideFence() ? Math.max(1, clock.read()) : NARROW);
       switched.clear();
-      until = 0;
-      inherited = false;
     }
-    if (drive.fence() != number) {
-      number = drive.fence();
-      until = Math.max(until, now + drive.fenceMicros());
+    until = now + LEASE_MICROS;
+    inherited = false;
+  }
+
+  /**
+   * How often a key has been fenced. It counts once an action is turned away, until it switches.
+   */
+  long count() {
+    return count.get();
+  }
+
+  /**
+   * Whether a live action has to wait.
+   *
+   * @param amended it is a call with an amendment that is not final yet
+   * @param inboxIsFull the repair may need a call that the waiting ones keep out
+   */
+  boolean stops(Action action, Taint taint, boolean amended, boolean inboxIsFull, long now) {
+    boolean request = action.origin() instanceof Origin.Request;
+    boolean narrow = (taint.delaysSwitch() || amended) && isFrontierNear();
+    boolean wide =
+        (taint.isWrong() || amended || (request && taint.isCirculating())) && isWide(now);
+    boolean stops = taint.meetsSwitch() || ((narrow || wide) && (request || !inboxIsFull));
+    if (stops && fenced.add(action.key())) {
+      count.setLazily(count.get() + 1);
+      if (fenced.size() > MAX_FENCED_KEYS) {
+        fenced.removeFirst();
+      }
     }
+    return stops;
   }
 
   private boolean isWidened() {
     return widenedAt.get() != NARROW;
   }
 
-  /** Whether it covers every cell under repair. */
-  boolean isWide(long now) {
+  private boolean isWide(long now) {
     if (inherited) {
       inherited = false;
-      until = Math.max(until, now + INHERITED_MICROS);
+      until = now + LEASE_MICROS;
     }
     return isWidened() && now < until;
   }
 
   /** Whether the frontier is about to pass whatever runs now. */
-  boolean isFrontierNear() {
+  private boolean isFrontierNear() {
     return clock.read() - frontier.get().clock() < NEAR_MICROS;
   }
 
   void switched(RowRef row, long cells, Position last) {
+    fenced.remove(RowRef.partitionKey(row.key()));
     if (isWidened()) {
       Switched earlier = switched.remove(row);
       switched.put(row, new Switched(cells | (earlier == null ? 0 : earlier.cells), last));

@@ -3,6 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.exec.Source;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
@@ -148,6 +149,11 @@ public final class Repairs {
     return open.values().stream().map(each -> each.progress(now)).toList();
   }
 
+  /** See {@link Fence#count}. Only the epoch that is being applied has any. */
+  public long fences() {
+    return open.values().stream().mapToLong(each -> each.fence().count()).sum();
+  }
+
   /** See {@link Outbox.Host#holder}. */
   public long holder(Position action, long earlier) {
     for (Epoch each : open.values()) {
@@ -182,12 +188,14 @@ public final class Repairs {
   /**
    * Whether a live run may commit.
    *
+   * @param again runs it on other data
    * @param told what the source of each remote read said against it
    * @param amended it is a call with an amendment that is not final yet
    */
   public Admission admit(
-      Origin origin,
+      Action action,
       Run run,
+      Function<Source, Run> again,
       Function<Reads.Remote, List<Frame.Suspicion>> told,
       boolean amended,
       long now) {
@@ -197,7 +205,8 @@ public final class Repairs {
     var taints = new LinkedHashMap<Epoch, @Nullable Taint>(4);
     for (Epoch each : open.values()) {
       Taint taint = each.inspect(run, told);
-      Problem refusal = each.isApplying() ? refusal(each, taint, origin, run, amended, now) : null;
+      Problem refusal =
+          each.isApplying() ? refusal(each, taint, action, run, again, amended, now) : null;
       if (refusal != null) {
         return new Admission(refusal, Map.of());
       }
@@ -207,25 +216,23 @@ public final class Repairs {
   }
 
   private @Nullable Problem refusal(
-      Epoch epoch, Taint taint, Origin origin, Run run, boolean amended, long now) {
+      Epoch epoch,
+      Taint taint,
+      Action action,
+      Run run,
+      Function<Source, Run> again,
+      boolean amended,
+      long now) {
     if (taint.isWrong() && !epoch.isActive()) {
       // The frontier may already have passed this partition's clock.
       return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
     }
-    boolean request = origin instanceof Origin.Request;
-    if (taint.meetsSwitch() || (request && taint.hasMisread() && !run.isDone())) {
-      return Problem.UNDER_REPAIR;
-    }
-    // The repair may need a call that a full inbox keeps out, so calls are let through until it has
-    // room.
-    if (!request && parts.waiting().isFull()) {
-      return null;
-    }
-    boolean fenced =
-        ((taint.delaysSwitch() || amended) && epoch.fence().isFrontierNear())
-            || ((taint.isWrong() || amended || (request && taint.isCirculating()))
-                && epoch.fence().isWide(now));
-    return fenced ? Problem.UNDER_REPAIR : null;
+    boolean waits =
+        epoch.fence().stops(action, taint, amended, parts.waiting().isFull(), now)
+            || (action.origin() instanceof Origin.Request
+                && !run.isDone()
+                && taint.mayHaveFailed(key -> Retrial.failsToo(parts, key, run, again)));
+    return waits ? Problem.UNDER_REPAIR : null;
   }
 
   /** The answer of {@link #admit}. */

@@ -13,6 +13,7 @@ import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How a live action stands against one epoch. */
@@ -25,7 +26,8 @@ final class Taint {
   private final List<Reads.Remote> doubted = new ArrayList<>(0);
 
   private @Nullable OpenKey key;
-  private boolean misread;
+  private boolean misreadHere;
+  private boolean misreadElsewhere;
   private boolean circulating;
   private boolean staleReceipt;
 
@@ -64,14 +66,18 @@ final class Taint {
     }
   }
 
-  /** It saw a value that the draft has otherwise. */
-  boolean hasMisread() {
-    return misread;
+  /**
+   * Whether a run that failed may have done so because of a wrong value.
+   *
+   * @param failsToo whether it also fails on a key's draft
+   */
+  boolean mayHaveFailed(Predicate<OpenKey> failsToo) {
+    return misreadElsewhere || (misreadHere && key != null && !failsToo.test(key));
   }
 
-  /** It saw or replaced such a value, so it must join the queue. */
+  /** It saw or replaced a value that the draft has otherwise, so it must join the queue. */
   boolean isWrong() {
-    return misread || key != null;
+    return misreadElsewhere || key != null;
   }
 
   /** It touches a cell that is about to be given its repaired value. */
@@ -95,7 +101,7 @@ final class Taint {
   }
 
   private void read(RowRef row, long cells) {
-    misread |= touches(row, cells);
+    misreadHere |= touches(row, cells);
     circulating |= fence.circulating(row, cells) != 0;
   }
 
@@ -110,7 +116,7 @@ final class Taint {
 
   private void inspect(Reads.Remote read, Position frontier) {
     for (long rest = notices.contradicted(read); rest != 0; rest &= rest - 1) {
-      misread = true;
+      misreadElsewhere = true;
       staleReceipt |=
           read.cited()
               && notices
@@ -122,7 +128,7 @@ final class Taint {
   private void heed(Frame.Suspicion suspicion, Reads.Remote read) {
     circulating |= (suspicion.circulating() & read.mask()) != 0;
     if ((suspicion.wrong() & read.mask()) != 0) {
-      misread = true;
+      misreadElsewhere = true;
       doubted.add(read.with(suspicion.wrong() & read.mask(), read.values()));
     }
   }

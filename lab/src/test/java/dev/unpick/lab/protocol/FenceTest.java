@@ -86,6 +86,22 @@ final class FenceTest extends ThreeDepots {
   }
 
   @Test
+  void aRejectionThatTheRepairWouldNotChangeIsGivenAtOnce() {
+    ann.call(north.restock, amount(5));
+    bot.call(north.take, amount(3));
+    Network.Hold reports = cut(group(east), cluster.coordinator());
+    RepairView repair = unpick.startRevoking("bot");
+    pass(200);
+
+    assertRefused(Problem.UNDER_REPAIR, () -> ann.call(north.take, amount(5)));
+    assertRefused(Problem.REJECTED, () -> ann.call(north.take, amount(6)));
+
+    reports.release();
+    unpick.finish(repair);
+    assertThat(unpick.show(repair).fences()).isZero();
+  }
+
+  @Test
   void aCellIsUnderRepairWhileQueuedActionsHaveStillToRereadIt() {
     ann.call(north.restock, amount(5));
     bot.call(north.restock, amount(-5));

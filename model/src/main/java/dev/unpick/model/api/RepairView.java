@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param frontierMicros everything before this is final (when applying) or drafted (in a plan)
  * @param notBlocked the partitions that have not confirmed the revocation
  * @param holdingUp the partitions that the frontier waits for
- * @param fences how often live actions on rows under repair were paused
+ * @param fences how often a key was fenced, and a live action had to wait for it
  * @param settled done, with every compensation answered and every follow-up done
  */
 public record RepairView(

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Calls that a slow repair holds back fill the inbox, and the repair needs new calls of its own.
  */
-final class SiegeTest {
+final class FullInboxTest {
   private static final int BUMPS = 30_000;
   private static final int FLOODS = 110;
   private static final int CALLS_PER_FLOOD = 1000;
@@ -48,9 +48,9 @@ final class SiegeTest {
     catalog.add(
         Service.named("hot")
             .tables(GAUGE)
-            .handler(Handler.of(BUMP, 1, SiegeTest::bump))
+            .handler(Handler.of(BUMP, 1, FullInboxTest::bump))
             .handler(Handler.of(NOTE, 1, (context, in) -> context.row(GAUGE, in.key).add(NOTES, 1)))
-            .handler(Handler.of(FLOOD, 1, SiegeTest::flood))
+            .handler(Handler.of(FLOOD, 1, FullInboxTest::bumpOften))
             .handler(Handler.of(RELAY, 1, (context, in) -> context.call("on", NOTE, in)))
             .build(),
         1);
@@ -66,7 +66,7 @@ final class SiegeTest {
     }
   }
 
-  private static void flood(Context context, Key in) {
+  private static void bumpOften(Context context, Key in) {
     for (int call = 0; call < CALLS_PER_FLOOD; call++) {
       context.call("bump" + call, BUMP, new Key("hot"));
     }
@@ -79,27 +79,37 @@ final class SiegeTest {
     unpick.as("ann").insert(GAUGE, "log", Map.of());
     unpick.as("ann").insert(GAUGE, "elsewhere", Map.of());
     unpick.as("agent").set(LEVEL, "hot", 1_000_000L);
-    for (int bump = 0; bump < BUMPS; bump++) {
-      unpick.as("ann").call(BUMP, new Key("hot"));
-    }
+    // Fences widen only if history is repaired more slowly than it was written.
+    flood(BUMPS / CALLS_PER_FLOOD);
+    unpick.settle();
     partition.holdRepair(true);
     RepairView repair = unpick.startRevoking("agent");
     repairSlowlyUntilFenced(repair);
 
-    for (int flood = 0; flood < FLOODS; flood++) {
-      unpick.as("ann").call(FLOOD, new Key("front"));
-    }
+    long before = unpick.get(LEVEL, "hot");
+    flood(FLOODS);
     unpick.as("ann").call(RELAY, new Key("elsewhere"));
     timeline.runFor(Duration.ofMillis(100));
+    assertThat(unpick.get(LEVEL, "hot")).as("the fence holds every call").isEqualTo(before);
+    assertThat(unpick.get(NOTES, "elsewhere")).as("the inbox takes no more").isZero();
     partition.holdRepair(false);
     unpick.finish(repair);
 
+    assertThat(unpick.show(repair).fences()).isPositive();
     assertThat(unpick.get(LEVEL, "hot")).isEqualTo(BUMPS + FLOODS * CALLS_PER_FLOOD);
     assertThat(unpick.get(NOTES, "log")).isEqualTo(BUMPS);
     assertThat(unpick.get(NOTES, "elsewhere")).isEqualTo(1);
   }
 
-  /** A slice or two every 100 ms, for longer than the coordinator waits before its last resort. */
+  private void flood(int times) {
+    for (int flood = 0; flood < times; flood++) {
+      unpick.as("ann").call(FLOOD, new Key("front"));
+    }
+  }
+
+  /**
+   * A slice or two every 100 ms, for longer than the coordinator waits before it widens the fences.
+   */
   private void repairSlowlyUntilFenced(RepairView repair) {
     for (int round = 0; round < 45; round++) {
       timeline.runFor(Duration.ofMillis(100));
@@ -110,6 +120,5 @@ final class SiegeTest {
       unpick.show(repair);
     }
     assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.APPLYING);
-    assertThat(unpick.show(repair).fences()).isPositive();
   }
 }

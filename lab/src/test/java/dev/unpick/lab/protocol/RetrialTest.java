@@ -1,0 +1,126 @@
+package dev.unpick.lab.protocol;
+
+import static dev.unpick.lab.protocol.ThreeDepots.assertRefused;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Problem;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.testkit.Actor;
+import dev.unpick.testkit.MemoryCluster;
+import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A request that is rejected on wrong values waits only if the repair may change the answer. */
+final class RetrialTest {
+  record Purchase(String player, String item, long cost, long rank) {}
+
+  private static final int BAG = 2;
+  private static final Table PLAYER = Table.of("shop", "player");
+  private static final Field<Long> RANK = PLAYER.integer("rank");
+  private static final Field<Long> COINS = PLAYER.counter("coins");
+  private static final Table ITEM = Table.scannable("shop", "item");
+  private static final Endpoint<Purchase> BUY =
+      new Endpoint<>("shop", "buy", Purchase.class, "player");
+
+  private final TestCluster unpick = TestCluster.of(catalog(), Settings.defaults("test"));
+  private final MemoryCluster cluster = unpick.cluster();
+  private final Actor ann = unpick.as("ann");
+  private final Actor bot = unpick.as("bot");
+
+  private static Catalog catalog() {
+    var catalog = new Catalog();
+    catalog.add(
+        Service.named("shop")
+            .tables(PLAYER, ITEM)
+            .handler(Handler.of(BUY, 1, RetrialTest::buy))
+            .build(),
+        1);
+    catalog.add(Service.named("away").tables(Table.of("away", "nothing")).build(), 1);
+    return catalog;
+  }
+
+  private static void buy(Context context, Purchase in) {
+    Row player = context.row(PLAYER, in.player);
+    if (!player.atLeast(COINS, in.cost) || (in.rank > 0 && player.get(RANK) < in.rank)) {
+      throw new Rejection("Out of your reach");
+    }
+    Row item = context.row(ITEM, in.player + "/" + in.item);
+    if (item.exists() || context.scan(ITEM, in.player + "/", BAG).size() == BAG) {
+      throw new Rejection("You have that already, or your bag is full");
+    }
+    item.insert();
+    player.add(COINS, -in.cost);
+  }
+
+  private static Purchase purchase(String item, long cost, long rank) {
+    return new Purchase("p", item, cost, rank);
+  }
+
+  @BeforeEach
+  void signUp() {
+    ann.insert(PLAYER, "p", Map.of("rank", 5, "coins", 100));
+    ann.call(BUY, purchase("hat", 0, 0));
+  }
+
+  /** A partition that is down keeps every key from switching. */
+  private void draftWithoutPublishing() {
+    cluster.partitionOf("away", "p").stop(0);
+    unpick.settleAfterEachWrite(false);
+    unpick.startRevoking("bot");
+    cluster.timeline().runFor(Duration.ofMillis(200));
+  }
+
+  private void assertAnswer(Problem problem, Purchase purchase) {
+    assertRefused(problem, () -> ann.call(BUY, purchase));
+    cluster.timeline().runFor(Duration.ofMillis(20));
+  }
+
+  @Test
+  void aWrongFieldHoldsOnlyWhatItsRepairedValueWouldAllow() {
+    bot.set(RANK, "p", 1L);
+    draftWithoutPublishing();
+
+    assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 0, 5));
+    assertAnswer(Problem.REJECTED, purchase("cape", 0, 6));
+  }
+
+  @Test
+  void aScanSeesTheDraftsRows() {
+    bot.call(BUY, purchase("junk", 0, 0));
+    draftWithoutPublishing();
+
+    assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 0, 0));
+  }
+
+  @Test
+  void aBagThatIsFullWithoutTheAgentsRowStaysFull() {
+    ann.call(BUY, purchase("sword", 0, 0));
+    bot.insert(ITEM, "p/axe", Map.of());
+    draftWithoutPublishing();
+
+    assertAnswer(Problem.REJECTED, purchase("cape", 0, 0));
+  }
+
+  @Test
+  void anUnfinishedDraftIsTrustedOnlyForAGuardThatHoldsEitherWay() {
+    bot.call(BUY, purchase("junk", 30, 0));
+    draftWithoutPublishing();
+    cluster.partitionOf("shop", "p").holdRepair(true);
+
+    // The first joins the repair, and stays queued.
+    assertAnswer(Problem.REJECTED, purchase("cape", 101, 0));
+    assertAnswer(Problem.UNDER_REPAIR, purchase("cape", 101, 0));
+    assertAnswer(Problem.REJECTED, purchase("hat", 70, 0));
+  }
+}
