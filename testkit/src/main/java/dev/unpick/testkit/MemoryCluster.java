@@ -1,6 +1,8 @@
 package dev.unpick.testkit;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.api.Attempt;
@@ -139,6 +141,14 @@ public final class MemoryCluster {
 
   public void onCommit(CommitListener listener) {
     listeners.add(listener);
+  }
+
+  /** Its questions run the cluster until they are answered. */
+  public Inspection inspector(Viewer viewer) {
+    return new Inspection(
+        catalog(),
+        asks -> asks.stream().map(ask -> call(group(ask.group()), ask.command())).toList(),
+        viewer);
   }
 
   /** Submits a command and runs the cluster until it is answered. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
@@ -364,14 +363,7 @@ final class DeploymentTest {
     var unpick = startWithAFailingCharge();
     unpick.deploy(orders(placing(1, this::callBilling)), billing(chargeWithTax));
     MemoryCluster cluster = unpick.cluster();
-    var inspector =
-        new Inspection(
-            cluster.catalog(),
-            asks ->
-                asks.stream()
-                    .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
-                    .toList(),
-            Viewer.operator("olga"));
+    var inspector = cluster.inspector(Viewer.operator("olga"));
     String group = "call-failed:billing:charge";
     assertThat(inspector.decisionGroups(DecisionFilter.OPEN))
         .extracting(DecisionGroup::id)

@@ -3,7 +3,6 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -218,14 +217,7 @@ final class LargeRowsTest {
 
   @Test
   void aPageOfAnExportEndsAtItsBytesAndTheNextGoesOn() {
-    var inspection =
-        new Inspection(
-            cluster.catalog(),
-            asks ->
-                asks.stream()
-                    .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
-                    .toList(),
-            Viewer.operator("ops"));
+    var inspection = cluster.inspector(Viewer.operator("ops"));
     int rows = 0;
     String cursor = null;
     do {

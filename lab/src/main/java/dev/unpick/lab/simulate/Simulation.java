@@ -1,7 +1,6 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.outbox.Outbox;
@@ -92,14 +91,7 @@ final class Simulation {
     var effects = new EffectsHappenOnce(cluster, replicas, repairs);
     replay =
         new StateEqualsSerialReplay(application.catalog(), replicas, repairs, rollout, effects);
-    var inspector =
-        new Inspection(
-            cluster.catalog(),
-            asks ->
-                asks.stream()
-                    .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
-                    .toList(),
-            Viewer.operator("operator"));
+    var inspector = cluster.inspector(Viewer.operator("operator"));
     checkers =
         List.of(
             new NoSavedWriteIsLost(cluster),
