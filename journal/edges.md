@@ -1,6 +1,6 @@
 # Faults at the edges
 
-Strangers' programs found wrong answers and leaks outside the engine, in clients, files, mail and the machine's settings.
+Test programs found wrong answers and leaks outside the engine, in clients, files, mail and the machine's settings.
 The oracle and the simulator start at a well-formed command and end at the store, so they see none of this. And every test
 ran as one process, with an unscoped token, in one locale, on a file that we had written.
 

@@ -1,6 +1,6 @@
-# A stranger's review
+# Reviews from the docs
 
-Three reviews, each made without having written any of Unpick: first from the docs alone, and then in the code.
+Three reviews, each made by a model that had not written any of Unpick: first from the docs alone, and then in the code.
 
 ## An auction house
 
