@@ -1,5 +1,7 @@
 # Making a repair end under endless traffic
 
+What is called a siege here is now [a wide fence](one-fence.md).
+
 ## Problem
 
 Simulator seed 331793286516 never ended. Its services read each other's hot rows over slow links, and clients never stop. The repair
