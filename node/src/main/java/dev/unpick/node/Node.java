@@ -82,6 +82,7 @@ public final class Node implements AutoCloseable {
     Catalog catalog = cluster.catalog(services);
     Connectors.check(catalog, cluster.connectors());
     var credentials = new Credentials(cluster.name(), cluster.secrets());
+    LinkConfig links = links(cluster, self);
     LayoutRecord.verify(cluster, self);
     RocksLibrary.load(self.data().resolve("native"));
     var kept = new KeptCode(self.data());
@@ -90,7 +91,7 @@ public final class Node implements AutoCloseable {
     Groups groups =
         Groups.open(
             GroupsConfig.of(
-                links(cluster, self),
+                links,
                 self.data(),
                 placement(cluster),
                 catalog,
