@@ -77,7 +77,7 @@ public final class DrillThread implements AutoCloseable {
       }
     } catch (CancellationException _) {
       // The node is stopping.
-    } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
+    } catch (RuntimeException | AssertionError | VirtualMachineError | LinkageError e) {
       LOG.warn("The drill failed, so this node's first repair will be slower", e);
     }
   }
