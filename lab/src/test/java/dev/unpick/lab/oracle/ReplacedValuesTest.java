@@ -226,12 +226,15 @@ final class ReplacedValuesTest {
   void aFailedCallStandsWhenOnlyValuesThatItDidNotReadAreRepaired() {
     print("bot", "a", PAGES);
     ann.call(order, new Purge(BOOK, Way.DELETE));
+    Decision failed = unpick.decisions().getFirst();
+    assertThat(failed.doubt().cause()).isEqualTo(Doubt.Cause.CALL_FAILED);
 
     unpick.revoke("bot");
 
     assertThat(fullPages()).isZero();
     assertThat(unpick.exists(page, BOOK + "/0")).isTrue();
-    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.decisions()).containsExactly(failed);
+    assertThat(unpick.revised()).doesNotContainKey(failed.action());
   }
 
   @Test
