@@ -161,7 +161,9 @@ public final class Fuel {
     if (thrown instanceof VirtualMachineError error) {
       throw error;
     }
-    fuel.makeCurrent(); // An initializer that threw has not ended its set-up.
+    if (!fuel.equals(current())) {
+      endSetUp(fuel); // An initializer has thrown.
+    }
     fuel.resume(inside);
   }
 
@@ -182,12 +184,13 @@ public final class Fuel {
    */
   public static Fuel beginSetUp() {
     Fuel interrupted = current();
+    interrupted.pause();
     new Fuel(SET_UP_STEPS, SET_UP_WAITING.toNanos()).makeCurrent();
     return interrupted;
   }
 
   public static void endSetUp(Fuel interrupted) {
-    interrupted.allocatedAtStart = NOT_MEASURED;
+    interrupted.unpause();
     interrupted.makeCurrent();
   }
 

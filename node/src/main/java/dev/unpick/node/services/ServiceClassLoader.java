@@ -60,6 +60,7 @@ final class ServiceClassLoader extends URLClassLoader {
     if (isShared(name)) {
       return NODE.loadClass(name);
     }
+    Fuel interrupted = Fuel.beginSetUp();
     try (InputStream original = openClass(ClassDesc.of(name))) {
       if (original == null) {
         throw new ClassNotFoundException(name + " is not in " + getName());
@@ -68,6 +69,8 @@ final class ServiceClassLoader extends URLClassLoader {
       return defineClass(name, metered, 0, metered.length);
     } catch (IOException | IllegalArgumentException e) {
       throw new ClassNotFoundException(name + " cannot be loaded: " + e.getMessage(), e);
+    } finally {
+      Fuel.endSetUp(interrupted);
     }
   }
 

@@ -3,18 +3,29 @@ package dev.unpick.node.services;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.core.Settings;
+import dev.unpick.core.exec.Executor;
+import dev.unpick.core.exec.Source;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.AutoClose;
@@ -107,6 +118,40 @@ class ServiceJarTest {
   @Test
   void theFirstUserOfAClassDoesNotPayForItsInitializer() {
     assertThat(run("table")).isEqualTo(25_000_000_000_000L);
+  }
+
+  @Test
+  void norIsItLetOffWhatItHadAllocated() {
+    assertThatThrownBy(() -> run("halves")).hasMessageContaining("allocating 128 MB");
+  }
+
+  @Test
+  void aHandlerDoesNotPayForWhatTheEngineLoadsForItsScans() {
+    var catalog = new Catalog().add(service, 1);
+    var settings = new Settings("test", Duration.ofDays(1), 16, 32, Fuel::refill);
+    var executor = new Executor(catalog, catalog.ofPartition(1), settings);
+    var origin = new Origin.Request("ann", List.of(), "", 0);
+    var action = new Action(Position.live(1, 1), 1, origin, "k", "scans", 1, Run.CANCELLED);
+    String input = "{\"key\":\"k\"}";
+    var loaded = new AtomicReference<byte[]>();
+    var cold =
+        (Source)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Source.class},
+                (_, method, _) -> {
+                  loaded.set(new byte[1 << 20]);
+                  return method.getName().equals("keys") ? List.of() : null;
+                });
+
+    Run run =
+        CompletableFuture.supplyAsync(
+                () -> executor.run(action, input, executor.load(catalog, "scans", 1, input), cold),
+                replica)
+            .join();
+
+    assertThat(run.answer()).isEmpty();
+    assertThat(run.reads().scans()).hasSize(400);
   }
 
   @Test

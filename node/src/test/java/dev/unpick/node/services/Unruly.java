@@ -4,6 +4,7 @@ import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
+import dev.unpick.sdk.Table;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -49,6 +50,7 @@ public final class Unruly implements ServiceProvider {
                 "table", () -> Squares.LAST,
                 "turns", () -> turns,
                 "ordinary", Unruly::ordinary));
+    bodies.put("halves", Unruly::hoardAroundAnInitializer);
     bodies.put("trim", () -> BLANKS.replaceAll("\\s+$", ""));
     bodies.put("find", () -> Pattern.compile("\\s+$").matcher(BLANKS).find());
     bodies.put("patterns", Unruly::patterns);
@@ -68,6 +70,17 @@ public final class Unruly implements ServiceProvider {
             service.handler(
                 Handler.answering(
                     new Endpoint<>("unruly", name, Input.class, "key"), 1, (_, _) -> body.get())));
+    Table lines = Table.scannable("unruly", "lines");
+    service.tables(lines);
+    service.handler(
+        Handler.of(
+            new Endpoint<>("unruly", "scans", Input.class, "key"),
+            1,
+            (context, _) -> {
+              for (int scan = 0; scan < 400; scan++) {
+                context.scan(lines, context.key() + "/", 1);
+              }
+            }));
     return List.of(service.build());
   }
 
@@ -181,6 +194,14 @@ public final class Unruly implements ServiceProvider {
     while (true) {
       kept.add(new byte[100_000]);
     }
+  }
+
+  private static Object hoardAroundAnInitializer() {
+    var kept = new ArrayList<Object>(List.of(0));
+    for (int turn = 0; turn < 2000; turn++) {
+      kept.set(0, turn == 1000 ? Squares.LAST : new byte[100_000]);
+    }
+    return kept.size();
   }
 
   private static Object ordinary() {
