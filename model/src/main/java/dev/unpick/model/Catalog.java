@@ -26,6 +26,8 @@ public final class Catalog {
   private final List<Deployment> byPartition = new ArrayList<>();
   private final Map<Long, Catalog> releases = new ConcurrentHashMap<>();
   private long fingerprint;
+  private boolean trustsDeclarations;
+  private volatile @Nullable Catalog trusting;
   private LongFunction<@Nullable List<Service>> keptCode = _ -> null;
 
   /** Adds a service after the others. Call it only while setting up. */
@@ -81,6 +83,24 @@ public final class Catalog {
           own.partitions());
     }
     return release;
+  }
+
+  /**
+   * The same code, as release 0.3.0 ran it: a handler's own declaration of a table or an endpoint
+   * goes unchecked, and says which cell a field is. It is for replaying what that release recorded.
+   */
+  public Catalog trustingDeclarations() {
+    Catalog known = trusting;
+    if (known == null) {
+      known = with(List.of(), fingerprint);
+      known.trustsDeclarations = true;
+      trusting = known;
+    }
+    return known;
+  }
+
+  public boolean trustsDeclarations() {
+    return trustsDeclarations;
   }
 
   /** A release's name for people and files. */

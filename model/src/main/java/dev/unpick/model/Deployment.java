@@ -1,10 +1,12 @@
 package dev.unpick.model;
 
 import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +24,21 @@ public final class Deployment {
   private final Map<String, TreeMap<Integer, Handler<?>>> handlers = new HashMap<>();
   private final Map<String, EffectKind<?>> effects = new HashMap<>();
 
+  /**
+   * Each table's fields as they were when it was loaded, and as the partitions have stored them.
+   */
+  private final List<Map<String, Field<?>>> fields = new ArrayList<>();
+
   Deployment(Service service, int firstPartition, int partitions) {
     this.service = service;
     this.firstPartition = firstPartition;
     this.partitions = partitions;
     service.tables().forEach(table -> tables.put(table.name(), tables.size()));
+    for (Table table : service.tables()) {
+      var byName = new HashMap<String, Field<?>>();
+      table.fields().forEach(field -> byName.put(field.name(), field));
+      fields.add(byName);
+    }
     service.effects().forEach(kind -> effects.put(kind.name(), kind));
     for (Handler<?> handler : service.handlers()) {
       handlers
@@ -70,6 +82,41 @@ public final class Deployment {
     return number;
   }
 
+  /** The cell that a field's name has here. Its user may have declared the table for itself. */
+  public int cellOrThrow(int table, Field<?> declared) {
+    Field<?> own = fields.get(table).get(declared.name());
+    if (own == null) {
+      throw new IllegalArgumentException(
+          "%s has no field %s. It has: %s"
+              .formatted(table(table), declared.name(), new TreeSet<>(fields.get(table).keySet())));
+    }
+    if (own.type() != declared.type()) {
+      throw new IllegalArgumentException(
+          "%s has the type %s, but the handler declares it as %s"
+              .formatted(own, own.type(), declared.type()));
+    }
+    return own.number();
+  }
+
+  /** A caller that declared another key field would run the handler for the wrong key. */
+  public void requireKeyField(Endpoint<?> declared) {
+    var versions = handlers.get(declared.name());
+    if (versions == null) {
+      return;
+    }
+    for (Handler<?> version : versions.values()) {
+      if (version.endpoint().keyField().equals(declared.keyField())) {
+        return;
+      }
+    }
+    throw new IllegalArgumentException(
+        "%s has the key %s, but the caller declares %s"
+            .formatted(
+                declared,
+                versions.lastEntry().getValue().endpoint().keyField(),
+                declared.keyField()));
+  }
+
   /** The highest version of each handler. */
   public Map<String, Integer> latestVersions() {
     var latest = new TreeMap<String, Integer>();
@@ -103,7 +150,7 @@ public final class Deployment {
     if (table >= service.tables().size()) {
       return table == RowRef.ANSWERS ? "an answer from " + name() : name();
     }
-    List<Field<?>> fields = table(table).fields();
-    return (cell >= 1 && cell <= fields.size() ? fields.get(cell - 1) : table(table)).toString();
+    List<Field<?>> all = table(table).fields();
+    return (cell >= 1 && cell <= all.size() ? all.get(cell - 1) : table(table)).toString();
   }
 }

@@ -11,7 +11,8 @@ import java.util.Optional;
  * partition key: a handler running for key {@code 17} owns the rows {@code 17} and {@code 17/...}.
  *
  * <p>Fields are stored by the order of their declaration, so later versions may only add fields at
- * the end.
+ * the end. Code that looks up another service's table may declare it for itself, with only the
+ * fields that it reads. They are matched to the owner's by name, and must have the same types.
  */
 public final class Table {
   public static final int MAX_FIELDS = 63;

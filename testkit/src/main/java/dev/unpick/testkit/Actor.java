@@ -40,7 +40,12 @@ public final class Actor {
   /** The field's value, or null if it or its row is missing. */
   public <T> @Nullable T read(Field<T> field, String key) {
     Receipt receipt = readRow(field.table(), key, field.name()).receipt();
-    return receipt.values().exists() ? receipt.values().get(field.number()).as(field) : null;
+    int cell =
+        test.cluster()
+            .catalog()
+            .ofPartition(receipt.partition())
+            .cellOrThrow(receipt.row().table(), field);
+    return receipt.values().exists() ? receipt.values().get(cell).as(field) : null;
   }
 
   /** Reads the named fields of a row, or all of them. */

@@ -47,10 +47,15 @@ public final class Code {
         : null;
   }
 
+  private @Nullable Catalog copyOf(Activation activation, boolean numbered) {
+    Catalog release = copyOf(activation);
+    return release != null && numbered ? release.trustingDeclarations() : release;
+  }
+
   /** What a call would run now. It is {@link Program.Handled} only if some version takes it. */
   public Program forCall(String handler, String input) {
     Activation active = releases.active();
-    return taker(active, handler, active.versionOf(handler), input);
+    return taker(active, false, handler, active.versionOf(handler), input);
   }
 
   /**
@@ -77,21 +82,23 @@ public final class Code {
         releases.from(verdict != null && later ? verdict.seen() : action.position().clock());
     Activation own = since.getFirst();
     int version = later ? own.versionOf(handler) : action.version();
+    boolean numbered = !later && action.position().clock() <= releases.numberedThrough();
     if (version != 0 && !own.namesItsCode()) {
-      return standIn(since, handler, version, input, reproduces);
+      return standIn(since, numbered, handler, version, input, reproduces);
     }
     if (action.origin() instanceof Origin.Request) {
-      Catalog release = copyOf(own);
+      Catalog release = copyOf(own, numbered);
       return release == null ? notKept(own) : executor.load(release, handler, version, input);
     }
-    Program program = version == 0 ? noTaker(handler) : taker(own, handler, version, input);
+    Program program =
+        version == 0 ? noTaker(handler) : taker(own, numbered, handler, version, input);
     if (version == 0 || program instanceof Program.Broken) {
       // Live, such a call waits for the first release that takes it.
       for (Activation next : since.subList(1, since.size())) {
         if (next.namesItsCode() && copyOf(next) == null) {
           return notKept(next);
         }
-        Program taker = taker(next, handler, next.versionOf(handler), input);
+        Program taker = taker(next, false, handler, next.versionOf(handler), input);
         if (taker instanceof Program.Handled) {
           return taker;
         }
@@ -101,8 +108,9 @@ public final class Code {
   }
 
   /** A caller may be of an older release, so a lower version runs an input that only it fits. */
-  private Program taker(Activation activation, String handler, int highest, String input) {
-    Catalog release = copyOf(activation);
+  private Program taker(
+      Activation activation, boolean numbered, String handler, int highest, String input) {
+    Catalog release = copyOf(activation, numbered);
     if (release == null || highest == 0) {
       return release == null ? notKept(activation) : noTaker(handler);
     }
@@ -120,13 +128,14 @@ public final class Code {
 
   private Program standIn(
       List<Activation> since,
+      boolean numbered,
       String handler,
       int version,
       String input,
       Predicate<Catalog> reproduces) {
     String state = "is not loaded";
     for (Activation next : since) {
-      Catalog release = copyOf(next);
+      Catalog release = copyOf(next, numbered);
       if (release != null && release.ofPartition(partition).handler(handler, version) != null) {
         if (reproduces.test(release)) {
           return executor.load(release, handler, version, input);

@@ -14,6 +14,7 @@ import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.RowView;
 import dev.unpick.sdk.Table;
@@ -153,7 +154,17 @@ final class Execution implements Context {
       requireUnderOwnKey(key);
     }
     var row = new RowRef(ownTable(table), KeyReader.checkRowKey(key));
-    return rows.computeIfAbsent(row, _ -> new OwnRow(this, table, row));
+    return rows.computeIfAbsent(
+        row, _ -> new OwnRow(this, service, layout(service, row.table(), table), row));
+  }
+
+  /** A table as its owner has it, whatever the handler has declared under its name. */
+  private Table layout(Deployment owner, int number, Table declared) {
+    return catalog.trustsDeclarations() ? declared : owner.table(number);
+  }
+
+  int cellOf(Deployment owner, int table, Field<?> field) {
+    return catalog.trustsDeclarations() ? field.number() : owner.cellOrThrow(table, field);
   }
 
   private int ownTable(Table table) {
@@ -180,7 +191,7 @@ final class Execution implements Context {
     if (!to.equals(action.key() + "0")) {
       requireUnderOwnKey(to);
     }
-    if (!table.isScannable() || limit < 1 || limit > Limits.SCAN_ROWS) {
+    if (!layout(service, number, table).isScannable() || limit < 1 || limit > Limits.SCAN_ROWS) {
       throw new IllegalArgumentException(
           "A scan needs a scannable table and a limit from 1 to " + Limits.SCAN_ROWS);
     }
@@ -226,7 +237,8 @@ final class Execution implements Context {
             from.willLookUp(address.partition, row);
             return row;
           });
-      handle = new LookedUpRow(this, table, row, address.partition);
+      handle =
+          new LookedUpRow(this, owner, layout(owner, row.table(), table), row, address.partition);
       lookups.put(address, handle);
     }
     return handle;
@@ -235,11 +247,14 @@ final class Execution implements Context {
   @Override
   public <I extends Record> void call(String name, Endpoint<I> endpoint, I input) {
     require(calls.size() < Limits.CALLS, "calls", Limits.CALLS);
-    String target = catalog.serviceOrThrow(endpoint.service()).name();
+    Deployment target = catalog.serviceOrThrow(endpoint.service());
+    if (!catalog.trustsDeclarations()) {
+      target.requireKeyField(endpoint);
+    }
     var call =
         new Call(
             label(name),
-            target,
+            target.name(),
             endpoint.name(),
             keys.read(endpoint, input),
             output(Json.write(input)),

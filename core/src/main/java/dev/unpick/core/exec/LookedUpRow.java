@@ -1,5 +1,6 @@
 package dev.unpick.core.exec;
 
+import dev.unpick.model.Deployment;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
@@ -13,8 +14,8 @@ final class LookedUpRow extends ReadRow {
   private final int partition;
   private @Nullable Position point;
 
-  LookedUpRow(Execution execution, Table table, RowRef row, int partition) {
-    super(execution, table, row);
+  LookedUpRow(Execution execution, Deployment owner, Table table, RowRef row, int partition) {
+    super(execution, owner, table, row);
     this.partition = partition;
   }
 

@@ -3,6 +3,7 @@ package dev.unpick.core.exec;
 import static dev.unpick.model.Value.Missing.ABSENT;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
@@ -24,8 +25,8 @@ final class OwnRow extends ReadRow implements Row {
 
   private long setMask;
 
-  OwnRow(Execution execution, Table table, RowRef row) {
-    super(execution, table, row);
+  OwnRow(Execution execution, Deployment owner, Table table, RowRef row) {
+    super(execution, owner, table, row);
     written = new Value[table.fields().size() + 1];
     Arrays.fill(written, ABSENT);
   }

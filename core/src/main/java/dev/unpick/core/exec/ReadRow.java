@@ -3,6 +3,7 @@ package dev.unpick.core.exec;
 import static dev.unpick.model.Value.Missing.ABSENT;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.sdk.Field;
@@ -16,11 +17,13 @@ abstract sealed class ReadRow implements RowView permits OwnRow, LookedUpRow {
   final Execution execution;
   final Table table;
   final RowRef row;
+  private final Deployment owner;
   private final Value[] seen;
   long readMask;
 
-  ReadRow(Execution execution, Table table, RowRef row) {
+  ReadRow(Execution execution, Deployment owner, Table table, RowRef row) {
     this.execution = execution;
+    this.owner = owner;
     this.table = table;
     this.row = row;
     seen = new Value[table.fields().size() + 1];
@@ -47,10 +50,11 @@ abstract sealed class ReadRow implements RowView permits OwnRow, LookedUpRow {
 
   final int cellOf(Field<?> field) {
     execution.step();
-    if (!field.table().equals(table)) {
+    if (!field.table().name().equals(table.name())
+        || !field.table().service().equals(table.service())) {
       throw new IllegalArgumentException(field + " is not a field of " + table);
     }
-    return field.number();
+    return execution.cellOf(owner, row.table(), field);
   }
 
   final void requireExistence() {

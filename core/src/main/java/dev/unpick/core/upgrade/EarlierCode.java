@@ -36,7 +36,8 @@ final class EarlierCode implements Conversion {
     Store store = staging.store();
     Deployment service = catalog.ofPartition(group);
     byte[] ceiling = store.get(Spaces.META, new byte[] {'c'});
-    long unknownUntil = ceiling == null ? 0 : Codec.NUMBER.decode(ceiling);
+    long upgradedAt = ceiling == null ? 0 : Codec.NUMBER.decode(ceiling);
+    long unknownUntil = upgradedAt;
     byte[] mark = store.get(Spaces.META, new byte[] {'L'});
     if (mark != null) {
       var in = new Decoder(mark);
@@ -53,7 +54,7 @@ final class EarlierCode implements Conversion {
             service.latestVersions()));
     staging
         .register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE)
-        .set(new Releases(activations));
+        .set(new Releases(activations, upgradedAt));
   }
 
   /** Each handler's first action, and each that ran another version than the one before it. */

@@ -70,6 +70,7 @@ class EarlierCodeTest {
     assertThat(versionsAt(releases, 1, 500, 501, 1010, 1011)).containsExactly(1, 1, 2, 2, 3);
     assertThat(releases.from(1010).getFirst().namesItsCode()).isFalse();
     assertThat(releases.from(1011).getFirst().fingerprint()).isEqualTo(LAST_JARS);
+    assertThat(releases.numberedThrough()).isEqualTo(1020);
   }
 
   @Test

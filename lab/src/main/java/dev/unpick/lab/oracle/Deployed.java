@@ -25,6 +25,7 @@ final class Deployed {
 
   private final Catalog catalog;
   private final List<List<Activation>> activations = new ArrayList<>();
+  private final List<Long> numberedThrough = new ArrayList<>();
   private final BiFunction<Long, Long, Presence> copies;
 
   Deployed(Catalog catalog, List<Store> stores, BiFunction<Long, Long, Presence> copies) {
@@ -37,7 +38,15 @@ final class Deployed {
           recorded == null
               ? List.of(Activation.ofVersions(0, service.latestVersions()))
               : Releases.CODEC.decode(recorded).activations());
+      numberedThrough.add(recorded == null ? 0 : Releases.CODEC.decode(recorded).numberedThrough());
     }
+  }
+
+  /** Whether it ran under release 0.3.0, which took a handler's declarations on trust. */
+  boolean goesByNumber(Subject subject, long clock) {
+    return clock == 0
+        && subject.action().version() != 0
+        && subject.action().position().clock() <= numberedThrough.get(subject.partition() - 1);
   }
 
   private Activation at(int partition, long clock) {

@@ -44,6 +44,7 @@ final class Execution implements Context {
   private final Subject subject;
   private final Action action;
   private final Deployment service;
+  private final boolean byNumber;
   private final Map<RowRef, ReplayRow> rows = new LinkedHashMap<>();
   private final Map<LookedUp, ReplayRow> lookUps = new LinkedHashMap<>();
   private final List<Reads.Scan> scans = new ArrayList<>();
@@ -53,7 +54,8 @@ final class Execution implements Context {
   private int operations;
   private long readBytes;
 
-  Execution(World world, Subject subject) {
+  Execution(World world, Subject subject, boolean byNumber) {
+    this.byNumber = byNumber;
     this.world = world;
     this.subject = subject;
     this.action = subject.action();
@@ -179,6 +181,7 @@ final class Execution implements Context {
         ref ->
             new ReplayRow(
                 table,
+                byNumber ? null : service.table(ref.table()),
                 ref,
                 world.rows(subject.partition()).get(ref),
                 this::count,
@@ -193,7 +196,9 @@ final class Execution implements Context {
   @Override
   public List<Row> scan(Table table, String from, String to, int limit) {
     count();
-    require(table.isScannable(), "a scan of a table that is not scannable");
+    require(
+        (byNumber ? table : service.table(ownTable(table))).isScannable(),
+        "a scan of a table that is not scannable");
     boolean endsInside = to.startsWith(key() + "/") || to.equals(key() + "0");
     require(from.startsWith(key() + "/") && endsInside, "a scan outside the key");
     require(limit >= 1 && limit <= Limits.SCAN_ROWS, "a scan's limit out of range");
@@ -239,7 +244,12 @@ final class Execution implements Context {
             new LookedUp(partition, row, point),
             at ->
                 new ReplayRow(
-                    table, row, world.at(partition, row, at.point), this::count, this::countRead));
+                    table,
+                    byNumber ? null : owner.table(row.table()),
+                    row,
+                    world.at(partition, row, at.point),
+                    this::count,
+                    this::countRead));
     require(lookUps.size() <= Limits.LOOKUPS, "too many look-ups");
     return found;
   }
@@ -248,12 +258,22 @@ final class Execution implements Context {
   public <I extends Record> void call(String name, Endpoint<I> endpoint, I input) {
     count();
     require(world.catalog().find(endpoint.service()).isPresent(), "a call to an unknown service");
+    require(byNumber || hasItsKeyField(endpoint), "a call by another key than its handler's");
     String json = Json.write(input);
     String key = Json.read(json, JsonNode.class).path(endpoint.keyField()).asText();
     var call =
         new Call(name, endpoint.service(), endpoint.name(), key, json, calls.size(), Call.LIVE);
     require(calls.putIfAbsent(Calls.identity(call), call) == null, "the same call twice");
     require(calls.size() <= Limits.CALLS, "too many calls");
+  }
+
+  private boolean hasItsKeyField(Endpoint<?> endpoint) {
+    List<String> keyFields =
+        world.catalog().serviceOrThrow(endpoint.service()).service().handlers().stream()
+            .filter(handler -> handler.endpoint().name().equals(endpoint.name()))
+            .map(handler -> handler.endpoint().keyField())
+            .toList();
+    return keyFields.isEmpty() || keyFields.contains(endpoint.keyField());
   }
 
   @Override

@@ -53,6 +53,18 @@ final class HandFixes {
     return paired || asks(subject.earlier().latest());
   }
 
+  /**
+   * Whether an earlier repair ended the question. It went by the counter of its time, which its
+   * revision does not record, so only the check of that repair can judge it.
+   */
+  boolean wasDroppedEarlier(Subject subject) {
+    Revision latest = subject.recorded().latest();
+    return latest != null
+        && !rulings.isLast(latest.repair())
+        && !asks(latest)
+        && asks(subject.earlier().latest());
+  }
+
   /** Whether a run repeats a first run's add, to a counter that is not as that found it. */
   boolean addsToChangedCounter(Subject subject, Run run) {
     Run first = subject.action().run();

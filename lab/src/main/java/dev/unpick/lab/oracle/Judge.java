@@ -88,6 +88,7 @@ final class Judge {
     Revision previous = subject.earlier().standing();
     if (previous.doubt() != null
         && !previous.restoresIncompleteRow()
+        && !handFixes.wasDroppedEarlier(subject)
         && isKept(subject, previous, input)) {
       return new Judgement(
           withRows(keep(subject, last, input)), previous.doubt().cause(), true, false, false);
@@ -293,7 +294,8 @@ final class Judge {
   }
 
   private Run execute(Subject subject, String input, LongPredicate tooMuchReplaced) {
-    return new Execution(world, subject)
+    boolean byNumber = deployed.goesByNumber(subject, codeClock(rulings.verdict(subject.id())));
+    return new Execution(world, subject, byNumber)
         .run(code(subject, input).handler(), input, tooMuchReplaced);
   }
 }

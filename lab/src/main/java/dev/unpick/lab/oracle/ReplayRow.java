@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A row as one execution sees it: its stored cells under the handler's own writes. */
 final class ReplayRow implements Row {
   private final Table table;
+  private final @Nullable Table owners;
   private final RowRef ref;
   private final Cells stored;
   private final Runnable onOperation;
@@ -31,8 +32,16 @@ final class ReplayRow implements Row {
   /** The values of the set cells, and the deltas of the others. */
   private Cells own = Cells.EMPTY;
 
-  ReplayRow(Table table, RowRef ref, Cells stored, Runnable onOperation, IntConsumer onBytesRead) {
+  /** Without the table as its owner has it, fields go by the numbers of their declaration. */
+  ReplayRow(
+      Table table,
+      @Nullable Table owners,
+      RowRef ref,
+      Cells stored,
+      Runnable onOperation,
+      IntConsumer onBytesRead) {
     this.table = table;
+    this.owners = owners;
     this.ref = ref;
     this.stored = stored;
     this.onOperation = onOperation;
@@ -85,7 +94,14 @@ final class ReplayRow implements Row {
         field.table().name().equals(table.name())
             && field.table().service().equals(table.service()),
         "a field of another table");
-    return field.number();
+    if (owners == null || field.table().equals(owners)) {
+      return field.number();
+    }
+    return owners
+        .field(field.name())
+        .filter(own -> own.type() == field.type())
+        .orElseThrow()
+        .number();
   }
 
   private int cellOfExistingRow(Field<?> field) {

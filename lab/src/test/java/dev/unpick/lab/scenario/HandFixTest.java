@@ -103,6 +103,21 @@ class HandFixTest extends Scenario {
   }
 
   @Test
+  void aKeptFixIsNotAskedAboutAfterItsCounterHasBeenAsItWasFound() {
+    add(b, 30);
+    add(a, -30);
+    add(h, 30);
+    unpick.revoke("A");
+    unpick.decide(unpick.decisions().getFirst().keep());
+    unpick.revoke("B");
+
+    unpick.reinstate("B");
+
+    assertThat(asked()).isEmpty();
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(160);
+  }
+
+  @Test
   void aHotCountersOtherAddsAreNotRead() {
     unpick.settleAfterEachWrite(false);
     add(a, -30);

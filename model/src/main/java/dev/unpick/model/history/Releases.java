@@ -12,17 +12,16 @@ import java.util.stream.Stream;
  * Which release of the services' code was active where in one partition's history.
  *
  * @param activations oldest first. A partition that has had a leader has one at least
+ * @param numberedThrough the clock value at the upgrade from release 0.3.0, or 0. Handlers up to it
+ *     found a field by its place in their own declaration of the table, and not by its name
  */
-public record Releases(List<Activation> activations) {
+public record Releases(List<Activation> activations, long numberedThrough) {
   /** Its tag among a store's single values. */
   public static final char TAG = 'D';
 
-  public static final Releases NONE = new Releases(List.of());
+  public static final Releases NONE = new Releases(List.of(), 0);
 
-  public static final Codec<Releases> CODEC =
-      new Codec<>(
-          (out, all) -> out.list(all.activations, Activation::write),
-          in -> new Releases(in.list(Activation::read)));
+  public static final Codec<Releases> CODEC = new Codec<>(Releases::write, Releases::read);
 
   /**
    * One release becoming the one that new actions run.
@@ -61,8 +60,20 @@ public record Releases(List<Activation> activations) {
     }
   }
 
+  private static void write(Encoder out, Releases all) {
+    out.list(all.activations, Activation::write);
+    if (all.numberedThrough != 0) {
+      out.number(all.numberedThrough);
+    }
+  }
+
+  private static Releases read(Decoder in) {
+    return new Releases(in.list(Activation::read), in.hasMore() ? in.number() : 0);
+  }
+
   public Releases plus(Activation next) {
-    return new Releases(Stream.concat(activations.stream(), Stream.of(next)).toList());
+    return new Releases(
+        Stream.concat(activations.stream(), Stream.of(next)).toList(), numberedThrough);
   }
 
   public Activation active() {
