@@ -102,14 +102,19 @@ public final class PastValues {
   }
 
   /** The same, or null if finding it takes more than about a number of steps. */
-  public @Nullable Value within(int steps, Position position, HistoryView history) {
+  public @Nullable Value within(int steps, Position position, Basis basis) {
     try {
       return before(
           position,
           new Basis() {
             @Override
             public HistoryView history() {
-              return history;
+              return basis.history();
+            }
+
+            @Override
+            public @Nullable Revised published(Position at) {
+              return basis.published(at);
             }
 
             @Override

@@ -95,9 +95,8 @@ public final class Reading {
       Revised action = parts.history().get(Position.parse(row.key()));
       values = action == null ? Cells.EMPTY : action.current().answerCells();
     } else {
-      values =
-          Cells.gather(
-              fetch.mask(), cell -> new PastValues(row, cell).before(point, parts::history));
+      PastValues.Basis past = repairs.pastOf(row);
+      values = Cells.gather(fetch.mask(), cell -> new PastValues(row, cell).before(point, past));
     }
     values = values.only(~withheld);
     long covered = fetch.readClock() == 0 ? Cells.ALL : fetch.mask();

@@ -101,7 +101,7 @@ final class Evidence {
       Position earlier = previousWriter(row, Cells.bit(cell), at);
       if (earlier == null) {
         // No draft changes what no retained action wrote.
-        Value oldest = new PastValues(row, cell).within(VALUE_STEPS, at, parts.history());
+        Value oldest = new PastValues(row, cell).within(VALUE_STEPS, at, repairs.pastOf(row));
         return oldest == null ? null : oldest.plus(added);
       }
       at = earlier;

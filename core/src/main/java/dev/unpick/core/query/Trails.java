@@ -33,7 +33,6 @@ final class Trails {
 
   Query.Trail follow(Query.Clue start) {
     Query.Clue clue = start;
-    Touch earlier = null;
     while (clue.partition() == partition && !evidence.budget.isSpent()) {
       RowRef row = clue.row();
       Position at =
@@ -43,13 +42,9 @@ final class Trails {
       Touch touch = at == null ? null : evidence.touch(repair, at);
       evidence.budget.spend(1);
       if (at != null && row != null && (touch == null || !changes(touch, row, clue.mask()))) {
-        earlier = earlier != null ? earlier : earlierChange(at, row, clue.mask());
         clue = new Query.Clue(partition, at, row, clue.mask());
         continue;
       }
-      // A receipt from before an earlier repair may be found out only by this one.
-      touch = touch != null ? touch : earlier;
-      earlier = null;
       if (touch == null) {
         return new Query.Trail(steps, repair.id(), null, false);
       }
@@ -60,18 +55,6 @@ final class Trails {
       }
     }
     return new Query.Trail(steps, repair.id(), clue, false);
-  }
-
-  /** The last change that an earlier repair made to an action's write of some cells. */
-  private @Nullable Touch earlierChange(Position at, RowRef row, long mask) {
-    Touch latest = evidence.touch(Query.Repair.LATEST, at);
-    for (int index = latest == null ? -1 : latest.index(); latest != null && index >= 0; index--) {
-      var touch = new Touch(latest.revised(), index, false);
-      if (touch.revision().repair() < repair.id() && changes(touch, row, mask)) {
-        return touch;
-      }
-    }
-    return null;
   }
 
   private static boolean changes(Touch touch, RowRef row, long mask) {

@@ -278,6 +278,12 @@ public final class Epoch {
     return (wrong | circulating) == 0 ? null : new Frame.Suspicion(number, wrong, circulating);
   }
 
+  /** Null unless history may be ahead of the row. */
+  @Nullable Unswitched unswitched(RowRef row) {
+    Position first = applying.get() ? keys.unswitchedFrom(row) : null;
+    return first == null ? null : new Unswitched(parts.history(), number, first);
+  }
+
   Taint inspect(Run run, Function<Reads.Remote, List<Frame.Suspicion>> told) {
     return new Taint(keys, fence, notices, number, frontier.get(), run, told);
   }

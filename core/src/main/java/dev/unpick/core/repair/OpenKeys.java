@@ -135,6 +135,14 @@ final class OpenKeys {
     return point.clock() >= clock.read() ? mark.wrong : mark.changed;
   }
 
+  /** Where the draft begins that has yet to change a row, or null if there is none. */
+  @Nullable Position unswitchedFrom(RowRef row) {
+    Marked mark = mark(row);
+    return mark == null || mark.key.progress.hasSwitched(row)
+        ? null
+        : Objects.requireNonNull(mark.key.status).first();
+  }
+
   /** Whether the store has all of a key's history. */
   boolean isSettled(OpenKey key) {
     return key.switchedIn <= staging.committedBatch();

@@ -4,6 +4,7 @@ import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.exec.Source;
+import dev.unpick.core.history.PastValues;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
@@ -178,6 +179,17 @@ public final class Repairs {
             .map(each -> each.suspicion(row, cells, point))
             .filter(Objects::nonNull)
             .toList();
+  }
+
+  /** The history that goes with a row's live values. */
+  public PastValues.Basis pastOf(RowRef row) {
+    for (Epoch each : open.values()) {
+      Unswitched past = each.unswitched(row);
+      if (past != null) {
+        return past;
+      }
+    }
+    return parts::history;
   }
 
   /** Opens the epochs that a source has warned of, so that {@link #admit} can heed them. */

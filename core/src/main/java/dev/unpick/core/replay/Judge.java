@@ -327,13 +327,24 @@ final class Judge {
       if (shown.doubt() != null
           && shown.doubt().cause() == cause
           && keeps(shown.doubt().seen())
-          && keeps(Doubt.seenOf(results.withReads(results.input(), reads)))
+          && isAsShown(results.withReads(results.input(), reads), shown.run())
           && reads.citations().size() == citations().size()
           && source.firstChange(reads) == null) {
         return reads;
       }
     }
     return null;
+  }
+
+  /** A write that waited for its row, and one that creates the row, are the same once kept. */
+  private boolean isAsShown(Run results, Run shown) {
+    return keeps(Doubt.seenOf(results)) || seenOnceKept(results) == seenOnceKept(shown);
+  }
+
+  private static long seenOnceKept(Run run) {
+    List<Write> writes = KeptWrites.kept(run).writes();
+    return Doubt.seenOf(
+        run.withWrites(writes.stream().map(write -> write.withBefore(Cells.EMPTY)).toList()));
   }
 
   /** Whoever replaces an input vouches for it, so nothing is cited any more. */

@@ -52,6 +52,10 @@ public record Publication(
             (out, p) ->
                 out.position(p.stagedThrough).flag(p.switching).optional(p.lastRow, Encoder::row),
             in -> new Progress(in.position(), in.flag(), in.optional(Decoder::row)));
+
+    public boolean hasSwitched(RowRef row) {
+      return lastRow != null && ROW_ORDER.compare(row, lastRow) <= 0;
+    }
   }
 
   /**

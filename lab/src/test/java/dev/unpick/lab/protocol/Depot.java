@@ -30,6 +30,9 @@ final class Depot {
   /** Sets {@code value}, reading nothing but whether the row exists. */
   final Endpoint<Amount> put;
 
+  /** Like {@link #put}, but it creates a missing row. */
+  final Endpoint<Amount> upsert;
+
   /** Adds one to {@code value} by reading it. */
   final Endpoint<At> bump;
 
@@ -79,6 +82,7 @@ final class Depot {
     stock = bin.counter("stock");
     parcel = Table.scannable(name, "parcel");
     put = endpoint("put", Amount.class);
+    upsert = endpoint("upsert", Amount.class);
     bump = endpoint("bump", At.class);
     mirror = endpoint("mirror", At.class);
     fetch = endpoint("fetch", Via.class);
@@ -102,6 +106,7 @@ final class Depot {
     return Service.named(name)
         .tables(bin, parcel)
         .handler(Handler.of(put, 1, (c, in) -> row(c).set(value, in.amount)))
+        .handler(Handler.of(upsert, 1, this::upsert))
         .handler(Handler.of(bump, 1, (c, _) -> row(c).set(value, row(c).get(value) + 1)))
         .handler(
             Handler.answering(mirror, 1, (c, _) -> row(c).set(copy, row(c).get(value)).get(copy)))
@@ -125,6 +130,11 @@ final class Depot {
 
   private Row row(Context context) {
     return context.row(bin, context.key());
+  }
+
+  private void upsert(Context context, Amount in) {
+    Row row = row(context);
+    (row.exists() ? row : row.insert()).set(value, in.amount);
   }
 
   private void fetch(Context context, Via in) {

@@ -9,8 +9,10 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Status;
+import dev.unpick.testkit.Conditions;
 import dev.unpick.testkit.Network;
 import dev.unpick.testkit.RefusedException;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -119,5 +121,50 @@ final class ReceiptTest extends ThreeDepots {
     unpick.revoke("bot");
 
     assertThat(unpick.status(edit.action())).contains(Status.AWAITING_DECISION);
+  }
+
+  /** A large key's revisions are published over many jobs, and its rows only after them. */
+  @Test
+  void aRightReceiptPassesWhileItsKeyIsHalfPublished() {
+    Receipt right = unpick.as("reader").readRow(north.bin, "a", "value").receipt();
+    bot.set(north.value, "a", 9L);
+    unpick.settleAfterEachWrite(false);
+    for (int reader = 0; reader < 1500; reader++) {
+      unpick.as("clerk").call(north.mirror, A);
+    }
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long jobDelay(int group) {
+            return 20_000;
+          }
+        });
+    RepairView repair = unpick.startRevoking("bot");
+    while (unpick.revised().isEmpty()) {
+      pass(5);
+    }
+
+    Reply.Done edit = ann.cite(right).set(south.value, "a", 2L);
+
+    assertThat(unpick.get(north.value, "a")).as("the row has yet to switch").isEqualTo(9);
+    unpick.finish(repair);
+    assertThat(revisions(edit)).isEmpty();
+  }
+
+  /** In between, the handler runs again and creates the row that the keep had created. */
+  @Test
+  void aKeepStillHoldsWhenTheSameQuestionComesBack() {
+    unpick.as("maker").insert(south.bin, "c", Map.of());
+    bot.set(north.value, "a", 9L);
+    ann.read(north.value, "a");
+    ann.call(south.upsert, new Depot.Amount("c", 9));
+    unpick.revoke("bot", "maker");
+    unpick.decide(unpick.decisions().getFirst().keep());
+    unpick.reinstate("bot");
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.get(south.value, "c")).isEqualTo(9);
   }
 }

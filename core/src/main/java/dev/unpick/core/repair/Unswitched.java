@@ -1,0 +1,26 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.history.HistoryView;
+import dev.unpick.core.history.PastValues;
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.RevisionRef;
+import dev.unpick.model.store.StoredAction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of a row that has yet to switch. Its key's entries are published before it, and a
+ * past value that was worked out from those and the live row would belong to neither history.
+ *
+ * @param first where the key's draft begins. The epoch may have published an earlier one whole
+ */
+record Unswitched(HistoryView history, long epoch, Position first) implements PastValues.Basis {
+  @Override
+  public @Nullable Revised published(Position position) {
+    StoredAction stored = history.stored(position, null);
+    List<RevisionRef> refs = stored.refs();
+    boolean ahead = !refs.isEmpty() && refs.getLast().epoch() == epoch && !position.isBefore(first);
+    return (ahead ? stored.before(refs.getLast()) : stored).revised();
+  }
+}
