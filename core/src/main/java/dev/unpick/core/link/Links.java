@@ -126,7 +126,8 @@ public final class Links<M> {
    */
   public void loopBack(int self, long now) {
     Peer peer = peers.get().get(self);
-    if (peer == null || hasArrivals()) {
+    // A leader that has been replaced can hear that its successor has taken the packet.
+    if (peer == null || hasArrivals() || peer.acknowledged > peer.received) {
       return;
     }
     acknowledged(self, peer.received, now);

@@ -29,6 +29,8 @@ public final class Lookups {
   /** Large cells are slow to come, and asking again too soon would make them slower. */
   private static final int LARGE_WAITS = 8;
 
+  private static final int LARGE_BYTES = 16 << 10;
+
   /** With this many fetches open, an action asks only for the row at which it has stopped. */
   private static final int MAX_PREFETCHES = 65_536;
 
@@ -79,6 +81,10 @@ public final class Lookups {
       bytes =
           ANSWER_BYTES + (long) CELL_BYTES * fetched.values().width() + fetched.values().chars();
     }
+
+    boolean isLarge(long cells) {
+      return (fetched.withheld() & cells) != 0 || bytes > LARGE_BYTES;
+    }
   }
 
   private static final class Pending {
@@ -88,6 +94,7 @@ public final class Lookups {
     long lastDone;
     long sentAt;
     int waits;
+    boolean large;
 
     Pending(Ask ask) {
       address = ask.address;
@@ -181,7 +188,10 @@ public final class Lookups {
     }
 
     private void queue(Address address, long needed) {
-      unsent.computeIfAbsent(new Ask(address, needed), Pending::new).readers.add(this);
+      Pending pending = unsent.computeIfAbsent(new Ask(address, needed), Pending::new);
+      pending.readers.add(this);
+      Answer earlier = answers.get(address);
+      pending.large |= needed != 0 && (earlier == null || earlier.isLarge(needed));
     }
 
     @Override
@@ -255,7 +265,7 @@ public final class Lookups {
       oldest.getValue().readers.removeIf(reader -> reader.abandoned);
       if (oldest.getValue().readers.isEmpty()) {
         ended(oldest.getValue().address);
-      } else if (oldest.getValue().needed != 0 && ++oldest.getValue().waits % LARGE_WAITS != 0) {
+      } else if (oldest.getValue().large && ++oldest.getValue().waits % LARGE_WAITS != 0) {
         oldest.getValue().sentAt = now;
         sent.put(oldest.getKey(), oldest.getValue());
       } else {

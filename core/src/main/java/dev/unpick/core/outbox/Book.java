@@ -78,6 +78,11 @@ final class Book {
         : entries.get(id);
   }
 
+  /** For an id from a peer. A leader that has been replaced also hears of its successor's. */
+  Entry findOrDelivered(EffectId id) {
+    return Objects.requireNonNullElseGet(find(id), () -> Entry.delivered(id));
+  }
+
   Entry get(EffectId id) {
     return Objects.requireNonNull(entries.get(id), "A queued effect has no entry");
   }

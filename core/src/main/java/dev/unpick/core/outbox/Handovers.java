@@ -74,14 +74,14 @@ final class Handovers {
 
   /** Whether the outcome of an attempt, or the run of a result, is still to be reported to it. */
   boolean isBusy(EffectId id) {
-    Entry entry = book.get(id);
+    Entry entry = book.findOrDelivered(id);
     return reconciler.carrierOf(entry).stage == Stage.IN_FLIGHT
         || (entry.result != null && entry.result.position() == null);
   }
 
   /** Null if there is nothing to give any more. */
   @Nullable Entry give(Match match, Round round, long now) {
-    Entry giver = book.get(match.giver());
+    Entry giver = book.findOrDelivered(match.giver());
     if (surplus(giver, round, round.byPayload) == null || !detach(giver, now)) {
       return null;
     }
@@ -99,7 +99,7 @@ final class Handovers {
 
   void take(Handover handover, Round round, long now) {
     Entry holding = handover.holding();
-    Entry taker = book.get(handover.taker());
+    Entry taker = book.findOrDelivered(handover.taker());
     // A person may have settled the taker's question since it was offered.
     if (need(taker, round, round.byPayload) == null
         || taker.stage == Stage.SETTLED

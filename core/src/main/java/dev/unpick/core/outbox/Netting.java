@@ -12,7 +12,6 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +92,7 @@ final class Netting {
             ? book.page(Stage.PARKED, 0, round.cursor, PAGE)
             : listings.page(round.repair, round.cursor, PAGE);
     for (EffectId id : page) {
-      Entry entry = Objects.requireNonNullElseGet(book.find(id), () -> Entry.delivered(id));
+      Entry entry = book.findOrDelivered(id);
       if (!parked || Handovers.isLeftOver(entry, round)) {
         offer(round, entry, false);
         if (round.byPayload) {
@@ -181,7 +180,7 @@ final class Netting {
         if (handovers.isBusy(handover.taker())) {
           return false;
         }
-        growth.add(handover.holding().chars() + book.get(handover.taker()).chars());
+        growth.add(handover.holding().chars() + book.findOrDelivered(handover.taker()).chars());
         handovers.take(handover, round, now);
       }
       case End end -> {

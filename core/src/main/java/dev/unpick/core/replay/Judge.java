@@ -155,6 +155,7 @@ final class Judge {
         || verdict.choice() != Ruling.Choice.KEEP
         || verdict.seen() != shown.seen()
         || !published.run().input().equals(input)
+        || published.run().reads().citations().size() != citations().size()
         || source.firstChange(published.run().reads()) != null) {
       return null;
     }

@@ -32,4 +32,15 @@ final class LinksTest {
     assertThat(arrive(1)).containsExactly(1L, 2L, 3L);
     assertThat(arrive(2, 4, 1)).containsExactly(4L, 5L);
   }
+
+  @Test
+  void aReplacedLeaderLeavesAPacketThatItsSuccessorHasTaken() {
+    links.send(1, 7L);
+    links.flush(0);
+    links.acknowledged(1, 1, 0);
+
+    links.loopBack(1, 0);
+
+    assertThat(links.hasArrivals()).isFalse();
+  }
 }

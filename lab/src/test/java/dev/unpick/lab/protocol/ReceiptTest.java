@@ -8,6 +8,7 @@ import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Status;
 import dev.unpick.testkit.Conditions;
 import dev.unpick.testkit.Network;
@@ -166,5 +167,20 @@ final class ReceiptTest extends ThreeDepots {
 
     assertThat(unpick.decisions()).isEmpty();
     assertThat(unpick.get(south.value, "c")).isEqualTo(9);
+  }
+
+  @Test
+  void aKeepThatFollowsAReplacementInOneOrderCitesNothing() {
+    bot.set(north.value, "a", 9L);
+    ann.read(north.value, "a");
+    Reply.Done put = ann.call(south.put, amount(9));
+    unpick.revoke("bot");
+    String input = revisions(put).getLast().run().input();
+    var replace = new Ruling.Verdict(put.action(), Ruling.Choice.REPLACE, input, 0);
+
+    unpick.decide(replace, unpick.decisions().getFirst().keep());
+
+    assertThat(revisions(put).getLast().run().reads().citations()).isEmpty();
+    assertThat(unpick.decisions()).isEmpty();
   }
 }
