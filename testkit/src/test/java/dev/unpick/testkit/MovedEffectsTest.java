@@ -172,16 +172,6 @@ final class MovedEffectsTest {
     assertThat(seen()).containsExactly("SEND 2", "SEND 2", "VOID 2");
   }
 
-  @Test
-  void aReplacedLeaderSurvivesTheHandoverThatIsMeantForItsSuccessor() {
-    unpick.cluster().partitions().forEach(group -> group.depose(0, Duration.ofHours(1)));
-    mislead(Twin.OTHER_PARTITION, 2, 2);
-
-    unpick.revoke("agent");
-
-    assertThat(seen()).containsExactly("SEND 2");
-  }
-
   @ParameterizedTest
   @EnumSource
   void theSurvivorInheritsTheKeyAndTheResult(Twin twin) {

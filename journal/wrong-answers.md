@@ -1,0 +1,51 @@
+# Declarations, past values and what fresh seeds found
+
+## Fields by name
+
+A field's number was its place in whichever `Table` the handler held. A service that declared only the second field of
+another's table read the first, and a second declaration of its own table wrote to the wrong cell. An endpoint that was
+declared with another key field ran its handler for the wrong key. The checks missed it because every generated and
+example service shares one `Table` object, and the oracle had the same rule.
+
+| Option | |
+|---|---|
+| Refuse it at deployment | Not possible: nothing lists the tables that a jar looks up, and one may be declared in a class that is loaded later. |
+| Demand the owner's whole list | Each added field would break every reader, or readers would need the owner's jar. |
+| Match by name and type when the field is used | Chosen. It costs one hash look-up. A missing field or another type fails the action, and names both. |
+
+History from 0.3.0 must replay as it ran, also where a reader had other names in the right places. The upgrade stores its
+clock value, and actions up to it still go by number. We first meant to use "its activation names no code" as the sign,
+but jars that are kept through the upgrade do name theirs. A decision to run an old action on later code goes by name.
+
+## A past value of neither history
+
+One seed ended a trail without a ruling. The first guess was that a receipt from before one repair can be found out only
+by the next, and trails were taught to look in earlier repairs. That hid the fault. A trace showed two checks of one receipt,
+3 ms apart, with different answers. Between them a large key's entries had been published, and its rows had not. A past
+value is what the next write found, or else the live value, so cancelling the last write exposed a live value that was still old.
+
+Before the draft's first position no suspicion goes with the answer. So a right receipt was refused as stale, and a stale one
+could pass. Workers already left such entries out. Now the partition's thread does too (`repair.Unswitched`), and the change
+to trails is gone. Refusing to answer until the switch was the other option, but a large key stays half published for long.
+No checker judges a check's answer itself. `ReceiptTest` has the case, and `ReportsAreExact` again sees its consequence.
+
+## Fresh seeds
+
+The 150 seeds of the build passed throughout. These came about once in 5,000 to 10,000:
+
+| Fault | Cause |
+|---|---|
+| A kept action was asked about again | A write that waits for its row and a run that creates the row had different hashes, though keeping either does the same. |
+| A keep held on to citations that a replacement had dropped | Both came in one order, and the keep took a shortcut that did not compare them. |
+| A replaced leader crashed | It took an acknowledgement or a handover that was meant for its successor. |
+| A call had not run a second after all was quiet | Every repeated fetch counted as large, so a lost one was sent again only after 1.2 s. |
+| The oracle expected a keep that no longer applied | An earlier repair had ended the question about a fix by hand, by a counter that its revision does not record. The oracle was wrong. |
+
+That last one shows a limit. A question about a fix by hand ends if a repair brings the counter back to what its author
+found, and it does not return if a later repair moves the counter again.
+
+## What a handler's memory counts
+
+The engine's work for a handler was already left out. Loading a class was not, and an initializer reset the count, so
+the first run on a node could allocate twice what its replay might. Both are now left out exactly. The JSON
+library's first look at a type, and what the compiler saves by not allocating, still vary between runs.
