@@ -43,7 +43,7 @@ final class Runs {
 
   private static Set<Object> atoms(Reads reads) {
     var atoms = new HashSet<Object>(reads.guards());
-    atoms.addAll(reads.scans());
+    reads.scans().forEach(scan -> atoms.add(withTodaysEnd(scan)));
     for (Reads.Local local : reads.rows()) {
       addCells(atoms, local.row(), local.mask(), local.values());
     }
@@ -53,6 +53,17 @@ final class Runs {
       }
     }
     return atoms;
+  }
+
+  /** Release 0.3.0 ended the scan of a prefix at its U+FFFF, and later ones at its successor. */
+  private static Reads.Scan withTodaysEnd(Reads.Scan scan) {
+    String prefix = scan.from();
+    if (!scan.to().equals(prefix + Character.MAX_VALUE)) {
+      return scan;
+    }
+    int last = prefix.length() - 1;
+    String successor = prefix.substring(0, last) + (char) (prefix.charAt(last) + 1);
+    return new Reads.Scan(scan.table(), prefix, successor, scan.keys());
   }
 
   private static void addCells(Set<Object> atoms, Object source, long mask, Cells values) {
