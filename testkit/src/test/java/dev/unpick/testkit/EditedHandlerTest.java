@@ -34,6 +34,7 @@ final class EditedHandlerTest {
   private final Table order = Table.of("shop", "order");
   private final Field<Long> total = order.integer("total");
   private final Field<Long> owed = order.counter("owed");
+  private final Table line = Table.scannable("shop", "line");
   private final Endpoint<Order> place = new Endpoint<>("shop", "place", Order.class, "id");
   private final Endpoint<Charge> charge = new Endpoint<>("shop", "charge", Charge.class, "account");
   private final EffectKind<Mail> mail = EffectKind.through("smtp", "mail", Mail.class);
@@ -62,7 +63,7 @@ final class EditedHandlerTest {
 
   private Service shop(BiConsumer<Context, Order> placing) {
     return Service.named("shop")
-        .tables(product, order)
+        .tables(product, order, line)
         .effect(mail)
         .handler(Handler.of(place, 1, placing))
         .handler(Handler.of(charge, 1, this::charge))
@@ -117,6 +118,35 @@ final class EditedHandlerTest {
     assertThat(unpick.decisions().getFirst().doubt().detail())
         .isEqualTo(
             "Version 1 of place was edited: the loaded code no longer reproduces the record");
+  }
+
+  @Test
+  void soDoTheyAfterAPrefixScanOfTheThirdRelease() {
+    repairAfterAPrefixScan(this::withFee);
+
+    assertAsked();
+  }
+
+  @Test
+  void theNewEndOfAPrefixScanIsNoEdit() {
+    repairAfterAPrefixScan(this::plain);
+
+    assertRepairedTo(400);
+  }
+
+  /** The first handler passes the bounds that 0.3.0 made of a prefix. */
+  private void repairAfterAPrefixScan(BiConsumer<Context, Order> edited) {
+    unpick.deploy(
+        shop(
+            (context, in) -> {
+              context.scan(line, "17/", "17/" + Character.MAX_VALUE, 10);
+              plain(context, in);
+            }));
+    repairWith(
+        (context, in) -> {
+          context.scan(line, "17/", 10);
+          edited.accept(context, in);
+        });
   }
 
   @Test

@@ -74,6 +74,8 @@ final class RecordedSource implements Source {
   @Override
   public List<String> keys(int table, String from, String to, int limit) {
     List<String> seen = reads.keys(table, from, to, limit);
+    // Release 0.3.0 ended the scan of a prefix a little sooner.
+    seen = seen != null ? seen : reads.keys(table, from, from + Character.MAX_VALUE, limit);
     if (seen == null) {
       throw new Unknown();
     }
