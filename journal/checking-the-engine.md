@@ -46,8 +46,8 @@ that do not change when the simulator's generator does. Taking out any of the th
 of `draft-about-to-change` also acts in the shop.
 
 With the later rules for fixes by hand and for failed calls, 91 of the 2,202 open clusters differ from the oracle. In 77
-the first error is a fix by hand: requests that 0.3.0 recorded are not indexed by their amounts, so **a repair does not
-ask about those**. In one it asks about a later request instead. In 13 it is a failed call that awaits no decision.
+the first error is a fix by hand, in one it asks about a later request instead, and in 13 it is a failed call that awaits no
+decision. [New rules on old history](new-rules-on-old-history.md) has what we did about them.
 
 ## Races and memory
 

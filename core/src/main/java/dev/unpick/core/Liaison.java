@@ -13,6 +13,7 @@ import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.upgrade.EarlierFailures;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
@@ -48,6 +49,7 @@ final class Liaison {
   private final Register<Version> obeyed;
   private final RevocationLog revocations;
   private final Gossip gossip;
+  private final EarlierFailures earlierFailures;
   private final Shelf<Long, Ruling.Verdict> followUps;
   private final Register<Long> followUpsMade;
   private final Register<Long> followUpsTaken;
@@ -65,6 +67,7 @@ final class Liaison {
     obeyed = staging.register(Spaces.META, 'v', ControlCodec.VERSION, Version.NONE);
     revocations = parts.revocations();
     gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
+    earlierFailures = new EarlierFailures(parts);
     followUps =
         staging.shelf(
             Spaces.META, 'u', number -> Keys.of(number.longValue()), HistoryCodec.VERDICT);
@@ -104,6 +107,7 @@ final class Liaison {
 
   void tick(long now) {
     gossip.tick(now);
+    earlierFailures.tick(repairs.standing().horizon());
   }
 
   /** The clock value before which history is gone. */
@@ -129,6 +133,7 @@ final class Liaison {
     }
     if (directive.leaderTerm() == parts.term()) {
       gossip.directed(now);
+      earlierFailures.directed();
     }
     if (isEnlisted()) {
       obeyed.setLazily(directive.version());
@@ -195,7 +200,7 @@ final class Liaison {
             standing.lastDone(),
             standing.released(),
             parts.history().firstClock(),
-            Position.min(undecided, outbox.pin()).clock(),
+            Position.min(undecided, Position.min(outbox.pin(), earlierFailures.pin())).clock(),
             outbox.awaitedResults(),
             outbox.unanswered(),
             followUpsTaken.get(),

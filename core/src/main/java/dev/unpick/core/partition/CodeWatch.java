@@ -1,6 +1,7 @@
 package dev.unpick.core.partition;
 
 import dev.unpick.core.exec.Program;
+import dev.unpick.core.upgrade.EarlierFailures;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Revised;
@@ -49,7 +50,8 @@ public final class CodeWatch {
     for (int step = 0; at != null && step < STEPS_PER_TICK; step++) {
       at = parts.listings().nextUndecided(at);
       Revised stored = at == null ? null : parts.history().get(at);
-      if (stored != null && stored.standing().awaitsCode()) {
+      if (stored != null
+          && EarlierFailures.question(stored, parts.staging().store()).awaitsCode()) {
         look(stored);
       }
       endedAt = now;

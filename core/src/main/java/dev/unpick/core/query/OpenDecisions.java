@@ -3,6 +3,7 @@ package dev.unpick.core.query;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.replay.KeptWrites;
+import dev.unpick.core.upgrade.EarlierFailures;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
@@ -10,6 +11,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.Paging;
@@ -156,9 +158,10 @@ final class OpenDecisions {
   /** The action at a position, if it awaits a decision and is in the selection. */
   private @Nullable Touch open(Position position) {
     Touch touch = evidence.touch(selection.plan(), position);
-    Revised live = touch == null ? evidence.parts.history().get(position) : null;
-    if (live != null && live.revisions().isEmpty()) {
-      touch = new Touch(live.plus(live.standing()), 0, false);
+    Revised stored = touch == null ? evidence.parts.history().get(position) : touch.revised();
+    if (stored != null && stored.standing().repair() == 0) {
+      Revision question = EarlierFailures.question(stored, evidence.parts.staging().store());
+      touch = new Touch(stored.plus(question), stored.revisions().size(), false);
     }
     String principal = selection.principal();
     return touch != null

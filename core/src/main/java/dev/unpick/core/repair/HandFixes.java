@@ -10,6 +10,7 @@ import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
+import dev.unpick.core.upgrade.EarlierAdds;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
@@ -43,6 +44,7 @@ final class HandFixes {
   private final History history;
   private final OpenKeys keys;
   private final RepairQueue queue;
+  private final EarlierAdds earlier;
   private final Register<Boolean> hasDebts;
 
   /** Listed under the term of the requests that pay them, like the payments. */
@@ -62,6 +64,7 @@ final class HandFixes {
     this.queue = queue;
     history = parts.history();
     Staging staging = parts.staging();
+    earlier = new EarlierAdds(staging, space, history, this::book);
     hasDebts = staging.register(space, '7', Epoch.FLAG, false);
     debts = new Timelines<>(staging, space, '8', Encoder::fixed, Timelines.NO_VALUE);
     payments = new Timelines<>(staging, space, '3', Encoder::fixed, Codec.NUMBER);
@@ -78,6 +81,10 @@ final class HandFixes {
   }
 
   void take(Finding.TakenBack found) {
+    earlier.take(found);
+  }
+
+  private void book(Finding.TakenBack found) {
     if (!hasDebts.get()) {
       hasDebts.set(true);
     }
@@ -102,8 +109,12 @@ final class HandFixes {
     }
   }
 
-  /** The first request whose pairing is outdated, or the end. */
+  /** No pairing before this will change. */
   Position lowMark() {
+    return Position.min(earlier.lowMark(), firstOutdated());
+  }
+
+  private Position firstOutdated() {
     return next(Position.START, OUTDATED);
   }
 
@@ -111,11 +122,14 @@ final class HandFixes {
    * Pairs some requests, and says if it did. Debts may still come until drafting has reached one.
    */
   boolean work(int limit, Position draftedBefore) {
-    if (lowMark().equals(Position.END) || draftedBefore.isBefore(lowMark())) {
+    if (earlier.work(limit)) {
+      return true;
+    }
+    if (firstOutdated().equals(Position.END) || draftedBefore.isBefore(firstOutdated())) {
       return false;
     }
-    for (int done = 0; done < limit && !lowMark().equals(Position.END); done++) {
-      Position position = lowMark();
+    for (int done = 0; done < limit && !firstOutdated().equals(Position.END); done++) {
+      Position position = firstOutdated();
       Action request = request(position);
       if (request == null) {
         requests.remove(true, position);

@@ -126,7 +126,8 @@ public final class KeyReplay {
     boolean previewed = old != null && old.is(KeyDraft.Entry.PREVIEWS);
     // An earlier release's plan is judged afresh. Once approved, others may have built on it.
     boolean inherited = old == null ? was != null : old.is(KeyDraft.Entry.INHERITED);
-    Revision reusable = (setting.applying() ? previewed : inherited) ? null : was;
+    boolean unasked = was != null && was.failsUnasked(stored.action());
+    Revision reusable = unasked || (setting.applying() ? previewed : inherited) ? null : was;
     var kind = setting.applying() ? SerialGrant.Kind.ISSUED : SerialGrant.Kind.PREVIEWED;
     var source = new DraftSource(view, stored, kind, serials(visit, reusable, kind));
     Revision revision;

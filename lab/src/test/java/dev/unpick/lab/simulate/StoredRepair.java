@@ -24,7 +24,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * A whole cluster of the {@link Market}, stopped in the middle of a repair.
+ * A whole cluster, stopped in the middle of a repair.
  *
  * @param logs what each group had committed
  * @param received what the receivers had acted on
@@ -33,15 +33,14 @@ record StoredRepair(long stoppedAt, List<List<Batch>> logs, List<Attempt> receiv
   static final Control.Author OPERATOR = new Control.Author("operator", "A test", "");
 
   /**
-   * Writes one with the release that it is compiled against. The arguments are a file, a seed,
-   * whether the repair is applied, and how many microseconds after the order the cluster stops.
+   * Writes one of the {@link Market} with the release that it is compiled against. The arguments
+   * are a file, a seed, whether the repair is applied, and how many microseconds after the order
+   * the cluster stops.
    */
   public static void main(String[] args) throws IOException {
     var dice = new Dice(Long.parseLong(args[1]), "stored");
     MemoryCluster cluster = start(dice);
-    var logs = new ArrayList<List<Batch>>();
-    cluster.groups().forEach(_ -> logs.add(new ArrayList<>()));
-    cluster.onCommit((group, batch) -> logs.get(group).add(batch));
+    List<List<Batch>> logs = logsOf(cluster);
     trade(cluster, dice, "before", 400_000);
     var revoke = new Ruling.Revoke(Market.AGENT, 0, Long.MAX_VALUE);
     cluster
@@ -49,10 +48,22 @@ record StoredRepair(long stoppedAt, List<List<Batch>> logs, List<Attempt> receiv
         .submit(
             new Control.Revoke(OPERATOR, List.of(revoke), Boolean.parseBoolean(args[2])), _ -> {});
     trade(cluster, dice, "during", Long.parseLong(args[3]));
+    write(cluster, logs, Path.of(args[0]));
+  }
+
+  /** They grow with each commit from now on. */
+  static List<List<Batch>> logsOf(MemoryCluster cluster) {
+    var logs = new ArrayList<List<Batch>>();
+    cluster.groups().forEach(_ -> logs.add(new ArrayList<>()));
+    cluster.onCommit((group, batch) -> logs.get(group).add(batch));
+    return logs;
+  }
+
+  static void write(MemoryCluster cluster, List<List<Batch>> logs, Path path) throws IOException {
     var out = new Encoder().number(cluster.timeline().now());
     out.list(logs, (o, log) -> o.list(log, BatchCodec.BATCH.writer()));
     out.list(cluster.receivers().log(), (o, attempt) -> o.text(Json.write(attempt)));
-    try (var file = new GZIPOutputStream(Files.newOutputStream(Path.of(args[0])))) {
+    try (var file = new GZIPOutputStream(Files.newOutputStream(path))) {
       file.write(out.toBytes());
     }
   }
@@ -67,7 +78,11 @@ record StoredRepair(long stoppedAt, List<List<Batch>> logs, List<Attempt> receiv
 
   /** The cluster a second later, with today's code and no leader that has run yet. */
   MemoryCluster restart(Dice dice) {
-    MemoryCluster cluster = start(dice);
+    return restartIn(start(dice));
+  }
+
+  /** The cluster is a new one with the same services. */
+  MemoryCluster restartIn(MemoryCluster cluster) {
     long passed = stoppedAt - cluster.timeline().now();
     cluster.timeline().jump(Duration.of(passed, ChronoUnit.MICROS).plusSeconds(1));
     for (Group group : cluster.groups()) {

@@ -21,19 +21,22 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
     return revisions.isEmpty() ? null : revisions.getLast();
   }
 
-  /** The latest revision, or else its first run in that form. A failed call is in doubt at once. */
+  /**
+   * The latest revision, or else its first run in that form. A failed call is in doubt at once. If
+   * it failed again in a repair by 0.3.0, which did not ask, the question belongs to no repair.
+   */
   public Revision standing() {
-    if (!revisions.isEmpty()) {
-      return revisions.getLast();
+    Revision last =
+        revisions.isEmpty()
+            ? new Revision(0, offered(), null, action.run(), null, false, new Trigger.Ruled())
+            : revisions.getLast();
+    if (!last.failsUnasked(action)) {
+      return last;
     }
-    Run first = action.run();
-    Doubt.Cause cause =
-        action.version() == 0 ? Doubt.Cause.HANDLER_MISSING : Doubt.Cause.CALL_FAILED;
-    Doubt doubt =
-        action.failsUnseen(first)
-            ? new Doubt(cause, "", first.answer(), Doubt.seenOf(first), false)
-            : null;
-    return new Revision(0, offered(), null, first, doubt, false, new Trigger.Ruled());
+    Run run = last.run();
+    var cause = action.version() == 0 ? Doubt.Cause.HANDLER_MISSING : Doubt.Cause.CALL_FAILED;
+    var doubt = new Doubt(cause, "", run.answer(), Doubt.seenOf(run), false);
+    return new Revision(0, last.offered(), last.verdict(), run, doubt, false, new Trigger.Ruled());
   }
 
   /** The run that now counts. */

@@ -29,6 +29,11 @@ public record Revision(
     return doubt != null && !doubt.kept() && doubt.cause() == Doubt.Cause.HANDLER_MISSING;
   }
 
+  /** Whether it is a failed call that nobody is asked about, as 0.3.0's repairs left them. */
+  public boolean failsUnasked(Action action) {
+    return doubt == null && action.failsUnseen(run);
+  }
+
   public Status status() {
     if (awaitsDecision()) {
       return Status.AWAITING_DECISION;
