@@ -6,6 +6,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 | Repair | |
 |---|---|
 | [The repair protocol](repair-protocol.md) | Why drafts are private and published behind a frontier, and where the engine left its model |
+| [The second engine](second-engine.md) | Workers by key, drafts logged once, publishing by key, the roofline, and how far off it still is |
+| [The repair budget](repair-budget.md) | Yielding to live requests, and the compiler as a repair's largest cost |
 | [Past values](past-values.md) | Finding a cell's value at an old position, hot counters included |
 | [Counters](counters.md) | Making a changed counter cost nothing for the adds and guards that it leaves alone |
 | [The night's speed](night-speed.md) | The baseline, where a repair's time goes, and what was done about it |
@@ -18,10 +20,17 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Ending under load](ending-under-load.md) | Bounded run-ahead, the siege and its clients' retries, for damage that spreads as fast as it is repaired |
 | [The outbox](outbox.md) | One reconciling function for every state of an outside effect |
 | [Inspection](inspection.md) | Queries between live writes, and deciding a group that is still growing |
+| [Effects that move](effects-that-move.md) | Netting across keys and partitions, unknown outcomes, failing effects, and a planted fault that was missed twice |
+| [Rules that were wrong](rules-that-were-wrong.md) | Fixes by hand, kept writes, a plan's serial numbers, and fields that came while a row was away |
+| [Stopping a repair](stopping-a-repair.md) | Over-limit repairs, taking rulings back, and cascades of decisions |
+| [The revocation log](revocation-log.md) | Why a revocation's cost grew, and how a returning partition learns of one |
+| [Releases](releases.md) | Releases as replicated state, and why nodes keep old code |
 
 | Replication and storage | |
 |---|---|
-| [Replication](replication.md) | Why SOFAJRaft, with other links and another log, and what its source turned up |
+| [Replication](replication.md) | Our own links and log, and why SOFAJRaft came first |
+| [MicroRaft](microraft.md) | Where the fleet's cores go, why it replaced SOFAJRaft, its faults, and what is left |
+| [Failed syncs](failed-syncs.md) | Bytes that only the page cache has |
 | [Empty and rolled-back disks](disk-rule.md) | Keeping a replica that has forgotten from voting |
 | [Elections](elections.md) | Telling a dead leader from a slow one |
 | [Catching up](catching-up.md) | Why skipping files by name copied the whole store, and the scrub |
@@ -33,6 +42,10 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The front door](front-door.md) | Batches, tokens and the client's failover |
 | [The live path](live-path.md) | Where a write spends its time, and doing fewer operations for each |
 | [Metering handlers](metering-handlers.md) | Stopping a handler that never returns |
+| [A handler's stack, heap and outside state](outside-state.md) | Errors inside the engine, counted depth, and telling a cache from a counter |
+| [Bounds in bytes](byte-bounds.md) | One rule for memory, who gives way, and the largest action that a heap takes |
+| [Wrong clocks](wrong-clocks.md) | What may hang on the wall clock: idempotency keys, deduplication windows and a request's time |
+| [Faults at the edges](edges.md) | Scope leaks, citing from the command line, locales and files, and why no check saw them |
 | [Revoked operators](revoked-operators.md) | Checking revocation beside each question, and while every group is halted |
 | [JVM flags](jvm-and-layout.md) | Compilers, collectors and partition counts, measured on a first repair |
 | [A first repair](first-repair.md) | Less inlining, the drill, collectors side by side, and what survived their pauses |
@@ -44,6 +57,9 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The oracle](oracle.md) | One serial replay that judges any number of repairs |
 | [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |
 | [Fault checks](fault-checks.md) | Each promise, the check that holds it, every run, and the bugs found |
+| [Judging every moment](every-moment.md) | Which values a running repair may not touch, and counting its work |
+| [Checking the engine](checking-the-engine.md) | Planted faults that seeds miss, repairs that 0.3.0 left open, and races between workers and the partition |
+| [Measuring a repair](measuring-a-repair.md) | Judging reads during a repair, counting work that is put off, and applications that the engine has not seen |
 | [The benchmark harness](benchmark-harness.md) | Loading history, fixed-schedule load, and checking from outside |
 | [The PostgreSQL reference](postgres-reference.md) | Making the comparison fair to PostgreSQL |
 | [Stored data](stored-data.md) | A data folder that later releases must still read |
