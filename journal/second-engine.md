@@ -14,16 +14,16 @@ Measured is one profile of `night --shape compact --partitions 2 --rate 1000`, a
 |---|---|---|---|
 | Find and read the record | 5 | 7 | Decoding into objects |
 | Ask whether it has revisions | 0 | 4 | A read of the store for each action (since cut to one a page and job) |
-| Find who depends on it: two index look-ups | 6 | 13 | A system call for each look-up, and the search for a notice's end |
-| Bind the input and run the handler | 4 | 18 | JSON, and past values that it reads |
-| Compare, and encode the draft | 1 | 12 | Lists and maps of steps |
+| Find who depends on it: two index look-ups | 6 | 12 | A system call for each look-up, and the search for a notice's end |
+| Bind the input and run the handler | 5 | 18 | JSON, and past values that it reads |
+| Compare, and encode the draft | near 0 | 12 | Lists and maps of steps |
 | Read the row to publish | 12 | 10 | |
-| Merge on the partition's thread, and encode pages | 1 | 41 | Sorted trees, and pages that are rewritten whole |
+| Merge on the partition's thread, and encode pages | near 0 | 40 | Sorted trees, and pages that are rewritten whole |
 | Log and apply on three replicas | 9 | not separable | |
-| **All** | **38** | **over 105** | Compilers, collections and compactions come on top |
+| **All** | **37** | **over 103** | Compilers, collections and compactions come on top |
 
-With 20 cores free, 38 µs would be 0.7 s. A partition's own thread has a second bound: `orders` has about 55,000 actions in each of four
-partitions, so 41 µs on that thread is 2.3 s however many workers there are.
+With 20 cores free, 37 µs would be 0.7 s. A partition's own thread has a second bound: `orders` has about 55,000 actions in each of four
+partitions, and on a quiet machine each of those threads was busy for 1.5 s with almost no live traffic. No number of workers gets below that.
 
 ## What was built
 
@@ -53,7 +53,7 @@ Logging only final drafts, and recomputing the rest after a failover, was not bu
 
 The parts landed together, since none runs without the others, so their gains cannot be told apart beyond this: logging once nearly
 halved the bytes, and cut flushes to under a third. Workers halved the serving thread's load. Sending a counter's changes as one notice, and
-nothing for drafts that are overtaken within a job, are the likely causes of 206,000 messages where there were 414,000.
+nothing for drafts that are overtaken within a job, are the likely causes of 206,000 messages where an earlier run of the old engine sent 414,000.
 
 ## Wrong guesses
 
@@ -61,7 +61,7 @@ nothing for drafts that are overtaken within a job, are the likely causes of 206
   keyed tables gave way to trees, maps and small records, which are no flatter. The design asked for flat records and bulk loads in file
   order, and neither is built. That is the largest part of the miss.
 - **That the process layout hid the gain**, with each of 12 leaders compiling the same code. With three processes (`--shape compact`) the
-  compilers took 5 to 7 s, not 31, but workers took 36 s, not 22, and collections 12, not 4. The repair took 8.8 s with two partitions a service, and 6.2 s with four.
+  compilers took 5 to 7 s, not 34, but workers took 36 s, not 22, and collections 12, not 4. The repair took 8.8 s with two partitions a service, and 6.2 s with four.
 - **That drafts belong in RocksDB's blob files**, out of reach of compaction. It took 5.8 s against 5.2 s, in one run each, and was dropped.
 - **That the first bugs would be in the protocol.** The simulator found one bug in the first 1,500 seeds, in a helper that skipped equal
   writes. The races and the upgrade's faults were found by reading.
@@ -73,16 +73,16 @@ waste before [the pace](ending-under-load.md) reacts grew. On a chain of 3,000 h
 
 | | Executions |
 |---|---|
-| Jobs of full size at any pace | 13,449 |
-| A job is no larger than the pace's width | 12,032 |
-| And the pace narrows as soon as its window is known to be wasteful | 11,771 |
+| The pace as it was first ported | 13,449 |
+| After a first tuning (`ab856ea`) | 12,032 |
+| The pace also narrows as soon as its window is known to be wasteful | 11,771 |
 
 It is still the engine's worst side. `app arena`, whose ratings feed each other through look-ups, took 168,789 executions where the old
 engine took 72,039, and 35.8 s against 12.9 s (one run each, on a busy machine). The pace tolerates 60% of repeats, and a scout cannot follow look-ups.
 
 ## What is left
 
-1. Flat drafts and queue entries, and an append-only listing and revision index, to take the partition's thread from 41 µs to under 10.
+1. Flat drafts and queue entries, and an append-only listing and revision index, to take the partition's thread from 40 µs to under 10.
 2. Records, postings and rows of a job fetched in one pass, in file order.
 3. Notices go to every reader of a table, so messages still grow with the number of partitions.
 4. An open epoch keeps its segments and row marks in the heap, so memory grows with the keys that wait to switch.
