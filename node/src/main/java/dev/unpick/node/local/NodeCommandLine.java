@@ -2,7 +2,6 @@ package dev.unpick.node.local;
 
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
-import dev.unpick.node.replica.GroupsConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,8 +37,6 @@ public final class NodeCommandLine {
     command.addAll(StartCache.flags());
     command.add("-Xmx" + node.memoryMegabytes() + "m");
     command.add("-XX:ActiveProcessorCount=" + coresFor(cluster, node));
-    command.add(
-        "-D" + GroupsConfig.CORES_PROPERTY + "=" + Runtime.getRuntime().availableProcessors());
     command.addAll(compilerFlags(cluster, node));
     command.addAll(collectorFlags(node.memoryMegabytes(), cluster.groupsOn(node).size()));
     String extra = System.getenv().getOrDefault(EXTRA_FLAGS_VARIABLE, "").strip();
@@ -87,8 +84,7 @@ public final class NodeCommandLine {
    * A repair runs code that the JIT has not seen. By default that code waits for the optimising
    * compiler in a slow form that gathers profiles. These flags keep it in the quick form, with no
    * profiling, for as long as that compiler has a queue. With less inlining, it needs under half
-   * the CPU, and makes code that is as quick. It leaves out no branch for not having run yet, since
-   * a repair takes them, and the compiled code would be thrown away just when it is needed.
+   * the CPU, makes code that is as quick, and loses less when one of its guesses turns out wrong.
    */
   private static List<String> compilerFlags(Cluster cluster, NodeSpec node) {
     int cores = Runtime.getRuntime().availableProcessors();
@@ -99,9 +95,7 @@ public final class NodeCommandLine {
             "-XX:Tier3DelayOff=0",
             "-XX:MaxInlineLevel=6",
             "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=800",
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0");
+            "-XX:InlineSmallCode=800");
   }
 
   /**
