@@ -2,6 +2,7 @@ package dev.unpick.node.local;
 
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.replica.GroupsConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,8 @@ public final class NodeCommandLine {
     command.addAll(StartCache.flags());
     command.add("-Xmx" + node.memoryMegabytes() + "m");
     command.add("-XX:ActiveProcessorCount=" + coresFor(cluster, node));
+    command.add(
+        "-D" + GroupsConfig.CORES_PROPERTY + "=" + Runtime.getRuntime().availableProcessors());
     command.addAll(compilerFlags(cluster, node));
     command.addAll(collectorFlags(node.memoryMegabytes(), cluster.groupsOn(node).size()));
     String extra = System.getenv().getOrDefault(EXTRA_FLAGS_VARIABLE, "").strip();
