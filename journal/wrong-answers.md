@@ -44,6 +44,11 @@ The 150 seeds of the build passed throughout. These came about once in 5,000 to 
 That last one shows a limit. A question about a fix by hand ends if a repair brings the counter back to what its author
 found, and it does not return if a later repair moves the counter again.
 
+`WorkIsLinear` fails about one seed in 5,000, and that is not mended. Seven were run at up to 32 times the length. In five, the
+log bytes for each unit of the closure step up and level off. In two, the store reads keep growing, from 1.6 to 8.4 and from 3.5 to 24 a unit
+(seeds 7009179 and 7016359). The largest share is `Sweep.walk`, as it is in 7204495 and 7206046. The likely cause is that each notice walks
+every look-up of its row until a look-up's greatest age after its interval, and sweeps merge only while they are idle.
+
 ## What a handler's memory counts
 
 The engine's work for a handler was already left out. Loading a class was not, and an initializer reset the count, so
