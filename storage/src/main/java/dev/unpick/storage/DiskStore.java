@@ -32,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class DiskStore implements Store, AutoCloseable {
   private static final int MAX_CHECKPOINTS_IN_FLIGHT = 4;
 
+  /** More than a full batch of small actions, which must not wait for the disk. */
+  private static final long SLACK_BYTES = 6 << 20;
+
+  private static final int LARGE_RECORD_BYTES = 2 << 20;
+
   private final StoreFolder folder;
   private final boolean readOnly;
   private final Path workspace;
@@ -207,7 +212,24 @@ public final class DiskStore implements Store, AutoCloseable {
           history.append(batch.records(), batch.expireBefore());
           lastBatch = batch.id();
         });
+    shed(batch);
     return true;
+  }
+
+  /**
+   * A budget counts buffers, so each that a large batch had filled would hold many times its share.
+   */
+  private void shed(Batch batch) {
+    long slack = SLACK_BYTES;
+    for (Batch.Append record : batch.records()) {
+      slack = record.bytes().length > LARGE_RECORD_BYTES ? 0 : slack;
+    }
+    try {
+      values.shedIfOver(slack);
+      history.shedIfOver(slack);
+    } catch (StoreException _) {
+      // This batch is applied. The failure refuses the next.
+    }
   }
 
   @Override

@@ -83,7 +83,20 @@ public final class History implements AutoCloseable {
     if (buffers.getLast().bytes() >= bytesPerBuffer) {
       freeze();
     }
-    while (!seals.isEmpty() && (seals.size() > MAX_FROZEN_BUFFERS || seals.element().isDone())) {
+    dropSealed(MAX_FROZEN_BUFFERS);
+  }
+
+  /** Writes the buffers out and frees them, if the newest is over its size by more than this. */
+  public void shedIfOver(long slackBytes) {
+    if (buffers.getLast().bytes() > bytesPerBuffer + slackBytes) {
+      freeze();
+      dropSealed(0);
+      spare = null;
+    }
+  }
+
+  private void dropSealed(int mostFrozen) {
+    while (!seals.isEmpty() && (seals.size() > mostFrozen || seals.element().isDone())) {
       Background.await(seals.element());
       var _ = seals.remove();
       gate.change(() -> spare = buffers.removeFirst());

@@ -55,7 +55,19 @@ public final class Values implements AutoCloseable {
     if (generations.getFirst().bytes() >= bytesPerGeneration) {
       freeze();
     }
-    while (generations.size() > GENERATIONS) {
+    keep(GENERATIONS);
+  }
+
+  /** Flushes the generations and frees them, if the newest is over its size by more than this. */
+  public void shedIfOver(long slackBytes) {
+    if (generations.getFirst().bytes() > bytesPerGeneration + slackBytes) {
+      freeze();
+      keep(1);
+    }
+  }
+
+  private void keep(int mostGenerations) {
+    while (generations.size() > mostGenerations) {
       Background.await(Objects.requireNonNull(generations.getLast().flush));
       gate.change(() -> generations.removeLast().release());
     }
