@@ -94,6 +94,7 @@ final class HostedGroups implements Groups {
             courier,
             dispatcher,
             new LongAdder(),
+            new LargeEntries(LargeEntries.USUAL_PATIENCE),
             // One to spare, since a job also waits for the disk.
             new RepairWorkers(Runtime.getRuntime().availableProcessors() + 1),
             admin::survey);

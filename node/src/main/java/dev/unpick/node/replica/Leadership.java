@@ -105,6 +105,7 @@ final class Leadership {
   private final class Tenure implements MachineDriver.Host {
     private final long term;
     private final long beganNanos = System.nanoTime();
+    private final LargeEntries.Turn turn = services.largeEntries().new Turn();
     private @Nullable MachineDriver driver;
     private @Nullable String successor;
     private long leaveAtNanos;
@@ -181,8 +182,15 @@ final class Leadership {
 
     @Override
     public int propose(Batch batch, Runnable applied) {
-      return replica.propose(
-          term, batch, () -> resume(applied), reason -> resume(() -> giveUp(reason)));
+      boolean large = turn.begin(batch);
+      Runnable settled =
+          () -> {
+            if (large) {
+              turn.end();
+            }
+            resume(applied);
+          };
+      return replica.propose(term, batch, settled, reason -> resume(() -> giveUp(reason)));
     }
 
     @Override
@@ -254,6 +262,7 @@ final class Leadership {
     private void dropMachine(String reason) {
       inbox.close();
       serving = false;
+      turn.abandon();
       MachineDriver dropped = driver;
       driver = null;
       if (dropped != null) {

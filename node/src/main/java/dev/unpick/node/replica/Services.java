@@ -27,6 +27,7 @@ record Services(
     Courier courier,
     Dispatcher dispatcher,
     LongAdder proposedBytes,
+    LargeEntries largeEntries,
     RepairWorkers workers,
     IntFunction<CompletableFuture<List<ReplicaStatus>>> survey) {
 
