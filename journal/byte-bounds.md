@@ -37,11 +37,32 @@ three default nodes of a machine at a load average of about 50, with eight or tw
 | 22 MB, just within the limit, which only wrote | Two runs: all done in 5.9 and 8.9 s, with no election |
 
 A fixed limit of 16 MiB would have failed actions that 0.3.0 ran well on larger heaps. So the limit is a 24th of the heap. It may differ from node to node because only
-live actions are held to it, and a replay lets that verdict stand. It is for one action: a node that leads many partitions, each with such actions at
-the same moment, was not tried. Two partitions that saved entries of about 18 MB together stopped two replicas once in two runs, with an error in JRaft's log
-manager whose cause was not found. They reopened, and every request was answered. A bound across a node's partitions is still missing.
+live actions are held to it, and a replay lets that verdict stand.
 
 The run at 54 MB also showed that Vert.x logs an `OutOfMemoryError` and goes on, which left a link reading a body as headers. The link now closes.
+
+## Many partitions at once
+
+That limit is for one action. Entries of 18 MB in two partitions once stopped two replicas inside JRaft. On MicroRaft 32 such entries passed, and the error
+was not seen again. But eight partitions ran out of heap, and stayed down. These are single runs on three default nodes of a busy machine. Each sends rounds of eight actions
+at once, to eight partitions.
+
+| Entries | Change | Logged `OutOfMemoryError`s | Result |
+|---|---|---|---|
+| 32 of 21 MB | None | 13 | Stuck in the second round, and two nodes exited |
+| | A node's leaders take turns with entries over 8 MiB | 33 | Stuck in the second round |
+| | The store writes a buffer out once it is 6 MiB over its size | 6 | All done, in 4.0 to 6.1 s a round |
+| | Both | 0 | All done, in 2.0 to 3.6 s a round |
+| 64 of 8 MB | Both | 3 | All done |
+| | Both, and no slack after a record over 2 MiB | 0 | All done |
+| 32 of 21 MB | The same, with turns only over 12 MiB, as now | 0 | All done, in 1.2 to 2.5 s a round |
+
+The first guess was too many copies in flight, and taking turns alone did nothing. A heap dump showed 360 MB in the stores: 120 each in history's blocks, the encoder behind
+them, and values' pages. A store's budget was kept by counting buffers, and a buffer of 1 MB that had taken 10 stayed until later batches pushed it out.
+No check saw it, since all ran large actions in few partitions. `LargeBatchTest` now weighs the heap: eight stores kept 403 MB before.
+
+Full batches of small actions wait neither for the disk nor for a turn, so many partitions that are all sent such batches can still pass their budgets. That was not tried.
+A turn is awaited for at most 2 s, so that a group without a majority only delays the others. The drill's thread also halted its node on a full heap, and now only ends.
 
 ## Wrong guesses
 
