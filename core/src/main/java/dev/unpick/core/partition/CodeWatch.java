@@ -50,8 +50,7 @@ public final class CodeWatch {
     for (int step = 0; at != null && step < STEPS_PER_TICK; step++) {
       at = parts.listings().nextUndecided(at);
       Revised stored = at == null ? null : parts.history().get(at);
-      if (stored != null
-          && EarlierFailures.question(stored, parts.staging().store()).awaitsCode()) {
+      if (stored != null && EarlierFailures.question(stored, parts).awaitsCode()) {
         look(stored);
       }
       endedAt = now;

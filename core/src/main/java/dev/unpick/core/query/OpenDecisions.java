@@ -160,7 +160,7 @@ final class OpenDecisions {
     Touch touch = evidence.touch(selection.plan(), position);
     Revised stored = touch == null ? evidence.parts.history().get(position) : touch.revised();
     if (stored != null && stored.standing().repair() == 0) {
-      Revision question = EarlierFailures.question(stored, evidence.parts.staging().store());
+      Revision question = EarlierFailures.question(stored, evidence.parts);
       touch = new Touch(stored.plus(question), stored.revisions().size(), false);
     }
     String principal = selection.principal();

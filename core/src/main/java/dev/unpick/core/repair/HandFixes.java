@@ -64,7 +64,7 @@ final class HandFixes {
     this.queue = queue;
     history = parts.history();
     Staging staging = parts.staging();
-    earlier = new EarlierAdds(staging, space, history, this::book);
+    earlier = new EarlierAdds(parts, space, this::book);
     hasDebts = staging.register(space, '7', Epoch.FLAG, false);
     debts = new Timelines<>(staging, space, '8', Encoder::fixed, Timelines.NO_VALUE);
     payments = new Timelines<>(staging, space, '3', Encoder::fixed, Codec.NUMBER);

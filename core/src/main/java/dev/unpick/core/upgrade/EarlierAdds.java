@@ -3,6 +3,7 @@ package dev.unpick.core.upgrade;
 import dev.unpick.core.history.Add;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Finding.TakenBack;
 import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Shelf;
@@ -51,11 +52,11 @@ public final class EarlierAdds {
     }
   }
 
-  public EarlierAdds(Staging staging, int space, History history, Consumer<TakenBack> pairing) {
-    this.staging = staging;
-    this.history = history;
+  public EarlierAdds(Parts parts, int space, Consumer<TakenBack> pairing) {
+    staging = parts.staging();
+    history = parts.history();
     this.pairing = pairing;
-    lastClock = EarlierHistory.lastClock(staging.store());
+    lastClock = Upgrade.lastClock(parts);
     waiting = new Timelines<>(staging, space, '<', Encoder::flag, Timelines.NO_VALUE);
     indexedFrom = staging.shelf(space, '>', Counter::key, Codec.POSITION);
   }

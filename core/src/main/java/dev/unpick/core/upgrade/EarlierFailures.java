@@ -12,7 +12,6 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.store.Spaces;
-import dev.unpick.model.store.Store;
 import java.util.List;
 import java.util.Objects;
 
@@ -30,7 +29,7 @@ public final class EarlierFailures {
 
   public EarlierFailures(Parts parts) {
     this.parts = parts;
-    lastClock = EarlierHistory.lastClock(parts.staging().store());
+    lastClock = Upgrade.lastClock(parts);
     readThrough = parts.staging().register(Spaces.META, '>', Codec.NUMBER, 0L);
   }
 
@@ -38,11 +37,11 @@ public final class EarlierFailures {
    * What an operator is asked about an action. A call that found no handler under format 1 was
    * given up for good, and somebody may have made up for it. So it never runs by itself.
    */
-  public static Revision question(Revised stored, Store store) {
+  public static Revision question(Revised stored, Parts parts) {
     Revision standing = stored.standing();
     if (standing.repair() != 0
         || !standing.awaitsCode()
-        || stored.action().position().clock() > EarlierHistory.lastClock(store)) {
+        || stored.action().position().clock() > Upgrade.lastClock(parts)) {
       return standing;
     }
     Doubt doubt = Objects.requireNonNull(standing.doubt());
