@@ -17,7 +17,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Expiry's pace](expiry-pace.md) | History ages by uptime, so that a wrong clock cannot destroy it |
 | [Large actions](large-actions.md) | Legal calls and repairs that filled the heap of every leader in turn |
 | [Too deep](too-deep.md) | Letting a person finish a chain that a replay had stopped |
-| [Ending under load](ending-under-load.md) | Bounded run-ahead, the siege and its clients' retries, for damage that spreads as fast as it is repaired |
+| [Ending under load](ending-under-load.md) | Bounded run-ahead, the wide fence and its clients' retries, for damage that spreads as fast as it is repaired |
+| [One fence](one-fence.md) | Merging fence and siege, and which rejected requests must wait for a repair |
 | [The outbox](outbox.md) | One reconciling function for every state of an outside effect |
 | [Inspection](inspection.md) | Queries between live writes, and deciding a group that is still growing |
 | [Effects that move](effects-that-move.md) | Netting across keys and partitions, unknown outcomes, failing effects, and a planted fault that was missed twice |
@@ -59,10 +60,12 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Fault checks](fault-checks.md) | Each promise, the check that holds it, every run, and the bugs found |
 | [Judging every moment](every-moment.md) | Which values a running repair may not touch, and counting its work |
 | [Checking the engine](checking-the-engine.md) | Planted faults that seeds miss, repairs that 0.3.0 left open, and races between workers and the partition |
+| [Wrong answers](wrong-answers.md) | Fields by name, a past value of neither history, and what fresh seeds found |
 | [Measuring a repair](measuring-a-repair.md) | Judging reads during a repair, counting work that is put off, and applications that the engine has not seen |
 | [The benchmark harness](benchmark-harness.md) | Loading history, fixed-schedule load, and checking from outside |
 | [The PostgreSQL reference](postgres-reference.md) | Making the comparison fair to PostgreSQL |
 | [Stored data](stored-data.md) | A data folder that later releases must still read |
+| [New rules on old history](new-rules-on-old-history.md) | Fixes by hand, failed calls and prefix scans in what 0.3.0 recorded |
 | [Outside assumptions](outside-assumptions.md) | The code read against its libraries and protocols |
 | [RocksDB](outside-rocksdb.md), [Vert.x and MCP](outside-vertx-mcp.md), [mail](outside-mail.md) | The same against their sources and specifications, and the faults that this found |
 | [Caveats](caveats.md) | Each warning and default reread, and the clock that could expire all history |
