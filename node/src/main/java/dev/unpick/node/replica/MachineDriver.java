@@ -27,6 +27,12 @@ final class MachineDriver {
   /** On cold code a full drain takes a third of a second, in which nobody would be answered. */
   private static final long MAX_FEED_NANOS = 10_000_000;
 
+  /**
+   * A large request earns the messages as many more turns. Otherwise the answers to its look-ups
+   * would queue until it had timed out, and its retries would keep them and all repairs waiting.
+   */
+  private static final int COMMANDS_PER_MESSAGE_TURN = 8;
+
   private static final long BUSY_TICK_NANOS = 10_000_000;
   private static final long IDLE_TICK_NANOS = 50_000_000;
   private static final long IDLE_AFTER_NANOS = 1_000_000_000;
@@ -65,6 +71,7 @@ final class MachineDriver {
   private final Pacer pacer;
   private final Deque<Drain> unsettled = new ArrayDeque<>();
   private long unsettledBytes;
+  private int messageTurns;
   private int slices;
   private int inputs;
   private long inputBytes;
@@ -164,8 +171,12 @@ final class MachineDriver {
       if (message != null) {
         machine.receive(message, now);
         count(1, message.length);
+        if (--messageTurns > 0) {
+          continue;
+        }
       }
       Request request = inbox.pollRequest();
+      messageTurns = request == null ? 0 : request.size() / COMMANDS_PER_MESSAGE_TURN;
       if (request != null) {
         submit(request, now);
         count(request.size(), request.roughBytes);

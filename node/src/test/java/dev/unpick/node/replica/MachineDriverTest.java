@@ -1,0 +1,110 @@
+package dev.unpick.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.core.Ready;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.store.Batch;
+import dev.unpick.node.transport.ReplySink;
+import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+final class MachineDriverTest {
+  private final Inbox inbox = new Inbox(Thread.currentThread());
+  private final Recorder machine = new Recorder();
+
+  @Test
+  void largeRequestsDoNotStarveMessages() {
+    assertThat(orderOf(3, 1024, 200))
+        .isEqualTo(
+            "m"
+                + "c".repeat(1024)
+                + "m".repeat(128)
+                + "c".repeat(1024)
+                + "m".repeat(71)
+                + "c".repeat(1024));
+  }
+
+  @Test
+  void messagesDoNotStarveSmallRequests() {
+    assertThat(orderOf(3, 2, 5)).isEqualTo("mccmccmccmm");
+  }
+
+  /** The order in which the machine gets messages (m) and commands (c) that all wait at once. */
+  private String orderOf(int requests, int commandsEach, int messages) {
+    inbox.open();
+    var commands = Collections.nCopies(commandsEach, new Command.Get("t", "k", List.of()));
+    for (int request = 0; request < requests; request++) {
+      var _ = inbox.submit(commands, ReplySink.NONE);
+    }
+    for (int message = 0; message < messages; message++) {
+      inbox.offer(new byte[1]);
+    }
+    long now = System.nanoTime();
+    var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
+    var driver =
+        new MachineDriver(
+            machine, new IdleHost(), inbox, clock, new RepairBudget(1, now), new Pacer(now, 1));
+    while (!inbox.isEmpty()) {
+      driver.step();
+    }
+    return machine.inputs.toString();
+  }
+
+  private static final class Recorder implements Machine {
+    final StringBuilder inputs = new StringBuilder();
+
+    @Override
+    public void submit(long ticket, Command command, long now) {
+      inputs.append('c');
+    }
+
+    @Override
+    public void receive(byte[] message, long now) {
+      inputs.append('m');
+    }
+
+    @Override
+    public void tick(long now) {}
+
+    @Override
+    public boolean work(long now) {
+      return false;
+    }
+
+    @Override
+    public Ready drain(long now) {
+      return new Ready(null, List.of(), false);
+    }
+
+    @Override
+    public void committed(long batch) {}
+  }
+
+  private static final class IdleHost implements MachineDriver.Host {
+    @Override
+    public int propose(Batch batch, Runnable applied) {
+      return 0;
+    }
+
+    @Override
+    public void confirmLeadership(Runnable confirmed) {}
+
+    @Override
+    public void send(Output.Send message) {}
+
+    @Override
+    public void dispatch(List<Attempt> attempts) {}
+
+    @Override
+    public @Nullable String writeRefusal() {
+      return null;
+    }
+  }
+}
