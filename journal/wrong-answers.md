@@ -31,10 +31,11 @@ No checker judges a check's answer itself. `ReceiptTest` has the case, and `Repo
 
 ## Fresh seeds
 
-The 150 seeds of the build passed throughout. These came about once in 5,000 to 10,000:
+The 150 seeds of the build passed throughout. Each of these failed one or two seeds of 75,000:
 
 | Fault | Cause |
 |---|---|
+| A repair left wrong values (seed 7306165) | A key's next job waits until the postings of its drafts are committed, but only if they were new. An open plan had added the same ones a moment before, so a cursor missed a replayed call. It now waits for whoever added them. Three attempts at a directed test passed without the fix, so only the seed shows it. |
 | A kept action was asked about again | A write that waits for its row and a run that creates the row had different hashes, though keeping either does the same. |
 | A keep held on to citations that a replacement had dropped | Both came in one order, and the keep took a shortcut that did not compare them. |
 | A replaced leader crashed | It took an acknowledgement or a handover that was meant for its successor. |
@@ -43,6 +44,9 @@ The 150 seeds of the build passed throughout. These came about once in 5,000 to 
 
 That last one shows a limit. A question about a fix by hand ends if a repair brings the counter back to what its author
 found, and it does not return if a later repair moves the counter again.
+
+Seed 7308147 fails `OnlyTheClosureChanges`, and it looks like the checker's mistake. A live action wrote to a row that a repair had just
+brought back, and was then taken back by that repair. The history before the repair has no such row, so the write counts in neither.
 
 `WorkIsLinear` fails about one seed in 5,000, and that is not mended. Seven were run at up to 32 times the length. In five, the
 log bytes for each unit of the closure step up and level off. In two, the store reads keep growing, from 1.6 to 8.4 and from 3.5 to 24 a unit

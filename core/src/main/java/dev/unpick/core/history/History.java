@@ -36,6 +36,7 @@ public final class History extends HistoryView {
   private final RevisionIndex index;
   private final Timelines<Long, Boolean> replayPostings;
   private final Register<Long> firstClock;
+  private long indexedIn;
 
   public History(int partition, Staging staging, Rows rows, CounterMarks counters) {
     this(partition, staging, rows, counters, new RevisionStore(staging));
@@ -85,19 +86,22 @@ public final class History extends HistoryView {
     revisedPositions.add(position.clock() >> CLOCK_PAGE_SHIFT, position.hash());
   }
 
-  /** Indexes a replay under {@link Postings#added its new terms}. Returns whether any was new. */
-  public boolean index(Position position, long[] pairs) {
-    boolean added = false;
+  /**
+   * Indexes a replay under {@link Postings#added its new terms}.
+   *
+   * @return a batch from which the store has them all. Another epoch may have added them just now
+   */
+  public long index(Position position, long[] pairs) {
     for (int i = 0; i < pairs.length; i += 2) {
       var known = replays(pairs[i]) == null ? null : replayPostings.get(pairs[i], position);
       long mask = known == null ? 0 : known.mask();
       if ((pairs[i + 1] & ~mask) != 0) {
         replayTerms.add(pairs[i] >>> TERM_PAGE_SHIFT, pairs[i]);
         replayPostings.put(pairs[i], position, pairs[i + 1] | mask, true);
-        added = true;
+        indexedIn = staging.openBatch();
       }
     }
-    return added;
+    return indexedIn;
   }
 
   /** The last position before another that is posted under a term with any bit of a mask. */

@@ -84,8 +84,8 @@ final class Findings {
     if (serials.isOutdated(draft)) {
       queue.add(key, position, Visit.PLAIN, false);
     }
-    if (parts.history().index(position, draft.postings())) {
-      key.indexed(position, parts.staging().openBatch());
+    if (draft.postings().length > 0) {
+      key.indexed(position, parts.history().index(position, draft.postings()));
     }
     if (!draft.lookedUp().isEmpty()) {
       sweeps.indexed();

@@ -75,7 +75,7 @@ final class OpenKey {
 
   /** The index has gained an entry of this key, in a batch that jobs may not see yet. */
   void indexed(Position position, long batch) {
-    indexedIn = batch;
+    indexedIn = Math.max(indexedIn, batch);
     indexedThrough = Position.max(indexedThrough, position);
   }
 }
