@@ -11,6 +11,8 @@ import dev.unpick.model.Deployment;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
+import dev.unpick.sdk.Compensation;
+import dev.unpick.sdk.EffectKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +126,7 @@ final class Netting {
 
   private void offer(
       Round round, Entry entry, Run.@Nullable Effect effect, boolean isSurplus, boolean byPayload) {
-    if (effect == null) {
+    if (effect == null || (!byPayload && isCorrected(effect))) {
       return;
     }
     long digest = Hashes.of(Hashes.of(0, effect.kind()), effect.reference());
@@ -135,6 +137,12 @@ final class Netting {
     }
     digest = byPayload ? Hashes.of(digest, effect.payload()) : digest;
     send(round, home, new Offer(digest, isSurplus, byPayload, entry.id));
+  }
+
+  /** Its reference is only a recipient, so another action's message is no new version of it. */
+  private boolean isCorrected(Run.Effect effect) {
+    EffectKind<?> kind = service.effect(effect.kind());
+    return kind != null && kind.compensation() instanceof Compensation.Correction;
   }
 
   /** Reads one peer's messages of the step before. */

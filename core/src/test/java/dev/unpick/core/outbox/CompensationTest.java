@@ -56,6 +56,22 @@ class CompensationTest {
   }
 
   @Test
+  void anotherActionsMailToTheSameRecipientIsNotTheCorrectionOfThisOne() {
+    EffectId lost = rig.request(effect(MAIL, "ann", "claim 1 denied"));
+    rig.answer(rig.next(), DONE);
+    EffectId gained = rig.request(null);
+    rig.repair++;
+    rig.revise(lost, null);
+    rig.revise(gained, effect(MAIL, "ann", "claim 2 denied"));
+    rig.finish();
+    rig.outbox.releaseCorrections(rig.repair);
+
+    assertThat(rig.soon())
+        .extracting(attempt -> text(attempt.payload()))
+        .containsExactlyInAnyOrder("claim 1 denied>null", "claim 2 denied");
+  }
+
+  @Test
   void anAttemptInDoubtIsResolvedBeforeItIsVoided() {
     EffectId id = rig.request(effect(LABEL, "p1", "far"));
     Attempt booking = rig.next();

@@ -48,7 +48,9 @@ final class ProviderCheck {
       Item item = account.item(request.payload());
       standing.put(request.key(), item);
       send(account, item, request);
-      if (account.room < 0 && allowance(account) == 0) {
+      // A recipient's messages do not replace each other.
+      boolean replaces = !(account.kind.compensation() instanceof Compensation.Correction);
+      if (replaces && account.room < 0 && allowance(account) == 0) {
         findings.wrong("Sent before the one that it replaces was taken back", request);
       }
     } else if (!request.amends().stream().allMatch(standing::containsKey)) {
