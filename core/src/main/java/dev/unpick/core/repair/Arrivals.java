@@ -29,6 +29,7 @@ final class Arrivals {
   private final Register<Position> latestNotice;
 
   private boolean busy;
+  private boolean full;
 
   /**
    * A message and what was found for it.
@@ -61,6 +62,11 @@ final class Arrivals {
     return passed;
   }
 
+  /** Whether more has come than one job takes, while notices are coming. Each has many readers. */
+  boolean isBehind() {
+    return busy && full && hasFreshNotice();
+  }
+
   Jobs.@Nullable Job next(long through, long now) {
     if (busy) {
       return null;
@@ -75,6 +81,7 @@ final class Arrivals {
       bytes += packets.getLast().packet().messages().length;
     }
     busy = !packets.isEmpty();
+    full = links.hasArrivals();
     return busy ? new ReadJob(packets, through) : null;
   }
 

@@ -244,8 +244,8 @@ public final class Epoch {
     Jobs.Job job = queue.isFull() ? null : arrivals.next(through, now);
     job = job != null ? job : surveys.next(through);
     job = job != null ? job : publisher.next(frontier.get(), through);
-    job = job != null || queue.isAmple(1) ? job : sweeps.next(Position.END, through);
-    if (job != null) {
+    job = job != null || queue.isFull() ? job : sweeps.next(sweptUntil(), through);
+    if (job != null || (arrivals.isBehind() && !queue.isFull())) {
       return job;
     }
     Position end = queue.isFull() ? Position.END : scouting.end(queue);
@@ -254,6 +254,13 @@ public final class Epoch {
             end, queue.isFull() ? Integer.MAX_VALUE : scouting.width(), through, frontier.get());
     // However much is queued, it may all be waiting for a sweep.
     return job != null ? job : sweeps.next(queue.lowMark(), through);
+  }
+
+  /** With much queued, a sweep can wait unless it may find work before what is drafted next. */
+  private Position sweptUntil() {
+    return queue.isAmple(1)
+        ? queue.nth(Pace.FRONT_SLICES * parts.settings().sliceSteps())
+        : Position.END;
   }
 
   /** Whether an action's outside effects must wait. */

@@ -6,7 +6,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far drafting runs ahead of the other partitions. Normally there is no bound. But where
+ * How far drafting runs ahead of the other partitions. Normally they do not hold it up. But where
  * partitions feed each other, each message undoes the run-ahead, and the cost grows with the square
  * of the closure. So while most visits are repeats, only a number of positions above the frontier
  * are visited. That number shrinks until the repeats stop, and grows while it holds useful work up.
@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Pace {
   private static final int FREE = Integer.MAX_VALUE;
   private static final int WIDEST_SLICES = 256;
+
+  /** No key gets further ahead of its partition's other keys than this many slices of visits. */
+  static final int FRONT_SLICES = 32;
+
   private static final int FIRST_SLICES = 16;
   private static final int SHRINK = 4;
   private static final int REMEMBERED_VISITS = 1 << 16;
@@ -49,7 +53,7 @@ final class Pace {
   /** Visits may be made before this. It is always past the frontier's own position. */
   Position end(RepairQueue queue) {
     if (width == FREE) {
-      return Position.END;
+      return queue.nth(FRONT_SLICES * slice);
     }
     Position last = ahead.isEmpty() ? Position.START : ahead.last().successor();
     return ahead.size() < width ? Position.max(last, queue.nth(width - ahead.size())) : last;
