@@ -1,0 +1,77 @@
+# The promises, checked from outside
+
+The repair engine, the consensus library and much of the outbox were replaced at once. This check was made by someone who wrote
+none of them. [Fault checks](fault-checks.md) lists each promise with its field in `lab faults`. Those fields have two weaknesses:
+the oracle reads the stores through the product's own decoders, and takes read points from the product's record.
+
+## A second checker
+
+So a throwaway recorder drove a small shop over HTTP: look-ups, a read-modify-write chain, calls, voidable bills and cited reads.
+It revoked, planned, discarded, stopped and reinstated, one repair at a time. Its checker had its own model of the shop, and saw only
+the requests, the answers, the provider's log, and the exports and listings at the end. It was in Python, and is not kept.
+
+| Promise | How it was judged | Result |
+|---|---|---|
+| 1. Nothing acknowledged is lost | Each acknowledged action is in the exported history once, and no request is there without an answer | held |
+| Reads are linearizable, and look-ups current | Registers in rows under repair; the price that each order answered, against the times of the writes | held |
+| A retry gets its first answer; a refusal has a reason; a blocked agent saves nothing | Every answer, and repeats of old keys | held |
+| 2. Nothing outside the closure changes, at any moment | No read misses a row, or sees another field changed. Sound orders are never listed or voided | held |
+| A plan changes nothing, and a repair that is done shows | Each amount read is right under rulings that could be visible during that read | held |
+| 3. Calls, re-executions and compensations happen once | Every final row against the model. The provider never holds two bills for an order | held; but see the mails below |
+| 4. Everything affected is listed and ends | The listings against the model, and the decisions against the cited reads | held. `lab faults` alone watches statuses meanwhile |
+| 5. Live writes continue | No sound row is refused as under repair, and every write is answered | held under faults; **broken under load**, below |
+
+It caught each of 12 edits to a record, and three planted faults: `row-vanishes-meanwhile`, `frontier-ignores-messages` (as a hang)
+and `compensation-under-new-key`. It missed the last in a first run, in which nothing was voided.
+
+## Fault runs
+
+All were right but the last. Single machines had 8 cores, or were a busy shared one. "Hosts" are three virtual machines with real partitions, pauses and power loss.
+
+| Commit | Recorder | `lab faults`, by seed |
+|---|---|---|
+| `1ed1192` | 2 with signals | 232913288298586 |
+| `93d4633` | | 155563292162911 (five replicas) |
+| `f31b2a1` | 2 on hosts | 182535401537767, 104870764781410, 274453913239471, 183030194860567 (moves) |
+| `233bed1` | 2 on hosts | |
+| `24346cb` | 2 on hosts | 44904981098165, 55392963640860, 158731701977051 (moves) |
+| `53e37c6` | 2 with signals | 224745948575768; **162883831346677 was wrong** |
+
+**That one is unexplained** (`--minutes 1.5`). It reached the checks of the stores. Its machine was released before its counts were read.
+
+With `--scale 0.05 --partitions 3 --kill-every 4`, `app exchange --seed 6` and `app insurer --seed 5` were right. Their 84 nodes needed
+`--node-memory 192m` to fit 32 GB, and the insurer also `--rate 5000`. Three runs before those ran out of memory, and have no verdict.
+
+## What load found, with no fault at all
+
+These are `--shape compact --warm-up 0` on 8 cores, which 25,000 writes a second nearly fill. No fault run or seed is that busy, which is
+why none found them.
+
+**Messages starved.** A leader took one message for each request, and a request has up to 1,024 commands. Once clients retried, the answers
+to look-ups queued until their requests had timed out, which caused more retries. One `queue` run lost 29,428 writes to `unavailable` after 90 s, and one
+`fan-in` run 119,146. Both were reported as right. Repair messages share that queue, so `app insurer` all but stood still in three runs of three.
+Now a request earns the messages one turn for each 8 commands. In three such runs no look-up timed out, and the repairs ended in 466 to 1,122 s.
+Writes still gave up there, from plain overload. The first guesses, a stuck client and a narrow pace, were wrong: a heap histogram with
+80,000 waiting requests led to the cause.
+
+**A correction joined two unrelated mails.** Effects of one kind and reference were paired as old and new. A mail's reference is only its
+recipient, so a family was told that a claim was denied for want of visits, when it was approved and another was denied (seeds
+216629389107207 and 92264421557984; 156172196873692 had the same counts broken). The simulator's checker held the same rule as the engine, and the benchmark's noticed only because it
+could not decipher the text. Now corrected kinds move only between exact twins. The provider's check no longer orders a new mail after
+the corrections of others. Only a unit test holds the new rule, since the benchmark shows the fault in some runs and not in others. After the fix the second seed was right, and so was the
+first at `--rate 15000`, as it had been before. At the full rate it was stopped before its check.
+
+**Open: `tpcc` does not finish**, at 25,000 writes a second in 25 minutes, or at 5,000 in 14. Most stack samples of its partition
+were in `Shelf.forEachUncommitted`: each live scan passes over all uncommitted rows. The node then reports a sound handler as stuck.
+
+**Open: `lab bench` calls a run right although live writes gave up.** They show only in `live_refusals`.
+
+## Checks that had been changed
+
+| Check | Verdict |
+|---|---|
+| Comparing replicas | Weaker: it no longer read revisions, only their index. Restored |
+| `RandomOutboxTest` | Weaker: an effect could stand twice for a while. Restored, with a second set of stories in which nothing can move |
+| The scan's bound, `Excuses`, `TpccRepairTest`, the slip in `BlockAndDraftTest` | As strict |
+| The amounts in `manyBadAdds` and `smallChanges` | The same boundaries. They avoid sales that would now pair with a revoked add |
+| The oracle on an action that is too large, a row from before a field, and a fix by hand that an earlier repair dropped | It takes the engine's word for these new rules |
