@@ -77,8 +77,24 @@ waste before [the pace](ending-under-load.md) reacts grew. On a chain of 3,000 h
 | After a first tuning (`ab856ea`) | 12,032 |
 | The pace also narrows as soon as its window is known to be wasteful | 11,771 |
 
-It is still the engine's worst side. `app arena`, whose ratings feed each other through look-ups, took 168,789 executions where the old
-engine took 72,039, and 35.8 s against 12.9 s (one run each, on a busy machine). The pace tolerates 60% of repeats, and a scout cannot follow look-ups.
+`look-ups` showed a second cause: 19.1 s and 2.0 executions an action, where 0.3.0 had 9.3 s and 1.17. The old engine took its messages, its
+sweeps and its visits in one order, on one thread. The new one drafted while notices waited, put sweeps off while much was queued, and let
+a key run to its end. At `--scale 0.5 --shape compact`, one run each, four at a time on a busy machine, so that the counts are surer than the times:
+
+| | `repair_s` | Executions an action | Longest refusal |
+|---|---|---|---|
+| As it was | 40.3 | 2.39 | 8.8 s |
+| Keys stay within the partition's first 1,024 visits | 26.5 | 2.56 | 0.5 s |
+| No drafting while messages wait | 30.4 | 2.48 | 2.2 s |
+| Sweeps that begin among those visits go first | 29.3 | 2.30 | 0.3 s |
+| The last two | 29.7 | 2.13 | 0.8 s |
+| **All three** | 24.0 | 1.69 | 0.5 s |
+
+None cuts the waste alone, since either of the other two leaks lets a key run ahead. The night's CPU did not move (65 s with and without). Waiting for messages cost the chain 300
+executions, so it applies only while notices are coming. Our first guess was the first change alone.
+
+Running ahead is still the engine's worst side. `app arena`, whose ratings feed each other through look-ups, took 168,789 executions where the old
+engine took 72,039, and 35.8 s against 12.9 s (one run each, on a busy machine, before these changes). The pace tolerates 60% of repeats, and a scout cannot follow look-ups.
 
 ## What is left
 
@@ -86,4 +102,6 @@ engine took 72,039, and 35.8 s against 12.9 s (one run each, on a busy machine).
 2. Records, postings and rows of a job fetched in one pass, in file order.
 3. Notices go to every reader of a table, so messages still grow with the number of partitions.
 4. An open epoch keeps its segments and row marks in the heap, so memory grows with the keys that wait to switch.
-5. Tightly coupled keys replayed in one process, in place of the scout and the pace.
+5. Each notice sweeps its row's look-ups for 3 s past its interval, which is quadratic for a row that is both changed and read often.
+   Postings that carry a look-up's age in their mask would bound it.
+6. Tightly coupled keys replayed in one process, in place of the scout and the pace.
