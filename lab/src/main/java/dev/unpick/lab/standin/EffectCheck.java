@@ -102,6 +102,12 @@ public final class EffectCheck {
             .filter(candidate -> candidate.name().equals(request.kind()))
             .findFirst()
             .orElseThrow(() -> new IllegalArgumentException("No such kind of effect: " + request));
+    boolean corrects =
+        !request.amends().isEmpty() && kind.compensation() instanceof Compensation.Correction;
+    if (corrects && repeatsTheLast(request)) {
+      findings.duplicate("A correction was sent twice", request);
+      return;
+    }
     String token = EffectId.tokenOf(request.key());
     Accounts.Account account = accounts.find(sender.name(), kind, request.reference());
     if (account != null && (accounts.course(token) != null || history.find(token) == null)) {
@@ -109,7 +115,7 @@ public final class EffectCheck {
       return;
     }
     Held standing = held.get(token);
-    if (!request.amends().isEmpty() && kind.compensation() instanceof Compensation.Correction) {
+    if (corrects) {
       findings.compensations++;
       correct(kind, request);
     } else if (standing != null && takesBack(kind, request, standing)) {
@@ -133,6 +139,15 @@ public final class EffectCheck {
     } else {
       findings.duplicate("An effect was sent or taken back twice", request);
     }
+  }
+
+  /** By mail, not by list: a correction in between may have been merged with other mails. */
+  private boolean repeatsTheLast(Received correction) {
+    boolean repeats = true;
+    for (String key : correction.amends()) {
+      repeats &= correction.payload().equals(lastCorrections.put(key, correction.payload()));
+    }
+    return repeats;
   }
 
   /** Moves a receiver on to the earliest state that explains its step. */
@@ -181,15 +196,6 @@ public final class EffectCheck {
 
   /** A correction counts only if it says what the service would say about the right changes. */
   private void correct(EffectKind<?> kind, Received request) {
-    // By mail, not by list: a correction in between may have been merged with other mails.
-    boolean repeatsTheLast = true;
-    for (String key : request.amends()) {
-      repeatsTheLast &= request.payload().equals(lastCorrections.put(key, request.payload()));
-    }
-    if (repeatsTheLast) {
-      findings.duplicate("A correction was sent twice", request);
-      return;
-    }
     List<String> tokens = request.amends().stream().map(EffectId::tokenOf).toList();
     for (long stage : stagesAhead(tokens)) {
       if (says(kind, request, tokens, stage)) {

@@ -126,6 +126,22 @@ class EffectCheckTest {
   }
 
   @Test
+  void aCorrectionSentTwiceIsADuplicateAlsoWhereOtherMailsToItsRecipientChanged() {
+    var history = new OutsideHistory();
+    history.replayed(new Oracle.Effect(ID, effect("mail", "12"), effect("mail", "10")));
+    history.replayed(new Oracle.Effect(TWIN, null, effect("mail", "7")));
+    history.endReplay();
+    Received wrong = sent("mail", 0, "12");
+    var other =
+        new Received(
+            0, Verb.SEND, "mail", TWIN.key("c", 0), "ann", Json.write(mail("7")), List.of());
+
+    assertThat(errors(history, wrong, corrected(1, "12", "10"), other)).containsExactly(0L, 0L, 0L);
+    assertThat(errors(history, wrong, corrected(1, "12", "10"), corrected(2, "12", "10"), other))
+        .containsExactly(1L, 0L, 0L);
+  }
+
+  @Test
   void aReceiverMaySkipAStageButNotGoBack() {
     OutsideHistory history = history("mail", "12", "11", "9", "10");
     Received first = sent("mail", 0, "12");
