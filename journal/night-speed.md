@@ -93,3 +93,14 @@ beside the 225,000 to 262,500 of 0.3.0.
 - Fewer processes. Across machines, one process a machine repaired 2.9 times as fast as one a replica ([scaling-out.md](scaling-out.md)).
 - Notices only to partitions that have read the row, not its table. Damage that travels by look-ups sends about seven messages an action.
 - Drafts that sent no message could stay out of the log, since nobody else relies on them.
+
+## From the baseline to 0.3.0
+
+Against earlier code, alternating on a second machine whose host took some of its CPU, with `night --history 0`:
+
+| | `repair_s`, median and range | Live p99 during | Check |
+|---|---|---|---|
+| The tag `baseline`, three runs | 25.5 (24.0 to 26.5) | 573 to 819 ms | two of three failed, with 5 duplicate effects each |
+| Shortly before 0.2.0, beside those | 7.0 (6.8 to 7.1) | 82 to 107 ms | right |
+| 0.2.0 on another day, with `--warm-up 15`, four runs | 8.2 (7.6 to 8.4) | 98 to 132 ms | right |
+| 0.3.0 without its limits on what an action reads and replaces, beside those | 8.0 (7.8 to 10.5) | 81 to 146 ms | right |

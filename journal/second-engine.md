@@ -51,9 +51,11 @@ Logging only final drafts, and recomputing the rest after a failover, was not bu
 | The new one, with its first budget | 7.7, 5.4, 8.5 | 297, 250, 324 | 800 | | |
 | With the budget held open | 5.2 | 228 | 800 | 24, and 22 on workers | 2.4 |
 
+With the other changes of its day (`53e37c6`), the same comparison gave 8.4, 6.6 and 6.7 s against 8.8, 7.7 and 7.1: 1.15 times as quick by the
+medians, where the goal was 5. Messages were then 300,000 against 338,000.
+
 The parts landed together, since none runs without the others, so their gains cannot be told apart beyond this: logging once nearly
-halved the bytes, and cut flushes to under a third. Workers halved the serving thread's load. Sending a counter's changes as one notice, and
-nothing for drafts that are overtaken within a job, are the likely causes of 206,000 messages where an earlier run of the old engine sent 414,000.
+halved the bytes, and cut flushes to under a third. Workers halved the serving thread's load.
 
 ## Wrong guesses
 
@@ -92,6 +94,7 @@ a key run to its end. At `--scale 0.5 --shape compact`, one run each, four at a 
 
 None cuts the waste alone, since either of the other two leaks lets a key run ahead. The night's CPU did not move (65 s with and without). Waiting for messages cost the chain 300
 executions, so it applies only while notices are coming. Our first guess was the first change alone.
+At full size on a quiet machine it then took 11.9 s and 1.29 executions, beside the old engine's 10.1 s and 1.14.
 
 Running ahead is still the engine's worst side. `app arena`, whose ratings feed each other through look-ups, took 168,789 executions where the old
 engine took 72,039, and 35.8 s against 12.9 s (one run each, on a busy machine, before these changes). The pace tolerates 60% of repeats, and a scout cannot follow look-ups.
