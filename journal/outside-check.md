@@ -38,6 +38,8 @@ All were right but the last. Single machines had 8 cores, or were a busy shared 
 | `53e37c6` | 2 with signals | 224745948575768; **162883831346677 was wrong** |
 
 **That one is unexplained** (`--minutes 1.5`). It reached the checks of the stores. Its machine was released before its counts were read.
+To find it, that seed was run 15 times more on one machine, and fresh seeds 6 times, most of them held to four or five cores. None counted an error,
+which does not clear it. One of the fresh runs was cut off by a time limit after printing its counts.
 
 With `--scale 0.05 --partitions 3 --kill-every 4`, `app exchange --seed 6` and `app insurer --seed 5` were right. Their 84 nodes needed
 `--node-memory 192m` to fit 32 GB, and the insurer also `--rate 5000`. Three runs before those ran out of memory, and have no verdict.
