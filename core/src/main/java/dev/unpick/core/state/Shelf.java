@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +52,11 @@ public final class Shelf<K, V> {
   /** The last value that was read while the cache was full. */
   private @Nullable Slot<K, V> passing;
 
-  private List<Slot<K, V>> dirty = new ArrayList<>();
-  private final ArrayDeque<Flushed<K, V>> uncommitted = new ArrayDeque<>();
+  private Changes<K, V> open = new Changes<>();
+  private final ArrayDeque<Changes<K, V>> uncommitted = new ArrayDeque<>();
+
+  /** The uncommitted changes up to the last scan, in key order. */
+  private final NavigableMap<byte[], Slot<K, V>> sorted = new TreeMap<>(Arrays::compareUnsigned);
 
   private static final class Slot<K, V> {
     final K key;
@@ -66,13 +68,21 @@ public final class Shelf<K, V> {
     /** False only if the store and the batches on their way certainly lack the key. */
     boolean stored = true;
 
+    /** How many uncommitted batches keep it among the sorted changes. */
+    int sortedChanges;
+
     Slot(K key, byte[] bytes) {
       this.key = key;
       this.bytes = bytes;
     }
   }
 
-  private record Flushed<K, V>(long batch, List<Slot<K, V>> slots) {}
+  /** The entries that one batch changes. The first few have been sorted. */
+  private static final class Changes<K, V> {
+    final List<Slot<K, V>> slots = new ArrayList<>();
+    long batch;
+    int sorted;
+  }
 
   /** An entry that a scan found. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -170,7 +180,7 @@ public final class Shelf<K, V> {
     slot.value = value;
     if (!slot.dirty) {
       slot.dirty = true;
-      dirty.add(slot);
+      open.slots.add(slot);
       staging.rewrite(Growth.excess(slot.weight));
     }
   }
@@ -187,44 +197,45 @@ public final class Shelf<K, V> {
   /**
    * Shows the entries with {@code from <= key < to} in order, uncommitted changes included, for as
    * long as the visitor returns true. It holds one page of the store at a time. The bounds are
-   * whole store keys, with the tag if the shelf has one. It costs a pass over those changes.
+   * whole store keys, with the tag if the shelf has one.
    *
    * @param expected about how many the visitor will want
    */
   public void visit(byte[] from, byte @Nullable [] to, int expected, Predicate<Found<V>> visitor) {
-    var changes = new TreeMap<byte[], Slot<K, V>>(Arrays::compareUnsigned);
-    forEachUncommitted(
-        slot -> {
-          if (Arrays.compareUnsigned(slot.bytes, from) >= 0
-              && (to == null || Arrays.compareUnsigned(slot.bytes, to) < 0)) {
-            changes.put(slot.bytes, slot);
-          }
-        });
-    long deleted = changes.values().stream().filter(slot -> slot.value == null).count();
+    sortChanges();
+    Slot<K, V> change = changeFrom(from, true, to);
     Iterator<Store.Entry> stored =
-        staging.store().entries(space, from, to, Math.clamp(expected + deleted, 1, MOST_PAGE));
+        staging.store().entries(space, from, to, Math.clamp(expected, 1, MOST_PAGE));
     while (stored.hasNext()) {
       Store.Entry entry = stored.next();
       staging.hold((int) Growth.excess(entry.bytes()));
-      boolean changed = changes.containsKey(entry.key());
-      if (!visitChanges(changes.headMap(entry.key(), true), visitor)
-          || !(changed || visitor.test(new Found<>(entry.key(), decoder.apply(entry.value()))))) {
+      boolean changed = false;
+      while (change != null && Arrays.compareUnsigned(change.bytes, entry.key()) <= 0) {
+        if (!show(change, visitor)) {
+          return;
+        }
+        changed = Arrays.equals(change.bytes, entry.key());
+        change = changeFrom(change.bytes, false, to);
+      }
+      if (!changed && !visitor.test(new Found<>(entry.key(), decoder.apply(entry.value())))) {
         return;
       }
     }
-    visitChanges(changes, visitor);
+    while (change != null && show(change, visitor)) {
+      change = changeFrom(change.bytes, false, to);
+    }
   }
 
-  /** Removes those that it shows, and returns whether the visitor wants more. */
-  private boolean visitChanges(
-      NavigableMap<byte[], Slot<K, V>> changes, Predicate<Found<V>> visitor) {
-    while (!changes.isEmpty()) {
-      Slot<K, V> slot = changes.pollFirstEntry().getValue();
-      if (slot.value != null && !visitor.test(new Found<>(slot.bytes, slot.value))) {
-        return false;
-      }
-    }
-    return true;
+  /** Returns whether the visitor wants more. */
+  private boolean show(Slot<K, V> change, Predicate<Found<V>> visitor) {
+    return change.value == null || visitor.test(new Found<>(change.bytes, change.value));
+  }
+
+  private @Nullable Slot<K, V> changeFrom(byte[] key, boolean included, byte @Nullable [] to) {
+    var next = included ? sorted.ceilingEntry(key) : sorted.higherEntry(key);
+    return next == null || (to != null && Arrays.compareUnsigned(next.getKey(), to) >= 0)
+        ? null
+        : next.getValue();
   }
 
   /** Every entry of a tagged shelf. Only for those whose size has a bound. */
@@ -258,23 +269,38 @@ public final class Shelf<K, V> {
     slot.weight = weight;
   }
 
-  private void forEachUncommitted(Consumer<Slot<K, V>> visitor) {
+  /** Each change is sorted by the first scan that follows it, so other shelves pay nothing. */
+  private void sortChanges() {
     forgetCommitted();
-    uncommitted.forEach(flushed -> flushed.slots.forEach(visitor));
-    dirty.forEach(visitor);
+    uncommitted.forEach(this::sort);
+    sort(open);
+  }
+
+  private void sort(Changes<K, V> changes) {
+    while (changes.sorted < changes.slots.size()) {
+      Slot<K, V> slot = changes.slots.get(changes.sorted++);
+      if (slot.sortedChanges++ == 0) {
+        sorted.put(slot.bytes, slot);
+      }
+    }
   }
 
   private void forgetCommitted() {
     while (!uncommitted.isEmpty() && uncommitted.getFirst().batch <= staging.committedBatch()) {
-      uncommitted.removeFirst();
+      Changes<K, V> committed = uncommitted.removeFirst();
+      for (Slot<K, V> slot : committed.slots.subList(0, committed.sorted)) {
+        if (--slot.sortedChanges == 0) {
+          sorted.remove(slot.bytes);
+        }
+      }
     }
   }
 
   void flush(List<Batch.Put> puts) {
-    if (dirty.isEmpty()) {
+    if (open.slots.isEmpty()) {
       return;
     }
-    for (Slot<K, V> slot : dirty) {
+    for (Slot<K, V> slot : open.slots) {
       byte[] bytes = slot.value == null ? null : encoder.apply(slot.value);
       if (bytes != null || slot.stored) {
         puts.add(new Batch.Put(space, slot.bytes, bytes));
@@ -284,8 +310,9 @@ public final class Shelf<K, V> {
       weigh(slot, bytes);
     }
     forgetCommitted();
-    uncommitted.add(new Flushed<>(staging.openBatch(), dirty));
-    dirty = new ArrayList<>();
+    open.batch = staging.openBatch();
+    uncommitted.add(open);
+    open = new Changes<>();
   }
 
   void trim() {
@@ -297,7 +324,7 @@ public final class Shelf<K, V> {
       oldBatch = staging.sealedBatch();
       young = HashMap.newHashMap(old.size());
       youngBytes = 0;
-      dirty.forEach(slot -> cached(slot.key));
+      open.slots.forEach(slot -> cached(slot.key));
     }
   }
 }

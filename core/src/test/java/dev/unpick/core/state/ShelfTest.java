@@ -10,10 +10,10 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -28,7 +28,7 @@ class ShelfTest {
   void aShelfThatBeganEmptyAgreesWithAMapAcrossLateCommitsAndLeaders(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var store = new MemoryStore();
-    var expected = new HashMap<Long, Long>();
+    var expected = new TreeMap<Long, Long>();
     for (int term = 1; term <= 2; term++) {
       var staging = new Staging(store, term, 16);
       if (term == 1) {
@@ -41,7 +41,17 @@ class ShelfTest {
         assertThat(shelf.get(key)).isEqualTo(expected.get(key));
         Long value = random.nextInt(4) == 0 ? null : step;
         shelf.put(key, value);
-        expected.put(key, value);
+        expected.compute(key, (_, _) -> value);
+        // Some batches see many scans, and some none.
+        if (random.nextInt(32) == 0) {
+          long from = Math.max(0, key - random.nextInt(8));
+          long to = from + random.nextInt(32);
+          int limit = 1 + random.nextInt(16);
+          assertThat(shelf.scan(Keys.of(from), Keys.of(to), limit))
+              .map(Shelf.Found::value)
+              .containsExactlyElementsOf(
+                  expected.subMap(from, to).values().stream().limit(limit).toList());
+        }
         if (random.nextInt(16) == 0) {
           Optional.ofNullable(staging.seal()).ifPresent(proposed::add);
         }
