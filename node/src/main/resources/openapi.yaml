@@ -191,6 +191,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/unblocks:
+    post:
+      operationId: unblock
+      summary: Let a principal work again, and leave its revoked work undone
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Unblock"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/repairs:
     get:
       operationId: listRepairs
@@ -818,6 +833,7 @@ components:
     Repair: {x-record: dev.unpick.model.api.RepairView}
     Revoke: {x-record: dev.unpick.client.wire.Orders$Revoke}
     Reinstate: {x-record: dev.unpick.client.wire.Orders$Reinstate}
+    Unblock: {x-record: dev.unpick.client.wire.Orders$Unblock}
     RepairListing: {x-record: dev.unpick.client.wire.Orders$Listing}
     Apply: {x-record: dev.unpick.client.wire.Orders$Apply}
     Discard: {x-record: dev.unpick.client.wire.Orders$Discard}

@@ -125,6 +125,22 @@ class CommandsTest {
     assertThat(Files.readString(audit))
         .contains("Wrong prices", ",bot,undone,", ",till,re-executed,");
 
+    ok("unblock", "bot", "--reason=Mended");
+    ok("edit", "cafe.menu", "waffle", "price=50", "--insert", "--as=bot");
+    ok("edit", "cafe.menu", "crumpet", "price=5", "--insert", "--as=bot");
+    assertThat(
+            ok(
+                    "revoke",
+                    "bot",
+                    "--handler=cafe.+edit",
+                    "--key-prefix=cr",
+                    "--reason=Again",
+                    "--apply")
+                .out())
+        .contains("revoke bot in cafe.$edit for keys cr*", "done");
+    assertThat(ok("get", "cafe.menu", "waffle", "--as=taster").out()).contains("price: 50");
+    assertThat(ok("get", "cafe.menu", "crumpet", "--as=taster").out()).contains("has no row");
+
     ok("reinstate", "bot", "--reason=It was right", "--apply");
     assertThat(ok("get", "cafe.tab", "a").out()).contains("owed: 9000");
   }

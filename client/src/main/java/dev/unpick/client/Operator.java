@@ -27,6 +27,11 @@ public final class Operator {
     return post("/v1/reinstatements", new Orders.Reinstate(principal, reason, apply));
   }
 
+  /** Lets a principal work again, and leaves its revoked work undone. */
+  public CompletableFuture<RepairView> unblock(String principal, String reason) {
+    return post("/v1/unblocks", new Orders.Unblock(principal, reason));
+  }
+
   /** The limit is the most outside effects that may be sent or compensated; null for any number. */
   public CompletableFuture<RepairView> apply(
       long repair, String reason, @Nullable Long outsideLimit) {

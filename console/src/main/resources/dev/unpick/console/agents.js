@@ -2,7 +2,7 @@
 
 import { get, newKey, post, session } from "./api.js";
 import { bars, shade, timeChart } from "./charts.js";
-import { card, empty, field, form, h, pager, problem, put, table } from "./dom.js";
+import { card, empty, field, form, h, pager, problem, put, select, table } from "./dom.js";
 import { count, duration, iso, link, moment, plural, sum, time } from "./format.js";
 import { actionName, lines, value, write } from "./values.js";
 
@@ -83,16 +83,28 @@ function timeInput(name, changed) {
   return input;
 }
 
-function revokeCard(principal, since, until) {
+const places = ({ name, handlers }) => [
+  [name, `All of ${name}`],
+  [`${name}.$edit`, `${name} · direct edits`],
+  ...handlers.map((handler) => [`${name}.${handler.name}`, `${name} · ${handler.name}`]),
+];
+
+function revokeCard(principal, since, until, { services }) {
   if (!session.mayOperate) return card("Revoke", empty("Only an operator can revoke."));
   const reason = h("input", { name: "reason", required: true, maxlength: 1000 });
+  const place = select({ name: "place" }, [["", "Everywhere"], ...services.flatMap(places)], "");
+  const prefix = h("input", { name: "keyPrefix", maxlength: 255 });
   let key;
   let keyed;
   const revoke = async () => {
+    const [service, handler] = place.value.split(".");
     const target = {
       principal,
       since: since.micros && iso(since.micros),
       until: until.micros && iso(until.micros),
+      service: service || undefined,
+      handler,
+      keyPrefix: prefix.value || undefined,
     };
     const order = { targets: [target], reason: reason.value, apply: false };
     if (JSON.stringify(order) !== keyed) [key, keyed] = [newKey(), JSON.stringify(order)];
@@ -105,6 +117,8 @@ function revokeCard(principal, since, until) {
       revoke,
       field("Wrong since", since, "Empty for everything that it ever did."),
       field("Until", until, "Empty for up to now."),
+      field("Only in", place),
+      field("Only keys that start with", prefix, "Empty for all keys."),
       field("Reason", reason),
       h("button.danger", { type: "submit" }, "Block it and draft a plan"),
       h("small", {}, "It is refused from now on. No data changes until you apply the plan."),
@@ -227,7 +241,7 @@ export async function agentPage(page, { name: principal }) {
       "div.columns",
       {},
       h("div.stack", {}, card("Activity", chartBox), requests),
-      h("aside", {}, revokeCard(principal, since, until)),
+      h("aside", {}, revokeCard(principal, since, until, await get("schema"))),
     ),
   ];
 }

@@ -50,5 +50,6 @@ export function repairTitle(repair) {
   if (isTakeBack(repair)) return "Take a stopped repair back";
   if (named("Revoke").length > 0) return `Revoke ${named("Revoke").join(", ")}`;
   if (named("Reinstate").length > 0) return `Reinstate ${named("Reinstate").join(", ")}`;
+  if (named("Unblock").length > 0) return `Unblock ${named("Unblock").join(", ")}`;
   return isAutomatic(repair) ? "Follow-up to outside effects" : "Decisions";
 }

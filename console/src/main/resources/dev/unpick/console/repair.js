@@ -53,7 +53,7 @@ function discard(repair) {
   const body = h(
     "p",
     {},
-    "No data changes, and outside effects that the plan held back are sent. The agent stays blocked until you reinstate it.",
+    "No data changes, and outside effects that the plan held back are sent. The agent stays blocked until you unblock it.",
   );
   confirmWithReason({ title: `Discard plan ${repair.id}`, body, verb: "Discard" }, (reason, key) =>
     post(`repairs/${repair.id}/discard`, { reason }, key),
@@ -64,7 +64,7 @@ function stop(repair) {
   const body = h(
     "p",
     {},
-    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Replaced inputs stand, and the agent stays blocked until you reinstate it.",
+    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Replaced inputs stand, and the agent stays blocked until you unblock it.",
   );
   confirmWithReason({ title: `Stop repair ${repair.id}`, body, verb: "Stop" }, (reason, key) =>
     post(`repairs/${repair.id}/stop`, { reason }, key),
@@ -85,6 +85,13 @@ function reinstate(principal) {
       });
     },
   );
+}
+
+function unblock(principal) {
+  const body = h("p", {}, "It can work again. What was undone stays undone.");
+  confirmWithReason({ title: `Unblock ${principal}`, body, verb: "Unblock" }, async (reason, key) => {
+    location.hash = link("repair", { id: (await post("unblocks", { principal, reason }, key)).id });
+  });
 }
 
 function reopen({ repair }) {
@@ -119,6 +126,7 @@ function commands(state, approved, principals, verdicts, latest) {
         verdicts > 0 &&
         !isAutomatic(latest().repair) &&
         button("button", "Take the decisions back…", () => reopen(latest())),
+      principals.map((name) => button("button", `Unblock ${name}…`, () => unblock(name))),
       principals.map((name) => button("button", `Reinstate ${name}…`, () => reinstate(name))),
     ];
   return [
@@ -300,7 +308,12 @@ function scope(repair) {
   const since =
     first && (first.sinceMicros > 0 ? `since ${moment(first.sinceMicros)}` : "all its history");
   const until = first?.untilMicros < 2 ** 62 && `until ${moment(first.untilMicros)}`;
-  return [`Repair ${repair.id}`, since, until].filter(Boolean).join(" · ");
+  const places = revocations(repair).map(({ only }) =>
+    [only?.service, only?.handler, only?.keyPrefix && `keys ${only.keyPrefix}*`]
+      .filter(Boolean)
+      .join(" "),
+  );
+  return [`Repair ${repair.id}`, since, until, ...new Set(places)].filter(Boolean).join(" · ");
 }
 
 /** The parts of the page that follow the repair. `draw` takes a summary and the last examples. */

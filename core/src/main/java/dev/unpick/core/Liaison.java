@@ -103,6 +103,7 @@ final class Liaison {
 
   void hear(int peer, Frame.Gossip frame, long now) {
     gossip.receive(peer, frame, now);
+    parts.clock().advance(revocations.lastClock());
   }
 
   void tick(long now) {
@@ -124,6 +125,7 @@ final class Liaison {
     Directive.Standing before = repairs.standing();
     Directive.Standing standing = directive.standing();
     revocations.take(directive.revocations());
+    parts.clock().advance(revocations.lastClock());
     if (revocations.version() < standing.blockVersion()) {
       news = true;
       return;

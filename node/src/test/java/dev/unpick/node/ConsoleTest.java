@@ -90,6 +90,7 @@ class ConsoleTest {
       browser.click("pricer");
       browser.sees("2 requests");
       browser.clickInRow("99.00", "Wrong from here");
+      browser.type("keyPrefix", "te");
       browser.type("reason", "prices are off");
       browser.click("Block it and draft a plan");
       browser.sees(
@@ -120,6 +121,14 @@ class ConsoleTest {
       browser.sees("cheap after all");
       browser.click("items tea");
       browser.sees("undone in repair 1");
+      browser.click("Repairs");
+      browser.click("Revoke pricer");
+      browser.sees("keys te*");
+      browser.click("Unblock pricer…");
+      browser.type("reason", "it is mended");
+      browser.click("Unblock");
+      browser.sees("Unblock pricer", "done");
+
       browser.click("Cluster");
       browser.sees("Every partition has a leader");
       browser.run(WITH_A_FAILED_REPLICA);

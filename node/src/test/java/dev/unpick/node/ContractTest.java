@@ -229,6 +229,7 @@ class ContractTest {
         "stop",
         call(operator, "reinstate", "", again).path("id").asText(),
         "{'reason':'r'}");
+    call(operator, "unblock", "", again);
     call(operator, "noteToken", "", "{'token':'%s','reason':'r'}".formatted(rogue));
     call(operator, "move", "1", "{'reason':'r'}");
 

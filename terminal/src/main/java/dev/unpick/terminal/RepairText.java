@@ -25,9 +25,10 @@ public final class RepairText {
       parts.add(actions(summary));
       parts.add(outside(summary));
       parts.add(examples(summary));
-    } else if (repair.state() == RepairView.State.PLANNED
-        || repair.state() == RepairView.State.DONE) {
-      parts.add("It affects no action. Check the principal's name and the range of time.");
+    } else if ((repair.state() == RepairView.State.PLANNED
+            || repair.state() == RepairView.State.DONE)
+        && repair.rulings().stream().noneMatch(Ruling.Unblock.class::isInstance)) {
+      parts.add("It affects no action. Check the names and the range of time.");
     }
     parts.add(String.join("\n", cautions(summary)));
     parts.removeIf(String::isEmpty);
@@ -116,11 +117,13 @@ public final class RepairText {
       case Ruling.Revoke revoke ->
           "revoke "
               + revoke.principal()
+              + (revoke.only() == null ? "" : " " + revoke.only())
               + (revoke.sinceMicros() > 0 ? " since " + Words.exactTime(revoke.sinceMicros()) : "")
               + (revoke.untilMicros() < Long.MAX_VALUE
                   ? " until " + Words.exactTime(revoke.untilMicros())
                   : "");
       case Ruling.Reinstate reinstate -> "reinstate " + reinstate.principal();
+      case Ruling.Unblock unblock -> "unblock " + unblock.principal();
       case Ruling.Retract stop -> "take back repair " + stop.repair();
       case Ruling.Verdict verdict -> "decide " + verdict.action();
     };

@@ -182,6 +182,11 @@ public final class TestCluster {
     return finish(order(new Control.Reinstate(author(), principal, true)));
   }
 
+  /** Lets a principal work again, and leaves its revoked work undone. */
+  public RepairView unblock(String principal) {
+    return finish(order(new Control.Unblock(author(), principal)));
+  }
+
   /** Applies verdicts, such as {@link Decision#keep}, in a follow-up repair. */
   public RepairView decide(Ruling.Verdict... verdicts) {
     return finish(order(new Control.Decide(author(), null, List.of(verdicts))));

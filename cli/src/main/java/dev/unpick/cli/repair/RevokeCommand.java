@@ -4,6 +4,7 @@ import static dev.unpick.client.UnpickClient.await;
 
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
+import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.cli.access.RangeOptions;
 import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.wire.Orders;
@@ -12,6 +13,7 @@ import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,6 +31,26 @@ public final class RevokeCommand extends ConnectedCommand {
   @Mixin private RangeOptions range = new RangeOptions();
 
   @Option(
+      names = "--service",
+      split = ",",
+      paramLabel = "SERVICE",
+      description = "Only its requests to these services.")
+  private List<String> services = new ArrayList<>();
+
+  @Option(
+      names = "--handler",
+      split = ",",
+      paramLabel = "SERVICE.HANDLER",
+      description = "Only its requests to these handlers. SERVICE.+edit is its direct edits.")
+  private List<QualifiedName> handlers = new ArrayList<>();
+
+  @Option(
+      names = "--key-prefix",
+      paramLabel = "TEXT",
+      description = "Only its requests for keys that start so. It can be repeated.")
+  private List<String> prefixes = new ArrayList<>();
+
+  @Option(
       names = "--apply",
       description = "Repair without stopping at a plan, and with no limit on outside effects.")
   private boolean apply;
@@ -36,7 +58,14 @@ public final class RevokeCommand extends ConnectedCommand {
   @Override
   protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
     var order =
-        new Orders.Revoke(principals.stream().map(range::target).toList(), reason.text(), apply);
+        new Orders.Revoke(
+            principals.stream()
+                .map(range::target)
+                .flatMap(this::byPlace)
+                .flatMap(this::byKey)
+                .toList(),
+            reason.text(),
+            apply);
     long id = await(connection.operator().revoke(order)).id();
     terminal.say("The revocation is saved as repair " + id + ". It goes on if you interrupt this.");
     var following = new Following(terminal, connection, id);
@@ -51,5 +80,20 @@ public final class RevokeCommand extends ConnectedCommand {
                   Words.seconds(blocked.blockedMicros() - blocked.createdMicros())));
     }
     return following.finish();
+  }
+
+  private Stream<Orders.Target> byPlace(Orders.Target whole) {
+    return services.isEmpty() && handlers.isEmpty()
+        ? Stream.of(whole)
+        : Stream.concat(
+            services.stream().map(service -> whole.only(service, null, null)),
+            handlers.stream()
+                .map(each -> whole.only(each.service(), each.name().replace('+', '$'), null)));
+  }
+
+  private Stream<Orders.Target> byKey(Orders.Target whole) {
+    return prefixes.isEmpty()
+        ? Stream.of(whole)
+        : prefixes.stream().map(prefix -> whole.only(whole.service(), whole.handler(), prefix));
   }
 }

@@ -11,9 +11,25 @@ public final class Orders {
 
   /**
    * A principal or grant, and which of its requests to cancel: those with {@code since <= time <
-   * until}. Times are RFC 3339, and null is no bound.
+   * until}. Times are RFC 3339, and null is no bound. A service, a handler of that, or a prefix of
+   * the partition key narrows it.
    */
-  public record Target(String principal, @Nullable String since, @Nullable String until) {
+  public record Target(
+      String principal,
+      @Nullable String since,
+      @Nullable String until,
+      @Nullable String service,
+      @Nullable String handler,
+      @Nullable String keyPrefix) {
+    public Target(String principal, @Nullable String since, @Nullable String until) {
+      this(principal, since, until, null, null, null);
+    }
+
+    public Target only(
+        @Nullable String ofService, @Nullable String ofHandler, @Nullable String prefix) {
+      return new Target(principal, since, until, ofService, ofHandler, prefix);
+    }
+
     public static Target of(String principal) {
       return new Target(principal, null, null);
     }
@@ -23,6 +39,8 @@ public final class Orders {
   public record Revoke(List<Target> targets, String reason, @Nullable Boolean apply) {}
 
   public record Reinstate(String principal, String reason, @Nullable Boolean apply) {}
+
+  public record Unblock(String principal, String reason) {}
 
   /** The limit is the most outside effects that may be sent or compensated; null for any number. */
   public record Apply(String reason, @Nullable Long outsideLimit) {}

@@ -96,6 +96,8 @@ public final class Coordinator implements Machine {
           case Control.Revoke c -> List.of(orders.once(c, c.author(), () -> orders.revoke(c, now)));
           case Control.Reinstate c ->
               List.of(orders.once(c, c.author(), () -> orders.reinstate(c, now)));
+          case Control.Unblock c ->
+              List.of(orders.once(c, c.author(), () -> orders.unblock(c, now)));
           case Control.Apply c -> List.of(orders.once(c, c.author(), () -> orders.apply(c, now)));
           case Control.Discard c ->
               List.of(orders.once(c, c.author(), () -> orders.discard(c, now)));
@@ -264,6 +266,7 @@ public final class Coordinator implements Machine {
       followCascade(repair, now);
     }
     if (published) {
+      docket.endRevocations(repair, reports.furthestClock());
       reversals.finish(repair, course.shares(), now);
     }
   }

@@ -138,6 +138,17 @@ final class Docket {
     close(repair);
   }
 
+  /** Every partition has reported its clock since it blocked the principals that this unblocks. */
+  void endRevocations(Repair repair, long furthestClock) {
+    repair.rulings.replaceAll(
+        ruling ->
+            ruling instanceof Ruling.Unblock(String principal, _)
+                    && stateOf(principal).isBlocked()
+                    && repair.mayUnblock(stateOf(principal))
+                ? new Ruling.Unblock(principal, furthestClock)
+                : ruling);
+  }
+
   void finish(Repair repair, List<RepairView.Share> shares, long now) {
     Books books = amend();
     revocations.append(RevocationDelta.of(repair, revocations.current()).after());

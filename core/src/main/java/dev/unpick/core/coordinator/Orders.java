@@ -5,6 +5,7 @@ import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
@@ -13,12 +14,16 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Selector;
 import dev.unpick.model.store.Spaces;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and records operators' commands. Each takes effect once, however often it is sent. */
@@ -107,13 +112,16 @@ final class Orders {
           revocation.sinceMicros() < revocation.untilMicros(),
           Problem.BAD_REQUEST,
           "The time range ends before it starts");
+      if (revocation.only() != null) {
+        check(revocation.only());
+      }
     }
     String content = "revoke " + Hashes.of(0, Json.write(command.revocations()));
     Repair repair = twin(content);
     long id = repair == null ? 0 : repair.id;
     if (repair == null
         || command.revocations().stream()
-            .anyMatch(revocation -> isReinstatedAfter(revocation.principal(), id))) {
+            .anyMatch(revocation -> isUnblockedAfter(revocation.principal(), id))) {
       List<Ruling.Revoke> stamped =
           command.revocations().stream().map(each -> stamp(each, now)).toList();
       repair = docket.create(stamped, "revoke", command.author(), now);
@@ -134,32 +142,56 @@ final class Orders {
     return repair == null || repair.discarded || repair.stopped ? null : repair;
   }
 
-  private boolean isReinstatedAfter(String principal, long repair) {
-    Repair reinstatement = twin("reinstate " + principal);
-    return reinstatement != null && reinstatement.id > repair;
+  private boolean isUnblockedAfter(String principal, long repair) {
+    return Stream.of("reinstate ", "unblock ")
+        .map(command -> twin(command + principal))
+        .anyMatch(later -> later != null && later.id > repair);
   }
 
   Repair reinstate(Control.Reinstate command, long now) {
     String principal = command.principal();
     Repair repair = twin("reinstate " + principal);
-    if (repair == null || repair.id < docket.stateOf(principal).blockedBy()) {
+    PrincipalState state = docket.stateOf(principal);
+    if (repair == null || repair.id < state.lastRevokedBy()) {
       require(
-          docket.stateOf(principal).isBlocked(), Problem.NOT_FOUND, principal + " is not revoked");
-      for (Repair other : docket.open()) {
-        boolean revokes =
-            other.rulingsOf(Ruling.Revoke.class).stream()
-                .anyMatch(revocation -> revocation.principal().equals(principal));
-        require(
-            !revokes || docket.isApproved(other),
-            Problem.CONFLICT,
-            "Repair " + other.id + " plans to revoke " + principal + ". Apply or discard it first");
-      }
+          state.lastRevokedBy() != 0 || !state.inForce().isEmpty(),
+          Problem.NOT_FOUND,
+          principal + " is not revoked");
+      requireNoPlanToRevoke(principal);
       repair =
           docket.create(
               List.of(new Ruling.Reinstate(principal)), "reinstate", command.author(), now);
       known.put("reinstate " + principal, repair.id);
     }
     return command.apply() ? approve(repair, null, command.author(), now) : repair;
+  }
+
+  Repair unblock(Control.Unblock command, long now) {
+    String principal = command.principal();
+    PrincipalState state = docket.stateOf(principal);
+    Repair repair = twin("unblock " + principal);
+    if (repair == null || repair.id < state.blockedBy()) {
+      require(state.isBlocked(), Problem.NOT_FOUND, principal + " is not blocked");
+      requireNoPlanToRevoke(principal);
+      repair =
+          docket.create(
+              List.of(new Ruling.Unblock(principal, 0)), "unblock", command.author(), now);
+      known.put("unblock " + principal, repair.id);
+      docket.approve(repair);
+    }
+    return repair;
+  }
+
+  private void requireNoPlanToRevoke(String principal) {
+    for (Repair other : docket.open()) {
+      boolean revokes =
+          other.rulingsOf(Ruling.Revoke.class).stream()
+              .anyMatch(revocation -> revocation.principal().equals(principal));
+      require(
+          !revokes || docket.isApproved(other),
+          Problem.CONFLICT,
+          "Repair " + other.id + " plans to revoke " + principal + ". Apply or discard it first");
+    }
   }
 
   Repair apply(Control.Apply command, long now) {
@@ -187,7 +219,7 @@ final class Orders {
         Problem.CONFLICT,
         "Plan " + repair.id + " is still following a cascade. Apply it once it is planned");
     for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
-      long revoked = docket.stateOf(reinstated.principal()).blockedBy();
+      long revoked = docket.stateOf(reinstated.principal()).lastRevokedBy();
       require(
           revoked < repair.id || !docket.isOpen(repair) || docket.isApproved(repair),
           Problem.CONFLICT,
@@ -310,6 +342,32 @@ final class Orders {
     } catch (IllegalArgumentException e) {
       throw new Refusal(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** A name that is mistyped would match nothing, and leave the damage in place. */
+  private void check(Selector only) {
+    String name = only.service();
+    String handler = only.handler();
+    String prefix = only.keyPrefix();
+    require(
+        prefix == null
+            || (!prefix.isEmpty() && !prefix.contains("/") && prefix.length() <= Limits.KEY_CHARS),
+        Problem.BAD_REQUEST,
+        "A key prefix is the start of a partition key, so it is not empty and has no /");
+    if (name == null) {
+      require(handler == null, Problem.BAD_REQUEST, "Name the handler's service too");
+      return;
+    }
+    Deployment service =
+        catalog
+            .find(name)
+            .orElseThrow(() -> new Refusal(Problem.NOT_FOUND, "There is no service " + name));
+    require(
+        handler == null || handler.equals(Action.EDIT) || service.latest(handler) != null,
+        Problem.NOT_FOUND,
+        "%s has no handler %s. It has %s, and %s for direct edits"
+            .formatted(
+                name, handler, new TreeSet<>(service.latestVersions().keySet()), Action.EDIT));
   }
 
   private void check(Ruling.Verdict verdict) {

@@ -1,6 +1,7 @@
 package dev.unpick.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
@@ -45,6 +46,11 @@ final class Repair {
 
   <T extends Ruling> List<T> rulingsOf(Class<T> kind) {
     return rulings.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** Not if the principal has been revoked again since this was ordered. */
+  boolean mayUnblock(PrincipalState state) {
+    return state.blockedBy() < id && !stopped;
   }
 
   boolean isAutomatic() {

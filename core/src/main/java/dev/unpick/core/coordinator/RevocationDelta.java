@@ -31,9 +31,21 @@ record RevocationDelta(
               }
               case Ruling.Retract retraction ->
                   end(state, each -> each.repair() == retraction.repair(), ended);
+              case Ruling.Unblock(_, long lastClock) ->
+                  lastClock == 0
+                      ? state
+                      : state
+                          .unblock()
+                          .with(
+                              state.inForce().stream()
+                                  .map(
+                                      each ->
+                                          new PrincipalState.InForce(
+                                              each.repair(), each.revocation().endedAt(lastClock)))
+                                  .toList());
               case Ruling.Reinstate _ -> {
                 PrincipalState clear = end(state, _ -> true, ended);
-                yield state.blockedBy() < repair.id && !repair.stopped ? clear.unblock() : clear;
+                yield repair.mayUnblock(state) ? clear.unblock() : clear;
               }
             });
       }

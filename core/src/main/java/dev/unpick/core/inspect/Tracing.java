@@ -86,7 +86,7 @@ final class Tracing {
                     case Ruling.Revoke revoke -> sink.accept("revoked " + revoke.principal());
                     case Ruling.Reinstate back -> sink.accept("reinstated " + back.principal());
                     case Ruling.Retract stop -> sink.accept("stopped repair " + stop.repair());
-                    case Ruling.Verdict _ -> {}
+                    case Ruling.Unblock _, Ruling.Verdict _ -> {}
                   }
                 })
             .distinct()

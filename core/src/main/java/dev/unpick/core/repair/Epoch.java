@@ -68,7 +68,7 @@ public final class Epoch {
     applying = staging.register(space, 'y', FLAG, false);
     frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
     jobs = new Jobs(staging.store(), parts.workers());
-    rulings = new Rulings(staging, space, parts.revocations());
+    rulings = new Rulings(staging, space, parts.service().name(), parts.revocations());
     tallies = new Tallies(staging, space);
     messenger = new Messenger(parts, space, number);
     drafts = new Drafts(parts, number);

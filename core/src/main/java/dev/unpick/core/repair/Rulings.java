@@ -28,9 +28,11 @@ final class Rulings {
   private final Shelf<Position, Ruling.Verdict> verdicts;
   private final Register<Long> verdictCount;
   private final RevocationLog log;
+  private final String service;
   private RulingSet snapshot;
 
-  Rulings(Staging staging, int space, RevocationLog log) {
+  Rulings(Staging staging, int space, String service, RevocationLog log) {
+    this.service = service;
     this.log = log;
     brief =
         staging.register(
@@ -108,7 +110,7 @@ final class Rulings {
           .all('v')
           .forEach(found -> decided.put(found.value().action().position(), found.value()));
     }
-    snapshot = new RulingSet(repair(), revocations, decided);
+    snapshot = new RulingSet(repair(), service, revocations, decided);
   }
 
   RulingSet snapshot() {

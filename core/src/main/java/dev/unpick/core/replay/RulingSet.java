@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rulings under which an epoch replays, at one moment. */
 public record RulingSet(
-    long repair, Revocations revocations, Map<Position, Ruling.Verdict> verdicts) {
+    long repair, String service, Revocations revocations, Map<Position, Ruling.Verdict> verdicts) {
   boolean revokes(Action action) {
-    return revocations.revokes(action);
+    return revocations.revokes(service, action);
   }
 
   /** The verdict in force on an action, given the one that was. */

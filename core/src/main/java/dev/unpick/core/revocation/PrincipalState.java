@@ -4,6 +4,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Selector;
 import java.util.List;
 
 /**
@@ -15,6 +16,8 @@ import java.util.List;
  */
 public record PrincipalState(
     String principal, long blockedBy, long blockedMicros, List<InForce> inForce) {
+  private static final Codec<Selector> SELECTOR = Codec.json(Selector.class);
+
   static final Codec<PrincipalState> CODEC =
       new Codec<>(PrincipalState::write, PrincipalState::read);
 
@@ -23,6 +26,11 @@ public record PrincipalState(
 
   public boolean isBlocked() {
     return blockedBy != 0;
+  }
+
+  /** The latest repair that blocks it or has a revocation in force, or 0. */
+  public long lastRevokedBy() {
+    return inForce.stream().mapToLong(InForce::repair).reduce(blockedBy, Math::max);
   }
 
   public PrincipalState block(long repair, long now) {
@@ -51,7 +59,9 @@ public record PrincipalState(
                 o.number(each.repair)
                     .signed(each.revocation.sinceMicros())
                     .signed(each.revocation.untilMicros())
-                    .optional(each.revocation.orderedMicros(), Encoder::number));
+                    .optional(each.revocation.orderedMicros(), Encoder::number)
+                    .optional(each.revocation.only(), SELECTOR.writer())
+                    .optional(each.revocation.lastClock(), Encoder::number));
   }
 
   private static PrincipalState read(Decoder in) {
@@ -64,6 +74,12 @@ public record PrincipalState(
             i ->
                 new InForce(
                     i.number(),
-                    new Ruling.Revoke(name, i.signed(), i.signed(), i.optional(Decoder::number)))));
+                    new Ruling.Revoke(
+                        name,
+                        i.signed(),
+                        i.signed(),
+                        i.optional(Decoder::number),
+                        i.optional(SELECTOR.reader()),
+                        i.optional(Decoder::number)))));
   }
 }

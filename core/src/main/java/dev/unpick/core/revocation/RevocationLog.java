@@ -4,6 +4,7 @@ import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class RevocationLog {
   private Revocations current = Revocations.NONE;
   private long version;
   private long firstVersion = 1;
+  private long lastClock;
 
   public RevocationLog(Staging staging) {
     changes = staging.shelf(Spaces.META, TAG, number -> Keys.of(number.longValue()), Change.CODEC);
@@ -49,6 +51,11 @@ public final class RevocationLog {
 
   public Revocations current() {
     return current;
+  }
+
+  /** The latest end of a revocation. A partition's new actions must come after it. */
+  public long lastClock() {
+    return lastClock;
   }
 
   /** Makes a change, unless there is nothing in it. For the coordinator alone. */
@@ -84,6 +91,11 @@ public final class RevocationLog {
   private void apply(Change change) {
     current = (change.whole ? Revocations.NONE : current).with(change.states);
     version = change.version;
+    for (PrincipalState state : change.states) {
+      for (Ruling.Revoke revocation : state.revocations()) {
+        lastClock = Math.max(lastClock, Objects.requireNonNullElse(revocation.lastClock(), 0L));
+      }
+    }
     firstVersion = change.whole ? version : firstVersion;
   }
 }

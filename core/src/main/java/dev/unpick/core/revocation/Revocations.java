@@ -35,15 +35,15 @@ public final class Revocations {
   }
 
   /** Whether a revocation in force cancels an action. */
-  public boolean revokes(Action action) {
+  public boolean revokes(String service, Action action) {
     return action.origin() instanceof Origin.Request request
-        && (revokes(request.principal(), action)
-            || request.via().stream().anyMatch(name -> revokes(name, action)));
+        && (revokes(request.principal(), service, action)
+            || request.via().stream().anyMatch(name -> revokes(name, service, action)));
   }
 
-  private boolean revokes(String name, Action action) {
+  private boolean revokes(String name, String service, Action action) {
     PrincipalState state = states.get(name);
     return state != null
-        && state.inForce().stream().anyMatch(each -> each.revocation().covers(action));
+        && state.inForce().stream().anyMatch(each -> each.revocation().covers(service, action));
   }
 }

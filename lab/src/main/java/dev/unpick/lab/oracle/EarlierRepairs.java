@@ -82,7 +82,8 @@ final class EarlierRepairs {
 
   private void check(RepairView repair, Position last, Watched watched, Executor readers) {
     var rulings =
-        new Rulings(repairs.stream().filter(one -> one.order() <= repair.order()).toList());
+        new Rulings(
+            catalog, repairs.stream().filter(one -> one.order() <= repair.order()).toList());
     var world = new World(catalog, watched.afresh());
     // The replay of all the rulings has judged the live calls.
     var calls = new Calls(catalog, new Findings());

@@ -60,7 +60,7 @@ public final class Oracle {
     this.catalog = catalog;
     this.stores = stores;
     this.repairs = repairs;
-    this.rulings = new Rulings(repairs);
+    this.rulings = new Rulings(catalog, repairs);
   }
 
   /**

@@ -1,16 +1,19 @@
 package dev.unpick.lab.oracle;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Selector;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** The rulings in force after the repairs that are done. */
 final class Rulings {
   /** It holds for clock values in a range, since no ruling reaches into expired history. */
-  private record Revocation(long repair, Ruling.Revoke revoke, long fromClock, long untilClock) {}
+  private record Revocation(
+      long repair, Ruling.Revoke revoke, long fromClock, long untilClock, long unblockedAfter) {}
 
   private record Replacement(long repair, ActionId action) {}
 
@@ -27,8 +31,10 @@ final class Rulings {
   private final Map<ActionId, Ruling.Verdict> verdicts = new HashMap<>();
   private final Map<Long, Long> orders = new HashMap<>();
   private long last;
+  private final Catalog catalog;
 
-  Rulings(List<RepairView> repairs) {
+  Rulings(Catalog catalog, List<RepairView> repairs) {
+    this.catalog = catalog;
     repairs.stream()
         .filter(repair -> repair.doneMicros() != 0)
         .sorted(Comparator.comparingLong(RepairView::order))
@@ -47,7 +53,14 @@ final class Rulings {
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
         case Ruling.Revoke revoke ->
-            revocations.add(new Revocation(repair.id(), revoke, horizon, Long.MAX_VALUE));
+            revocations.add(
+                new Revocation(
+                    repair.id(),
+                    revoke,
+                    horizon,
+                    Long.MAX_VALUE,
+                    Objects.requireNonNullElse(revoke.lastClock(), Long.MAX_VALUE)));
+        case Ruling.Unblock unblock -> unblock(unblock);
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
         case Ruling.Retract(String principal, long made) ->
             end(principal, id -> id == made, horizon);
@@ -63,13 +76,26 @@ final class Rulings {
     }
   }
 
+  private void unblock(Ruling.Unblock order) {
+    revocations.replaceAll(
+        old ->
+            order.lastClock() != 0 && old.revoke.principal().equals(order.principal())
+                ? new Revocation(
+                    old.repair,
+                    old.revoke,
+                    old.fromClock,
+                    old.untilClock,
+                    Math.min(old.unblockedAfter, order.lastClock()))
+                : old);
+  }
+
   private void end(String principal, LongPredicate madeBy, long horizon) {
     revocations.replaceAll(
         old ->
             old.untilClock == Long.MAX_VALUE
                     && old.revoke.principal().equals(principal)
                     && madeBy.test(old.repair)
-                ? new Revocation(old.repair, old.revoke, old.fromClock, horizon)
+                ? new Revocation(old.repair, old.revoke, old.fromClock, horizon, old.unblockedAfter)
                 : old);
   }
 
@@ -94,12 +120,23 @@ final class Rulings {
         if (named
             && clock >= revocation.fromClock
             && clock < revocation.untilClock
-            && (inRange || slippedIn)) {
+            && clock <= revocation.unblockedAfter
+            && ((inRange && selects(revoke.only(), action)) || slippedIn)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private boolean selects(@Nullable Selector only, Action request) {
+    if (only == null) {
+      return true;
+    }
+    String service = catalog.ofPartition(request.position().partition()).name();
+    return Objects.requireNonNullElse(only.service(), service).equals(service)
+        && Objects.requireNonNullElse(only.handler(), request.handler()).equals(request.handler())
+        && request.key().startsWith(Objects.requireNonNullElse(only.keyPrefix(), ""));
   }
 
   Ruling.@Nullable Verdict verdict(ActionId action) {

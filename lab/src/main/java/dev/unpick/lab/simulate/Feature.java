@@ -48,7 +48,9 @@ enum Feature {
   /** Some damage and receipts are seconds old, so that partitions forget notices about them. */
   OLD_DAMAGE(30),
   /** Approved repairs are stopped, and decisions taken back. */
-  STOPS(35);
+  STOPS(35),
+  /** Revocations name services, handlers and keys, and agents are unblocked. */
+  SELECTORS(25);
 
   private final int percent;
 

@@ -5,6 +5,7 @@ import dev.unpick.core.query.DecisionCause;
 import dev.unpick.core.query.GroupKey;
 import dev.unpick.lab.simulate.Blueprint.Job;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -15,6 +16,7 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Selector;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.testkit.Group;
@@ -81,6 +83,10 @@ final class Operator {
   }
 
   void giveAnyOrder() {
+    if (features.contains(Feature.SELECTORS) && !revoked.isEmpty() && dice.percent(35)) {
+      order(new Control.Unblock(author(), dice.pick(List.copyOf(revoked))), this::perhapsStop);
+      return;
+    }
     int kind = dice.below(4);
     if (kind < 2 && features.contains(Feature.DECISIONS)) {
       decide(null);
@@ -108,10 +114,26 @@ final class Operator {
         until = dice.percent(50) ? since + dice.around(200_000) : until;
       }
       revoked.add(principal);
-      revocations.add(new Ruling.Revoke(principal, since, until));
+      revocations.add(new Ruling.Revoke(principal, since, until).narrowedTo(selector()));
     }
     boolean apply = appliesAtOnce();
     order(new Control.Revoke(author(), revocations, apply), repair -> follow(repair, apply));
+  }
+
+  private @Nullable Selector selector() {
+    if (!features.contains(Feature.SELECTORS) || dice.percent(30)) {
+      return null;
+    }
+    Deployment service = dice.pick(List.copyOf(cluster.catalog().services()));
+    String handler =
+        dice.percent(30) ? Action.EDIT : dice.pick(service.service().handlers()).endpoint().name();
+    String key = Blueprint.key(dice.below(2));
+    return dice.pick(
+        List.of(
+            new Selector(service.name(), null, null),
+            new Selector(service.name(), handler, null),
+            new Selector(null, null, key),
+            new Selector(service.name(), null, key.substring(0, 1))));
   }
 
   /** Sees a plan through: perhaps adds verdicts, and then applies or discards it. */

@@ -11,6 +11,8 @@ import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Once a revocation is reported complete, nothing new is recorded for its principals. What slipped
@@ -19,6 +21,7 @@ import java.util.HashSet;
 final class RevokedAgentsAreBlocked implements Checker {
   private final Repairs repairs;
   private final Replicas replicas;
+  private final Map<String, Long> unblockedAfter = new TreeMap<>();
 
   RevokedAgentsAreBlocked(Repairs repairs, Replicas replicas) {
     this.replicas = replicas;
@@ -33,12 +36,20 @@ final class RevokedAgentsAreBlocked implements Checker {
         require(
             Clients.SUSPECTS.stream().noneMatch(name -> request.isBy(name) && isBlocked(name)),
             () -> "Recorded although blocked: " + action);
+        unblockedAfter.forEach(
+            (name, clock) ->
+                require(
+                    !request.isBy(name) || action.position().clock() > clock,
+                    () -> "Recorded inside a revocation that has ended: " + action));
       }
     }
   }
 
   @Override
   public void repairDone(RepairView repair) {
+    if (repair.rulings().getFirst() instanceof Ruling.Unblock order && order.lastClock() != 0) {
+      checkEnd(order);
+    }
     if (!repair.orders().getFirst().command().equals("revoke")) {
       return;
     }
@@ -68,17 +79,42 @@ final class RevokedAgentsAreBlocked implements Checker {
   }
 
   private boolean isBlocked(String principal) {
-    var reinstatement = new Ruling.Reinstate(principal);
+
     return repairs.all().stream()
         .filter(repair -> repair.blockedAt != Repairs.NEVER)
         .filter(repair -> names(repair.view, Caller.of(principal)))
         .anyMatch(
             revocation ->
                 repairs.all().stream()
-                    .filter(other -> other.view.rulings().contains(reinstatement))
+                    .filter(
+                        other ->
+                            other.view.rulings().stream()
+                                .anyMatch(ruling -> unblocks(ruling, principal)))
                     .noneMatch(
                         other ->
                             other.doneAt != Repairs.NEVER && other.doneAt >= revocation.createdAt));
+  }
+
+  private static boolean unblocks(Ruling ruling, String principal) {
+    return ruling.equals(new Ruling.Reinstate(principal))
+        || (ruling instanceof Ruling.Unblock order
+            && order.lastClock() != 0
+            && order.principal().equals(principal));
+  }
+
+  /**
+   * The oracle takes the end of a revocation on trust, so this holds it to the true order of
+   * events.
+   */
+  private void checkEnd(Ruling.Unblock order) {
+    for (MemoryStore store : replicas.stores()) {
+      for (Action action : new Archive(store).actions(order.lastClock(), Integer.MAX_VALUE)) {
+        require(
+            !(action.origin() instanceof Origin.Request request && request.isBy(order.principal())),
+            () -> order + " brings back " + action);
+      }
+    }
+    unblockedAfter.merge(order.principal(), order.lastClock(), Math::max);
   }
 
   /** Whether a repair revokes a caller, or anybody who delegated to it. */

@@ -19,6 +19,12 @@ public sealed interface Control extends Command {
   record Reinstate(Author author, String principal, boolean apply) implements Control {}
 
   /**
+   * Unblocks a principal, and leaves its revoked work undone. That changes no value, so it has no
+   * plan.
+   */
+  record Unblock(Author author, String principal) implements Control {}
+
+  /**
    * Approves a plan, or raises its limit.
    *
    * @param outsideLimit the most outside effects that it may send or compensate; null for any

@@ -19,16 +19,35 @@ public sealed interface Ruling {
    *
    * @param orderedMicros when the principal was ordered blocked. What has slipped in since is
    *     cancelled too. Null if the range covers that anyway
+   * @param only narrows the range, but not what has slipped in
+   * @param lastClock set once the principal is unblocked. Nothing later is covered
    */
-  record Revoke(String principal, long sinceMicros, long untilMicros, @Nullable Long orderedMicros)
+  record Revoke(
+      String principal,
+      long sinceMicros,
+      long untilMicros,
+      @Nullable Long orderedMicros,
+      @Nullable Selector only,
+      @Nullable Long lastClock)
       implements OnPrincipal {
     public Revoke(String principal, long sinceMicros, long untilMicros) {
-      this(principal, sinceMicros, untilMicros, null);
+      this(principal, sinceMicros, untilMicros, null, null, null);
+    }
+
+    public Revoke narrowedTo(@Nullable Selector selector) {
+      return new Revoke(principal, sinceMicros, untilMicros, orderedMicros, selector, lastClock);
+    }
+
+    public Revoke endedAt(long clock) {
+      return lastClock != null
+          ? this
+          : new Revoke(principal, sinceMicros, untilMicros, orderedMicros, only, clock);
     }
 
     public Revoke orderedAt(long micros) {
-      boolean covered = sinceMicros <= micros && untilMicros == Long.MAX_VALUE;
-      return new Revoke(principal, sinceMicros, untilMicros, covered ? null : micros);
+      boolean covered = sinceMicros <= micros && untilMicros == Long.MAX_VALUE && only == null;
+      return new Revoke(
+          principal, sinceMicros, untilMicros, covered ? null : micros, only, lastClock);
     }
 
     /** It covers nothing before this time. */
@@ -36,17 +55,28 @@ public sealed interface Ruling {
       return orderedMicros == null ? sinceMicros : Math.min(sinceMicros, orderedMicros);
     }
 
-    public boolean covers(Action action) {
+    public boolean covers(String service, Action action) {
       long time = action.wallMicros();
       return action.origin() instanceof Origin.Request request
           && request.isBy(principal)
-          && ((sinceMicros <= time && time < untilMicros)
+          && (lastClock == null || action.position().clock() <= lastClock)
+          && ((sinceMicros <= time
+                  && time < untilMicros
+                  && (only == null || only.matches(service, action)))
               || (orderedMicros != null && orderedMicros <= time));
     }
   }
 
   /** Ends every earlier revocation of a principal. */
   record Reinstate(String principal) implements OnPrincipal {}
+
+  /**
+   * Lets a principal work again. What was cancelled stays so.
+   *
+   * @param lastClock where its revocations stop: above all that it has done, and below all that it
+   *     will. It is 0 until the repair is done, and stays so if the principal was revoked again
+   */
+  record Unblock(String principal, long lastClock) implements OnPrincipal {}
 
   /** Ends the revocations of a principal that one repair made. It stays blocked. */
   record Retract(String principal, long repair) implements OnPrincipal {}

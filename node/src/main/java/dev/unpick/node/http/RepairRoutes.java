@@ -7,6 +7,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Selector;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
@@ -32,6 +33,7 @@ final class RepairRoutes {
   void mount(Routes routes) {
     routes.post("/v1/revocations", Permission.OPERATE, this::revoke);
     routes.post("/v1/reinstatements", Permission.OPERATE, this::reinstate);
+    routes.post("/v1/unblocks", Permission.OPERATE, this::unblock);
     routes.post("/v1/repairs/:id/apply", Permission.OPERATE, this::apply);
     routes.post(
         "/v1/repairs/:id/discard",
@@ -68,7 +70,9 @@ final class RepairRoutes {
     if (since >= until) {
       throw new IllegalArgumentException("since must be before until, for " + target.principal());
     }
-    return new Ruling.Revoke(target.principal(), since, until);
+    var only = new Selector(target.service(), target.handler(), target.keyPrefix());
+    return new Ruling.Revoke(target.principal(), since, until)
+        .narrowedTo(only.equals(new Selector(null, null, null)) ? null : only);
   }
 
   private static long micros(String name, @Nullable String time, long otherwise) {
@@ -92,6 +96,12 @@ final class RepairRoutes {
             exchange.author(order.reason()),
             order.principal(),
             Boolean.TRUE.equals(order.apply())));
+  }
+
+  private RepairView unblock(Exchange exchange) {
+    Orders.Unblock order = exchange.body(Orders.Unblock.class);
+    Identity.checkPrincipal(order.principal());
+    return one(new Control.Unblock(exchange.author(order.reason()), order.principal()));
   }
 
   private RepairView apply(Exchange exchange) {

@@ -1,0 +1,89 @@
+package dev.unpick.lab.scenario;
+
+import static dev.unpick.lab.scenario.Shop.PRICE;
+import static dev.unpick.lab.scenario.Shop.STOCK;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.lab.scenario.Shop.Amount;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Selector;
+import dev.unpick.testkit.RefusedException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The agent was wrong in only some of its work, and goes back to work once it is mended. */
+class SelectiveRevocationTest extends Scenario {
+  private RepairView revokeOnly(Selector only) {
+    var revocation = new Ruling.Revoke("A", 0, Long.MAX_VALUE).narrowedTo(only);
+    return unpick.finish(
+        unpick.order(new Control.Revoke(unpick.author(), List.of(revocation), true)));
+  }
+
+  @Test
+  void onlyTheNamedHandlerAndKeysAreUndone() {
+    h.insert(Shop.PRODUCTS, "jam", Map.of("price", 3));
+    a.call(Shop.REPRICE, new Amount("tea", 1000));
+    a.call(Shop.REPRICE, new Amount("jam", 4));
+    a.call(Shop.TAKE, new Amount("tea", 5));
+    a.call(Office.ORDER, order("ann"));
+
+    revokeOnly(new Selector("shop", "reprice", "te"));
+
+    assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
+    assertThat(unpick.get(PRICE, "jam")).isEqualTo(4);
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+    assertThat(unpick.get(Office.BALANCE, "ann")).isEqualTo(10);
+  }
+
+  @Test
+  void aMistypedNameIsRefusedAndBlocksNobody() {
+    assertThatThrownBy(() -> revokeOnly(new Selector("shop", "reprise", null)))
+        .hasMessageContaining("no handler reprise")
+        .hasMessageContaining("reprice");
+    assertThatThrownBy(() -> revokeOnly(new Selector("shops", null, null)))
+        .hasMessageContaining("no service shops");
+    assertThatThrownBy(() -> revokeOnly(new Selector(null, null, "17/3")))
+        .hasMessageContaining("partition key");
+    a.set(PRICE, "tea", 11L);
+  }
+
+  @Test
+  void anUnblockedAgentsOldWorkStaysUndoneAndItsNewWorkSurvivesLaterRepairs() {
+    a.call(Shop.TAKE, new Amount("tea", 30));
+    unpick.revoke("A");
+    assertThatThrownBy(() -> a.set(PRICE, "tea", 1L)).isInstanceOf(RefusedException.class);
+
+    unpick.unblock("A");
+    b.set(PRICE, "tea", 99L);
+    a.call(Office.ORDER, order("ann"));
+    unpick.revoke("B");
+
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(100);
+    assertThat(unpick.get(Office.BALANCE, "ann")).isEqualTo(10);
+  }
+
+  @Test
+  void anUnblockedAgentCanBeRevokedAgainAndReinstated() {
+    for (int round = 1; round <= 2; round++) {
+      a.call(Shop.TAKE, new Amount("tea", 10));
+      unpick.revoke("A");
+      unpick.unblock("A");
+      assertThat(unpick.get(STOCK, "tea")).isEqualTo(100);
+      unpick.reinstate("A");
+      assertThat(unpick.get(STOCK, "tea")).isEqualTo(100 - 10 * round);
+    }
+  }
+
+  @Test
+  void anOpenPlanToRevokeItComesFirst() {
+    RepairView plan = unpick.plan("A");
+    assertThatThrownBy(() -> unpick.unblock("A")).hasMessageContaining("Apply or discard");
+    unpick.discard(plan);
+    unpick.unblock("A");
+    a.set(PRICE, "tea", 11L);
+  }
+}
