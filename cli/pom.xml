@@ -12,6 +12,7 @@
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-lab</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-csv</artifactId><version>1.14.1</version></dependency>
+    <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><scope>runtime</scope></dependency>
   </dependencies>
   <build><plugins>
     <plugin><artifactId>maven-assembly-plugin</artifactId><version>3.8.0</version>

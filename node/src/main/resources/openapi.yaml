@@ -522,6 +522,19 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/RowPage"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/feed:
+    post:
+      operationId: feed
+      summary: A service's changed rows, by writes and repairs alike
+      x-roles: [staff, operator, auditor]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FeedRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/export/history:
     get:
       operationId: exportHistory
@@ -819,6 +832,30 @@ components:
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/ActionRecord"}}
         next: {type: string}
+    FeedRequest:
+      type: object
+      required: [service]
+      properties:
+        service: {type: string}
+        cursor: {type: string, description: "The last page's. Without one, every row is copied first"}
+    FeedPage:
+      type: object
+      required: [changes, cursor, reset, copying, more, unavailable]
+      properties:
+        changes:
+          type: array
+          items:
+            type: object
+            required: [table, key]
+            properties:
+              table: {type: string}
+              key: {$ref: "#/components/schemas/Key"}
+              fields: {type: object, description: The whole row. Missing if it does not exist}
+        cursor: {type: string}
+        reset: {type: boolean, description: A copy of every row begins with this page}
+        copying: {type: boolean, description: "Once it turns false, delete the rows not named since the reset"}
+        more: {type: boolean, description: Changes are waiting}
+        unavailable: {type: array, items: {type: string}, description: The partitions that did not answer}
     RowPage:
       type: object
       required: [items]

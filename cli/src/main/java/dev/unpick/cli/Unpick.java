@@ -18,6 +18,7 @@ import dev.unpick.cli.data.GetCommand;
 import dev.unpick.cli.data.HistoryCommand;
 import dev.unpick.cli.data.SchemaCommand;
 import dev.unpick.cli.data.WhyCommand;
+import dev.unpick.cli.mirror.MirrorCommand;
 import dev.unpick.cli.repair.DecisionCommand;
 import dev.unpick.cli.repair.ReinstateCommand;
 import dev.unpick.cli.repair.RepairCommand;
@@ -66,6 +67,7 @@ import picocli.CommandLine.TypeConversionException;
       EditCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      MirrorCommand.class,
       RestartCommand.class,
       ReplicaCommand.class,
       TokenCommand.class,

@@ -2,6 +2,7 @@ package dev.unpick.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.wire.FeedRequest;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Query;
@@ -15,6 +16,7 @@ import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.FeedPage;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
@@ -147,6 +149,12 @@ public final class HttpInspector implements Inspector {
         .with("service", service)
         .with("table", table)
         .page(paging, Query.KeyedRow.class);
+  }
+
+  @Override
+  public FeedPage feed(String service, @Nullable String cursor) {
+    String body = Json.write(new FeedRequest(service, cursor));
+    return Json.read(exchange.send("POST", "/v1/feed", body), FeedPage.class);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.unpick.core;
 
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
+import dev.unpick.core.feed.ChangeLog;
 import dev.unpick.core.history.Sweeper;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Envelope;
@@ -52,6 +53,7 @@ final class Partition implements Machine, Outbox.Host {
   private final Doorstep doorstep;
   private final CodeWatch codeWatch;
   private final Backlog questions;
+  private final ChangeLog changes;
 
   Partition(Parts parts) {
     this.parts = parts;
@@ -75,7 +77,8 @@ final class Partition implements Machine, Outbox.Host {
             parts.settings().retention());
     doorstep = new Doorstep(parts.post());
     codeWatch = new CodeWatch(parts, liaison::requestVerdict);
-    queries = new Queries(parts, repairs, outbox, liaison::isBlocked);
+    changes = new ChangeLog(parts.staging());
+    queries = new Queries(parts, repairs, outbox, changes, liaison::isBlocked);
   }
 
   @Override
@@ -193,6 +196,7 @@ final class Partition implements Machine, Outbox.Host {
     doorstep.tick(now);
     requests.tick(now);
     inbox.tick(now);
+    changes.tick(now);
     codeWatch.tick(repairs.standing().lastDone(), now);
     if (!repairs.isBounding()) {
       sweeper.tick(liaison.expiredBefore());
@@ -239,7 +243,7 @@ final class Partition implements Machine, Outbox.Host {
     parts.calls().flush(now);
     liaison.flush(now);
     parts.clock().secure(now);
-    return parts.post().drain(parts.staging().seal());
+    return parts.post().drain(changes.record(parts.staging().seal(), now));
   }
 
   @Override

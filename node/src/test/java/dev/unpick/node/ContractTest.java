@@ -142,6 +142,8 @@ class ContractTest {
             .isEqualTo(403);
       }
     }
+    assertThat(exchange(narrow, "feed", "", "{'service':'shop'}").path("status").asInt())
+        .isEqualTo(403);
     for (String path : List.of("/v1/cells/history?key=k&", "/v1/export/rows?")) {
       assertThat(shop.send(narrow, "GET", path + "service=shop&table=items", "").statusCode())
           .isEqualTo(403);
@@ -171,6 +173,8 @@ class ContractTest {
             .formatted(tea, receipt));
     call(operator, "batch", "", "{'op':'insert','service':'shop','table':'items','key':'gone'}");
     call(operator, "delete", "", "{'service':'shop','table':'items','key':'gone'}");
+    String cursor = call(operator, "feed", "", "{'service':'shop'}").path("cursor").asText();
+    call(operator, "feed", "", "{'service':'shop','cursor':'%s'}".formatted(cursor));
     call(operator, "delegate", "", "{'name':'helper'}");
     call(operator, "mcp", "", "{'jsonrpc':'2.0','id':1,'method':'ping'}");
 

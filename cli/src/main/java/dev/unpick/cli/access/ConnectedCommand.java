@@ -62,7 +62,8 @@ public abstract class ConnectedCommand extends TerminalCommand {
     return clusterOption.read();
   }
 
-  private Connection connect() throws IOException {
+  /** Makes or reads the token anew. */
+  protected final Connection connect() throws IOException {
     String given = tokenFile != null ? Files.readString(tokenFile) : System.getenv("UNPICK_TOKEN");
     if (given != null && principal != null) {
       throw new CommandFailure("A token says who acts, so --as cannot go with one");

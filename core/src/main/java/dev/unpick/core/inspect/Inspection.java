@@ -22,6 +22,7 @@ import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.FeedPage;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
@@ -227,6 +228,11 @@ public final class Inspection implements Inspector {
         paging,
         (partition, part) ->
             partitions.ask(partition, new Query.ListRows(table, part), Query.Rows.class));
+  }
+
+  @Override
+  public FeedPage feed(String service, @Nullable String cursor) {
+    return new ChangeFeed(partitions, service).page(cursor);
   }
 
   @Override

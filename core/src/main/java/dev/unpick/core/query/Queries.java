@@ -1,5 +1,6 @@
 package dev.unpick.core.query;
 
+import dev.unpick.core.feed.ChangeLog;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
@@ -15,12 +16,15 @@ public final class Queries {
   private final Parts parts;
   private final Repairs repairs;
   private final Outbox outbox;
+  private final ChangeLog changes;
   private final Predicate<String> blocked;
 
-  public Queries(Parts parts, Repairs repairs, Outbox outbox, Predicate<String> blocked) {
+  public Queries(
+      Parts parts, Repairs repairs, Outbox outbox, ChangeLog changes, Predicate<String> blocked) {
     this.parts = parts;
     this.repairs = repairs;
     this.outbox = outbox;
+    this.changes = changes;
     this.blocked = blocked;
   }
 
@@ -42,6 +46,7 @@ public final class Queries {
           decisions(evidence, show.selection(), open -> open.show(show.ids()));
       case Query.Trace trace -> new Trails(evidence, trace.repair()).follow(trace.clue());
       case Query.ListRows list -> new Provenance(evidence).rows(list);
+      case Query.ReadChanges read -> changes.read(read.from(), now);
       case Query.ListVersions list -> new Provenance(evidence).versions(list);
       case Query.ShowAction show -> new Provenance(evidence).action(show.position());
       case Query.ListAnswers list -> CitedAnswers.list(evidence, list);

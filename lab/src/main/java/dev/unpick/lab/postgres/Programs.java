@@ -16,14 +16,14 @@ import java.util.stream.Stream;
 /**
  * The installed PostgreSQL's programs. They refuse to run as root, so root runs them as its user.
  */
-record Programs(Path bin) {
+public record Programs(Path bin) {
   private static final List<String> NEEDED =
       List.of("initdb", "postgres", "pg_basebackup", "pg_ctl");
   private static final String SERVER_USER = "postgres";
   private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
 
   /** On the path, or else the newest where Debian puts them. */
-  static Optional<Programs> find() {
+  public static Optional<Programs> find() {
     File[] debian = new File("/usr/lib/postgresql").listFiles();
     return Stream.concat(
             Arrays.stream(String.valueOf(System.getenv("PATH")).split(File.pathSeparator, -1))
@@ -37,14 +37,14 @@ record Programs(Path bin) {
   }
 
   /** Lets the programs use a file or folder that this process made. */
-  static void handOver(Path path) throws IOException {
+  public static void handOver(Path path) throws IOException {
     if (IS_ROOT) {
       var users = path.getFileSystem().getUserPrincipalLookupService();
       Files.setOwner(path, users.lookupPrincipalByName(SERVER_USER));
     }
   }
 
-  ProcessBuilder command(String program, Object... arguments) {
+  public ProcessBuilder command(String program, Object... arguments) {
     var command = new ArrayList<String>();
     if (IS_ROOT) {
       command.addAll(
@@ -58,7 +58,7 @@ record Programs(Path bin) {
     return builder;
   }
 
-  static void run(ProcessBuilder command) throws IOException, InterruptedException {
+  public static void run(ProcessBuilder command) throws IOException, InterruptedException {
     Process process = command.start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.waitFor() != 0) {

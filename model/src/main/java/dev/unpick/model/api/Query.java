@@ -20,7 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A question to one partition that changes nothing. Each takes a bounded amount of work, so a
+ * A question to one partition that changes no data. Each takes a bounded amount of work, so a
  * listing may stop short of its limit and say where to go on. A null cursor is the start, and a
  * null filter matches everything.
  */
@@ -40,6 +40,12 @@ public sealed interface Query extends Command {
 
   /** The existing rows of a table, in key order. Answered with {@link Rows}. */
   record ListRows(String table, Paging paging) implements Query {}
+
+  /**
+   * Answered with {@link Changes}. Without a place, it has the partition begin to log them, and
+   * gives the place from which to copy its rows.
+   */
+  record ReadChanges(@Nullable FeedPlace from) implements Query {}
 
   /** Answered with {@link Effects}. */
   record ListEffects(Repair repair, EffectFilter filter, Paging paging) implements Query {}
@@ -119,6 +125,15 @@ public sealed interface Query extends Command {
   }
 
   record Rows(List<KeyedRow> items, @Nullable String next) implements Answer, Listing<KeyedRow> {}
+
+  /**
+   * Rows as they are stored, oldest change first.
+   *
+   * @param rows for each its key and, unless it is gone, its cells
+   * @param next null if the log does not have the place that was asked for
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Changes(byte[] rows, @Nullable FeedPlace next, boolean more) implements Answer {}
 
   record Said(List<String> answers) implements Answer {}
 

@@ -32,6 +32,9 @@ public final class Spaces {
   /** The coordinator's idempotency keys, and the last idle report of each partition. */
   public static final int CONTROL = 9;
 
+  /** The log of changed rows, while the change feed has a follower. */
+  public static final int FEED = 13;
+
   /** Ordered. Where the published revisions of each action are: see {@link RevisionPage}. */
   public static final int REVISION_INDEX = 14;
 

@@ -95,20 +95,26 @@ public final class Routes {
    * the others wait their turn.
    */
   public void getLarge(String path, Permission permission, Endpoint endpoint) {
-    get(
-        path,
-        permission,
-        exchange -> {
-          if (!buildingLarge.tryAcquire(LARGE_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
-            throw new RefusedException(Problem.OVERLOADED, "This node is exporting too much");
-          }
-          try {
-            send(exchange, endpoint.answer(exchange));
-            return null;
-          } finally {
-            buildingLarge.release();
-          }
-        });
+    get(path, permission, large(endpoint));
+  }
+
+  /** The same for a read whose question is too long for a URL. */
+  public void postLarge(String path, Permission permission, Endpoint endpoint) {
+    post(path, permission, large(endpoint));
+  }
+
+  private Endpoint large(Endpoint endpoint) {
+    return exchange -> {
+      if (!buildingLarge.tryAcquire(LARGE_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+        throw new RefusedException(Problem.OVERLOADED, "This node is exporting too much");
+      }
+      try {
+        send(exchange, endpoint.answer(exchange));
+        return null;
+      } finally {
+        buildingLarge.release();
+      }
+    };
   }
 
   public void post(String path, Permission permission, Endpoint endpoint) {
@@ -116,6 +122,7 @@ public final class Routes {
   }
 
   private void blocking(HttpMethod method, String path, Permission permission, Endpoint endpoint) {
+    boolean logged = method.equals(HttpMethod.POST) && permission != Permission.HISTORY;
     direct(
         method,
         path,
@@ -127,7 +134,7 @@ public final class Routes {
                 Problem.OVERLOADED, "This node is answering too many requests");
           }
           var exchange = new Exchange(context, received.identity(), received.body().toString());
-          Thread.startVirtualThread(() -> run(endpoint, exchange));
+          Thread.startVirtualThread(() -> run(endpoint, exchange, logged));
         });
   }
 
@@ -181,7 +188,7 @@ public final class Routes {
         .onFailure(failure -> Responses.refuse(context.response(), Responses.explain(failure)));
   }
 
-  private void run(Endpoint endpoint, Exchange exchange) {
+  private void run(Endpoint endpoint, Exchange exchange, boolean logged) {
     HttpServerRequest request = exchange.request();
     MDC.put("principal", exchange.identity().principal());
     Matcher trace = TRACEPARENT.matcher(String.valueOf(request.getHeader("traceparent")));
@@ -194,7 +201,7 @@ public final class Routes {
       Responses.refuse(exchange.response(), Responses.explain(e));
     } finally {
       running.release();
-      if (request.method().equals(HttpMethod.POST)) {
+      if (logged) {
         LOG.info("POST {} {}", request.path(), exchange.response().getStatusCode());
       }
     }

@@ -5,6 +5,7 @@ import static dev.unpick.node.auth.Permission.HISTORY;
 import static dev.unpick.node.auth.Permission.INSPECT;
 import static dev.unpick.node.auth.Permission.SIGN_IN;
 
+import dev.unpick.client.wire.FeedRequest;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
@@ -105,6 +106,15 @@ public final class InspectRoutes {
         "/v1/export/rows",
         HISTORY,
         (cluster, in) -> cluster.exportRows(in.service(), in.required("table"), in.paging()));
+    routes.postLarge(
+        "/v1/feed",
+        HISTORY,
+        endpoint(
+            (cluster, in) -> {
+              FeedRequest request = in.exchange().body(FeedRequest.class);
+              in.exchange().identity().require(HISTORY, request.service());
+              return cluster.feed(request.service(), request.cursor());
+            }));
     getLarge(
         "/v1/export/history",
         INSPECT,

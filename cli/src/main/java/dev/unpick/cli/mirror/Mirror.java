@@ -1,0 +1,182 @@
+package dev.unpick.cli.mirror;
+
+import dev.unpick.client.wire.Schema;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.view.FeedPage;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one service's feed into PostgreSQL. It fetches a page while it writes the one before. */
+final class Mirror {
+  /** A row that changes often is written once in this time, and a quiet cluster is left alone. */
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  /** A node waits out an election for each page, so these many mean that a partition is down. */
+  private static final int SILENT_PAGES = 5;
+
+  /** What a mirror needs of a cluster. Several threads call it. */
+  interface Source {
+    Schema schema();
+
+    FeedPage feed(String service, @Nullable String cursor);
+  }
+
+  private record Fetched(FeedPage page, Instant asked) {}
+
+  private final Source source;
+  private final Postgres postgres;
+  private final Selection selection;
+  private final String service;
+  private final Terminal terminal;
+  private final ExecutorService threads;
+  private boolean begun;
+  private long changes;
+  private String status = "";
+
+  Mirror(
+      Source source,
+      Postgres postgres,
+      Selection selection,
+      String service,
+      Terminal terminal,
+      ExecutorService threads) {
+    this.source = source;
+    this.postgres = postgres;
+    this.selection = selection;
+    this.service = service;
+    this.terminal = terminal;
+    this.threads = threads;
+  }
+
+  /** Returns how many changes it wrote, once PostgreSQL has all that was saved before the call. */
+  long catchUp(boolean recopy) throws InterruptedException {
+    try {
+      run(recopy, true);
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+    terminal.say("%s: wrote %s".formatted(service, Words.count(changes, "change")));
+    return changes;
+  }
+
+  /** Ends only in an exception. Once it has begun, it waits out an outage of either side. */
+  long follow(boolean recopy) throws InterruptedException {
+    while (true) {
+      try {
+        run(recopy && !begun, false);
+      } catch (SQLException e) {
+        if (!begun || !Postgres.mayPass(e)) {
+          throw failure(e);
+        }
+        report("waiting for PostgreSQL: " + e.getMessage());
+      } catch (Refusal refusal) {
+        if (!refusal.problem().retryable()) {
+          throw refusal;
+        }
+        report("waiting for Unpick: " + refusal.getMessage());
+      }
+      Thread.sleep(RETRY);
+    }
+  }
+
+  private CommandFailure failure(SQLException cause) {
+    return new CommandFailure("PostgreSQL, for " + service + ": " + cause.getMessage(), cause);
+  }
+
+  /** Goes on from PostgreSQL's own cursor, since a commit whose answer was lost may stand. */
+  private void run(boolean recopy, boolean once) throws SQLException, InterruptedException {
+    try (var target = new Target(postgres.connect(), service)) {
+      while (!target.tryLock()) {
+        if (once) {
+          throw new CommandFailure("Another mirror is writing " + service + " to this database");
+        }
+        report("standing by, while another mirror writes");
+        begun = true;
+        Thread.sleep(RETRY);
+      }
+      Future<Fetched> next = fetch(prepare(target, recopy), Duration.ZERO);
+      begun = true;
+      for (int silentPages = 0; ; ) {
+        Fetched fetched = take(next);
+        FeedPage page = fetched.page;
+        List<FeedPage.Row> rows =
+            page.changes().stream()
+                .filter(row -> selection.includes(service, row.table()))
+                .toList();
+        if (!target.hasColumnsFor(rows)) {
+          next = fetch(prepare(target, false), POLL);
+          continue;
+        }
+        silentPages = page.unavailable().isEmpty() ? 0 : silentPages + 1;
+        boolean last = once && (page.caughtUp() || silentPages > SILENT_PAGES);
+        if (!last) {
+          next = fetch(page.cursor(), page.more() ? Duration.ZERO : POLL);
+        }
+        target.write(page, rows, fetched.asked);
+        changes += rows.size();
+        if (last && !page.caughtUp()) {
+          throw new Refusal(Problem.UNAVAILABLE, page.unavailable().getFirst());
+        } else if (last) {
+          return;
+        }
+        report(page);
+      }
+    }
+  }
+
+  private @Nullable String prepare(Target target, boolean recopy) throws SQLException {
+    Schema schema = source.schema();
+    Schema.Service found =
+        schema.services().stream()
+            .filter(each -> each.name().equals(service))
+            .findFirst()
+            .orElseThrow(() -> new CommandFailure("The token no longer reaches " + service));
+    return target.prepare(schema.cluster(), selection.tables(found), recopy);
+  }
+
+  private Future<Fetched> fetch(@Nullable String cursor, Duration delay) {
+    return threads.submit(
+        () -> {
+          Thread.sleep(delay);
+          Instant asked = Instant.now();
+          return new Fetched(source.feed(service, cursor), asked);
+        });
+  }
+
+  private static Fetched take(Future<Fetched> fetch) throws InterruptedException {
+    try {
+      return fetch.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
+  }
+
+  private void report(FeedPage page) {
+    if (!page.unavailable().isEmpty()) {
+      report("waiting for " + page.unavailable().getFirst());
+    } else if (page.copying()) {
+      report("copying every row");
+    } else if (page.caughtUp()) {
+      report("caught up, and following");
+    }
+  }
+
+  private void report(String now) {
+    if (!now.equals(status)) {
+      terminal.say(service + ": " + now);
+      status = now;
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.unpick.cli.mirror;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.wire.Schema;
+import dev.unpick.model.view.FeedPage;
+import dev.unpick.terminal.CommandFailure;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One table's form in PostgreSQL. A field's name starts with a letter, so none is {@code _key}. */
+final class MirroredTable {
+  private static final String COMMENT = "Mirrored from Unpick";
+  private static final Set<String> SYSTEM_COLUMNS =
+      Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
+
+  /** What PostgreSQL's text cannot hold, and what would be mistaken for its escape. */
+  private static final Pattern ESCAPED =
+      Pattern.compile("[\\x00\\p{Cs}]|\uFFFD(?=0000|d[89a-f][0-9a-f]{2}|fffd)");
+
+  /** Every value travels as text. The conversion has a place for that text's name. */
+  private record Column(String name, String type, String conversion) {
+    static Column of(Schema.Field field) {
+      String name = (SYSTEM_COLUMNS.contains(field.name()) ? "_" : "") + field.name();
+      return switch (field.type()) {
+        case "text" -> new Column(name, "text", "%s");
+        case "integer" -> new Column(name, "bigint", "%s::bigint");
+        case "counter" -> new Column(name, "bigint not null default 0", "coalesce(%s::bigint, 0)");
+        case "decimal" -> new Column(name, "numeric", "%s::numeric");
+        case "flag" -> new Column(name, "boolean", "%s::boolean");
+        case "bytes" -> new Column(name, "bytea", "decode(%s, 'base64')");
+        default -> throw new CommandFailure("This release cannot mirror the type " + field.type());
+      };
+    }
+
+    String quoted() {
+      return Sql.quote(name);
+    }
+  }
+
+  private final Sql sql;
+  private final String table;
+  private final String qualified;
+  private final Map<String, Column> columns = new LinkedHashMap<>();
+  private final String upsert;
+
+  MirroredTable(Sql sql, String service, Schema.Table schema) {
+    this.sql = sql;
+    table = schema.name();
+    qualified = Sql.quote(service) + "." + Sql.quote(table);
+    schema.fields().forEach(field -> columns.put(field.name(), Column.of(field)));
+    String names = each(", %s");
+    upsert =
+        """
+        insert into %s (_copy, _key%s) select ?, _key%s from unnest(?::text[]%s) as page (_key%s)
+        on conflict (_key) do update set _copy = excluded._copy%s
+        """
+            .formatted(
+                qualified,
+                names,
+                columns.values().stream()
+                    .map(column -> ", " + column.conversion.formatted(column.quoted()))
+                    .collect(joining()),
+                each(", ?::text[]"),
+                names,
+                each(", %1$s = excluded.%1$s"));
+  }
+
+  private String each(String format) {
+    return columns.values().stream().map(it -> format.formatted(it.quoted())).collect(joining());
+  }
+
+  /** The names by which a later start knows what has been kept up. */
+  List<String> layout() {
+    return Stream.concat(Stream.of(table), columns.values().stream().map(this::layoutName))
+        .toList();
+  }
+
+  private String layoutName(Column column) {
+    return table + "." + column.name;
+  }
+
+  /** Creates the table and its columns. Returns false if its rows must be copied again. */
+  boolean prepare(Set<String> kept) throws SQLException {
+    List<String> comment =
+        sql.texts(
+            "select obj_description(oid, 'pg_class') from pg_class where oid = to_regclass(?)",
+            qualified);
+    if (comment.isEmpty()) {
+      sql.run(
+          "create table %s (_key text collate \"C\" primary key, _copy integer not null)"
+              .formatted(qualified));
+      sql.run("comment on table %s is '%s'".formatted(qualified, COMMENT));
+    } else if (!kept.contains(table) && !COMMENT.equals(comment.getFirst())) {
+      throw new CommandFailure(
+          qualified + " exists, and no mirror made it. Rename it, or use another database");
+    }
+    boolean whole = !comment.isEmpty() && kept.contains(table);
+    List<String> present =
+        sql.texts("select attname from pg_attribute where attrelid = to_regclass(?)", qualified);
+    for (Column column : columns.values()) {
+      // A column that is in neither is a new field, which no row written so far has had.
+      whole &= present.contains(column.name) == kept.contains(layoutName(column));
+      if (!present.contains(column.name)) {
+        sql.run("alter table %s add %s %s".formatted(qualified, column.quoted(), column.type));
+      }
+    }
+    return whole;
+  }
+
+  boolean fits(FeedPage.Row row) {
+    return row.fields() == null
+        || row.fields().properties().stream().allMatch(it -> columns.containsKey(it.getKey()));
+  }
+
+  void write(List<FeedPage.Row> changes, int copy) throws SQLException {
+    List<FeedPage.Row> gone = changes.stream().filter(row -> row.fields() == null).toList();
+    if (!gone.isEmpty()) {
+      sql.run("delete from " + qualified + " where _key = any (?::text[])", (Object) keys(gone));
+    }
+    List<FeedPage.Row> rows = changes.stream().filter(row -> row.fields() != null).toList();
+    if (!rows.isEmpty()) {
+      var parameters = new ArrayList<Object>(List.of(copy, keys(rows)));
+      for (String field : columns.keySet()) {
+        var values = new @Nullable String[rows.size()];
+        for (int index = 0; index < values.length; index++) {
+          JsonNode value = Objects.requireNonNull(rows.get(index).fields()).get(field);
+          values[index] = value == null || value.isNull() ? null : storable(value.asText());
+        }
+        parameters.add(values);
+      }
+      sql.run(upsert, parameters.toArray());
+    }
+  }
+
+  /** Ends a copy. */
+  void deleteUnless(int copy) throws SQLException {
+    sql.run("delete from " + qualified + " where _copy <> ?", copy);
+  }
+
+  private static String[] keys(List<FeedPage.Row> rows) {
+    return rows.stream().map(row -> storable(row.key())).toArray(String[]::new);
+  }
+
+  /** No two texts give the same result, so no two keys meet. */
+  private static String storable(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) == 0 || text.charAt(index) >= Character.MIN_SURROGATE) {
+        return ESCAPED
+            .matcher(text)
+            .replaceAll(unit -> "\uFFFD%04x".formatted((int) unit.group().charAt(0)));
+      }
+    }
+    return text;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.unpick.cli.mirror;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Statements with parameters, on one connection. */
+record Sql(Connection connection) {
+  static String quote(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns how many rows it changed. */
+  int run(String statement, @Nullable Object... parameters) throws SQLException {
+    try (PreparedStatement bound = bind(statement, parameters)) {
+      return bound.executeUpdate();
+    }
+  }
+
+  /** The first column of each row. */
+  List<String> texts(String query, @Nullable Object... parameters) throws SQLException {
+    try (PreparedStatement bound = bind(query, parameters);
+        ResultSet rows = bound.executeQuery()) {
+      var texts = new ArrayList<String>();
+      while (rows.next()) {
+        texts.add(rows.getString(1));
+      }
+      return texts;
+    }
+  }
+
+  PreparedStatement bind(String statement, @Nullable Object... parameters) throws SQLException {
+    PreparedStatement bound = connection.prepareStatement(statement);
+    for (int index = 0; index < parameters.length; index++) {
+      bound.setObject(index + 1, parameters[index]);
+    }
+    return bound;
+  }
+
+  /** Unlike "if not exists", it needs no right to create a schema that is there. */
+  void createSchema(String name) throws SQLException {
+    if (texts("select 1 from pg_namespace where nspname = ?", name).isEmpty()) {
+      run("create schema " + quote(name));
+    }
+  }
+}

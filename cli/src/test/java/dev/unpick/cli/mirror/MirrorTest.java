@@ -1,0 +1,324 @@
+package dev.unpick.cli.mirror;
+
+import static dev.unpick.cli.mirror.TestPostgres.ask;
+import static dev.unpick.client.UnpickClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.cli.Cafe;
+import dev.unpick.cli.Unpick;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.client.Request;
+import dev.unpick.client.wire.Schema;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.Json;
+import dev.unpick.model.view.FeedPage;
+import dev.unpick.model.view.Page;
+import dev.unpick.node.http.Schemas;
+import dev.unpick.node.local.LocalCluster;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.testkit.TestCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The mirror against a real PostgreSQL. */
+@SuppressWarnings("NullAway.Init")
+@Timeout(180)
+class MirrorTest {
+  private static final Table THING = Table.of("Shop", "order");
+  private static final Field<String> NOTE = THING.text("select");
+  private static final Table SECRET = Table.of("Shop", "secret");
+
+  static {
+    THING.integer("xmin");
+    THING.decimal("Price");
+    THING.flag("key");
+    THING.bytes("photo-1");
+    THING.counter("sold");
+  }
+
+  private static TestPostgres server;
+  private final TestCluster test =
+      TestCluster.of(Service.named("Shop").tables(THING, SECRET).build());
+  private String cluster = "test";
+  private String database;
+
+  @BeforeAll
+  static void start() throws Exception {
+    server = new TestPostgres();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    if (server != null) {
+      server.remove();
+    }
+  }
+
+  @BeforeEach
+  void newDatabase() throws SQLException {
+    database = server.newDatabase();
+  }
+
+  private long mirror(String... names) throws Exception {
+    var source =
+        new Mirror.Source() {
+          @Override
+          public Schema schema() {
+            var shop = test.cluster().catalog().serviceOrThrow("Shop");
+            return new Schema(cluster, List.of(Schemas.describe(shop)));
+          }
+
+          @Override
+          public FeedPage feed(String service, @Nullable String cursor) {
+            FeedPage page = test.cluster().inspector(Viewer.operator("olga")).feed(service, cursor);
+            return Json.read(Json.escapeSurrogates(Json.write(page)), FeedPage.class);
+          }
+        };
+    var quiet = new PrintWriter(Writer.nullWriter());
+    var selection = new Selection(List.of(names), source.schema());
+    while (!ask(database, "select 1 from pg_locks where locktype = 'advisory'").isEmpty()) {
+      Thread.sleep(10); // The server ends the last run's session a moment after it was closed.
+    }
+    try (var threads = Executors.newCachedThreadPool();
+        var postgres = new Postgres(database, null)) {
+      var terminal = new Terminal(quiet, quiet, false, false);
+      return new Mirror(source, postgres, selection, "Shop", terminal, threads).catchUp(false);
+    }
+  }
+
+  private List<String> things() throws SQLException {
+    return ask(
+        database,
+        "select jsonb_strip_nulls(to_jsonb(o) - '_copy') from \"Shop\".order o order by _key");
+  }
+
+  @Test
+  void everyTypeAndNameArrivesExactly() throws Exception {
+    String tiny = "0." + "1".repeat(100);
+    test.as("ann")
+        .insert(
+            THING,
+            "a'\"\\{,}",
+            Map.of(
+                "select",
+                "NULL 😀\n",
+                "xmin",
+                Long.MIN_VALUE,
+                "Price",
+                new BigDecimal("1.10"),
+                "key",
+                true,
+                "photo-1",
+                "AP8=",
+                "sold",
+                3));
+    test.as("ann").insert(THING, "b", Map.of("Price", new BigDecimal("1E+3"), "select", ""));
+    test.as("ann").insert(THING, "c", Map.of("Price", new BigDecimal(tiny)));
+    for (String odd : List.of("\0", "\uFFFD", "\uFFFD0000", "\uD83D")) {
+      test.as("ann").insert(THING, "z" + odd, Map.of());
+    }
+
+    mirror();
+
+    assertThat(things())
+        .map(row -> row.replace('"', '`').replace('\uFFFD', '?'))
+        .containsExactly(
+            "{`key`: true, `_key`: `a'\\`\\\\{,}`, `sold`: 3, `Price`: 1.10, `_xmin`:"
+                + " -9223372036854775808, `select`: `NULL 😀\\n`, `photo-1`: `\\\\x00ff`}",
+            "{`_key`: `b`, `sold`: 0, `Price`: 1000, `select`: ``}",
+            "{`_key`: `c`, `sold`: 0, `Price`: " + tiny + "}",
+            "{`_key`: `z?`, `sold`: 0}",
+            "{`_key`: `z?0000`, `sold`: 0}",
+            "{`_key`: `z?d83d`, `sold`: 0}",
+            "{`_key`: `z?fffd0000`, `sold`: 0}");
+  }
+
+  @Test
+  void aRepairArrivesAsItsChangedRowsAlone() throws Exception {
+    for (String key : List.of("kept", "spoiled", "deleted")) {
+      test.as("ann").insert(THING, key, Map.of("select", "right"));
+    }
+    mirror();
+    List<String> right = things();
+    test.as("bot").set(NOTE, "spoiled", "wrong");
+    test.as("bot").delete(THING, "deleted");
+    test.as("bot").insert(THING, "made", Map.of());
+    assertThat(mirror()).isEqualTo(3);
+    assertThat(things()).isNotEqualTo(right);
+
+    test.revoke("bot");
+
+    assertThat(mirror()).isEqualTo(3);
+    assertThat(things()).isEqualTo(right);
+  }
+
+  @Test
+  void whatWasMissedOrDroppedIsCopiedAgainAndWhatIsGoneIsDeleted() throws Exception {
+    for (String key : List.of("a", "b", "c")) {
+      test.as("ann").insert(THING, key, Map.of("select", key));
+    }
+    mirror();
+    List<String> all = things();
+    test.advance(Duration.ofHours(2));
+    test.as("ann").delete(THING, "c");
+    mirror();
+    assertThat(things()).isEqualTo(all.subList(0, 2));
+
+    for (String change : List.of("alter table %s drop \"select\"", "drop table %s")) {
+      TestPostgres.run(database, change.formatted("\"Shop\".order"));
+      mirror();
+      assertThat(things()).isEqualTo(all.subList(0, 2));
+    }
+
+    test.as("ann").delete(THING, "b");
+    mirror("Shop.secret");
+    mirror();
+    assertThat(things()).isEqualTo(all.subList(0, 1));
+  }
+
+  @Test
+  void aNewFieldBecomesAColumnWithoutACopy() throws Exception {
+    test.as("ann").insert(SECRET, "old", Map.of());
+    mirror("Shop.secret");
+    Table wider = Table.of("Shop", "secret");
+    wider.counter("uses");
+    test.deploy(Service.named("Shop").tables(THING, wider).build());
+    test.as("ann").insert(wider, "new", Map.of("uses", 2));
+    test.as("ann").insert(THING, "unwanted", Map.of());
+
+    assertThat(mirror("Shop.secret")).isEqualTo(1);
+    assertThat(ask(database, "select _key || uses from \"Shop\".secret order by 1"))
+        .containsExactly("new2", "old0");
+    assertThat(ask(database, "select tablename from pg_tables where schemaname = 'Shop'"))
+        .containsExactly("secret");
+  }
+
+  @Test
+  void itOverwritesNeitherAnothersTableNorAnotherClustersRows() throws Exception {
+    TestPostgres.run(database, "create schema \"Shop\"; create table \"Shop\".secret as select 7");
+    assertThatThrownBy(this::mirror).hasMessageContaining("no mirror made it");
+    assertThat(ask(database, "select * from \"Shop\".secret")).containsExactly("7");
+
+    mirror("Shop.order");
+    cluster = "staging";
+    assertThatThrownBy(() -> mirror("Shop.order")).hasMessageContaining("not of staging");
+    assertThatThrownBy(() -> mirror("Shop.orders")).hasMessageContaining("It reaches: Shop, ");
+  }
+
+  @Test
+  void theCommandAgreesAfterARepairInWhichItPostgresAndANodeWereKilled(@TempDir Path folder)
+      throws Exception {
+    Path file = clusterFile(folder);
+    var nodes = LocalCluster.of(file);
+    var mirrors = new ArrayList<Process>();
+    try {
+      nodes.up(_ -> {});
+      try (var till = Connection.asOperator(nodes.cluster(), "till")) {
+        unpick(file, "edit", "cafe.menu", "tea", "price=200", "--insert").onExit().join();
+        mirrors.add(unpick(file, "mirror", "--to", database));
+        unpick(file, "edit", "cafe.menu", "tea", "price=9000", "--as=bot").onExit().join();
+        var open = new AtomicBoolean(true);
+        var orders = CompletableFuture.supplyAsync(() -> order(till, open));
+        awaitOwed("> 900000");
+        mirrors.add(unpick(file, "mirror", "--to", database));
+        server.crash();
+        Process revoke = unpick(file, "revoke", "bot", "--apply", "--reason=Wrong price");
+        server.start();
+        awaitOwed("is not null");
+        nodes.node("n1").kill();
+        mirrors.getFirst().destroyForcibly();
+        assertThat(revoke.waitFor()).isZero();
+        open.set(false);
+
+        awaitOwed("= " + 200L * orders.get());
+        var stored = new ArrayList<String>();
+        Page.forEach(
+            paging -> till.inspector().exportRows("cafe", "tab", paging),
+            row -> stored.add(row.key() + " " + row.fields().get("owed")));
+        assertThat(ask(database, "select _key || ' ' || owed from cafe.tab"))
+            .containsExactlyInAnyOrderElementsOf(stored);
+        assertThat(ask(database, "select price from cafe.menu")).containsExactly("200");
+        assertThat(ask(database, "select copy from unpick_mirror.services")).containsExactly("1");
+      }
+    } finally {
+      mirrors.forEach(Process::destroyForcibly);
+      nodes.kill();
+    }
+  }
+
+  private static int order(Connection till, AtomicBoolean open) {
+    var endpoint = new Endpoint<>("cafe", "order", Cafe.Order.class, "customer");
+    int orders = 0;
+    for (; open.get(); orders += 20) {
+      IntStream.range(orders, orders + 20)
+          .mapToObj(each -> Request.invoke(endpoint, new Cafe.Order("c" + each % 500, "tea")))
+          .map(request -> till.client().write(till.token(), request))
+          .toList()
+          .forEach(saved -> await(saved));
+    }
+    return orders;
+  }
+
+  private void awaitOwed(String condition) throws SQLException, InterruptedException {
+    while (ask(database, "select 1 from pg_tables where tablename = 'tab'").isEmpty()
+        || ask(database, "select 1 from cafe.tab having sum(owed) " + condition).isEmpty()) {
+      Thread.sleep(50);
+    }
+  }
+
+  private static Path clusterFile(Path folder) throws Exception {
+    var file = new StringBuilder("name: cafe\nservices: [{name: cafe, partitions: 3}]\n");
+    Path classes = Path.of(Cafe.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    file.append("jars: [{path: '").append(classes).append("'}]\nnodes:\n");
+    for (int node = 1; node <= 3; node++) {
+      file.append(
+          "  - {name: n%d, port: %d, peerPort: %d, memory: 256m}\n"
+              .formatted(node, TestPostgres.freePort(), TestPostgres.freePort()));
+    }
+    return Files.writeString(folder.resolve("cluster.yaml"), file);
+  }
+
+  private static Process unpick(Path clusterFile, String... arguments) throws IOException {
+    Stream<String> java =
+        Stream.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:TieredStopAtLevel=1",
+            "-Duser.home=" + clusterFile.getParent(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Unpick.class.getName());
+    var command = new ProcessBuilder(Stream.concat(java, Stream.of(arguments)).toList());
+    command.environment().put("UNPICK_CLUSTER", clusterFile.toString());
+    return command
+        .redirectErrorStream(true)
+        .redirectOutput(
+            ProcessBuilder.Redirect.appendTo(Path.of("target/mirror-test.log").toFile()))
+        .start();
+  }
+}

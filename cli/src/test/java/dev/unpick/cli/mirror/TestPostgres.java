@@ -1,0 +1,78 @@
+package dev.unpick.cli.mirror;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.unpick.lab.postgres.Programs;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.apache.commons.io.file.PathUtils;
+
+/** A real server. Without one installed, tests are skipped unless -Dunpick.postgres=required. */
+final class TestPostgres {
+  private final Programs programs;
+  private final Path folder;
+  private final int port = freePort();
+  private int databases;
+
+  TestPostgres() throws IOException, InterruptedException {
+    assumeTrue(
+        Programs.find().isPresent() || "required".equals(System.getProperty("unpick.postgres")),
+        "PostgreSQL is not installed");
+    programs = Programs.find().orElseThrow();
+    folder = Files.createTempDirectory("postgres");
+    Programs.handOver(folder);
+    Programs.run(programs.command("initdb", "-N", "-EUTF8", "--locale=C", "-Utest", folder));
+    start();
+  }
+
+  static int freePort() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  void start() throws IOException, InterruptedException {
+    // Without a synchronous commit, a crash takes back some transactions that were acknowledged.
+    String options = "-p %d -h 127.0.0.1 -k '' -F -c synchronous_commit=off".formatted(port);
+    Programs.run(
+        programs.command("pg_ctl", "start", "-D", folder, "-l", folder + "/log", "-o", options));
+  }
+
+  void crash() throws IOException, InterruptedException {
+    Programs.run(programs.command("pg_ctl", "stop", "--mode=immediate", "-D", folder));
+  }
+
+  /** Returns its URL. */
+  String newDatabase() throws SQLException {
+    String name = "db" + ++databases;
+    run(url("postgres"), "create database " + name);
+    return url(name);
+  }
+
+  private String url(String database) {
+    return "jdbc:postgresql://127.0.0.1:%d/%s?user=test".formatted(port, database);
+  }
+
+  static void run(String url, String statement) throws SQLException {
+    try (var connection = DriverManager.getConnection(url)) {
+      new Sql(connection).run(statement);
+    }
+  }
+
+  static List<String> ask(String url, String query) throws SQLException {
+    try (var connection = DriverManager.getConnection(url)) {
+      return new Sql(connection).texts(query);
+    }
+  }
+
+  void remove() throws IOException, InterruptedException {
+    crash();
+    PathUtils.deleteDirectory(folder);
+  }
+}

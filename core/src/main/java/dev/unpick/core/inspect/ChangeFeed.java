@@ -1,0 +1,137 @@
+package dev.unpick.core.inspect;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
+import dev.unpick.model.JsonValues;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.FeedPlace;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.view.FeedPage;
+import dev.unpick.sdk.Table;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the change logs of a service's partitions into pages with one cursor. */
+final class ChangeFeed {
+  private static final int PARTITIONS_AT_ONCE = 8;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /**
+   * Followers never look inside, so they need not know how a service is partitioned.
+   *
+   * @param places by partition. One that has none is copied from its start
+   * @param first the partition to ask first, so that a busy one cannot fill every page
+   */
+  record Cursor(String service, Map<Integer, FeedPlace> places, int first) {
+    static Cursor parse(String text) {
+      try {
+        return Json.read(
+            new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8), Cursor.class);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("The cursor is not one that the feed gave", e);
+      }
+    }
+
+    String text() {
+      return Base64.getUrlEncoder()
+          .withoutPadding()
+          .encodeToString(Json.write(this).getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  private final Partitions partitions;
+  private final Deployment service;
+
+  ChangeFeed(Partitions partitions, String service) {
+    this.partitions = partitions;
+    this.service = partitions.catalog.serviceOrThrow(service);
+  }
+
+  FeedPage page(@Nullable String cursor) {
+    Cursor from = cursor == null ? new Cursor(service.name(), Map.of(), 0) : Cursor.parse(cursor);
+    if (!from.service.equals(service.name())) {
+      throw new IllegalArgumentException(
+          "The cursor is for the feed of %.63s".formatted(from.service));
+    }
+    var order = new ArrayList<>(partitions.of(service.name()));
+    if (!order.containsAll(from.places.keySet())) {
+      return page(null); // The cluster was built again with other partitions.
+    }
+    Collections.rotate(order, -Math.max(0, order.indexOf(from.first)));
+    var places = new TreeMap<>(from.places);
+    var rows = new LinkedHashMap<RowRef, byte @Nullable []>();
+    var unavailable = new ArrayList<String>();
+    boolean more = false;
+    int asked = 0;
+    for (long bytes = 0; asked < order.size() && bytes < PAGE_BYTES; ) {
+      List<Integer> some = order.subList(asked, Math.min(order.size(), asked + PARTITIONS_AT_ONCE));
+      for (Reply reply :
+          partitions.tryAll(
+              Partitions.asks(some, each -> new Query.ReadChanges(places.get(each))))) {
+        int partition = order.get(asked++);
+        if (reply instanceof Reply.Refused refused) {
+          unavailable.add(absence(partition, refused));
+          continue;
+        }
+        var changes = (Query.Changes) reply;
+        if (changes.next() == null) {
+          return page(null);
+        }
+        places.put(partition, changes.next());
+        more |= changes.more();
+        bytes += changes.rows().length;
+        for (var in = new Decoder(changes.rows()); in.hasMore(); ) {
+          rows.put(Keys.row(in.bytes()), in.optional(Decoder::bytes));
+        }
+      }
+    }
+    var shown = new ArrayList<FeedPage.Row>(rows.size());
+    rows.forEach((row, cells) -> shown.add(show(row, cells)));
+    return new FeedPage(
+        shown,
+        new Cursor(service.name(), places, order.get(asked % order.size())).text(),
+        cursor == null,
+        places.size() < order.size()
+            || places.values().stream()
+                .anyMatch(place -> place == null || place.copyFrom() != null),
+        more || asked < order.size(),
+        unavailable);
+  }
+
+  private String absence(int partition, Reply.Refused refused) {
+    if (!refused.problem().retryable()) {
+      throw new Refusal(refused.problem(), refused.detail());
+    }
+    return partitions.catalog.groupName(partition) + ": " + refused.detail();
+  }
+
+  private FeedPage.Row show(RowRef row, byte @Nullable [] stored) {
+    Cells cells = stored == null ? Cells.EMPTY : Codec.CELLS.decode(stored);
+    if (row.table() >= service.service().tables().size()
+        || cells.width() > service.table(row.table()).fields().size() + 1) {
+      // Leaving the field out would lose it for good, since the cursor moves on.
+      throw new Refusal(
+          Problem.UNAVAILABLE,
+          service.name() + " has rows with a table or a field that this node's jars lack");
+    }
+    Table table = service.table(row.table());
+    return new FeedPage.Row(
+        table.name(),
+        row.key(),
+        cells.exists() ? JsonValues.fields(table, cells, Cells.ALL) : null);
+  }
+}

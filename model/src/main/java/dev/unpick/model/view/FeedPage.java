@@ -1,0 +1,32 @@
+package dev.unpick.model.view;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Part of a service's change feed.
+ *
+ * @param changes at most one for each row
+ * @param cursor where to go on
+ * @param reset a copy of every row begins with this page
+ * @param copying the copy is not complete. Once it is, a row that it has not named does not exist
+ * @param more whether changes are waiting
+ * @param unavailable why each partition that did not answer is missing from this page
+ */
+public record FeedPage(
+    List<Row> changes,
+    String cursor,
+    boolean reset,
+    boolean copying,
+    boolean more,
+    List<String> unavailable) {
+
+  /** A whole row. The fields are null if it does not exist. */
+  public record Row(String table, String key, @Nullable ObjectNode fields) {}
+
+  /** Whether the pages so far hold all that was acknowledged before this one was asked for. */
+  public boolean caughtUp() {
+    return !copying && !more && unavailable.isEmpty();
+  }
+}
