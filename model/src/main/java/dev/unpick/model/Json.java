@@ -14,8 +14,13 @@ import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import dev.unpick.model.json.PlainJson;
+import org.jspecify.annotations.Nullable;
 
-/** The one JSON set-up: strict about names and types, exact about decimals, stable in order. */
+/**
+ * The one JSON set-up: strict about names and types, exact about decimals, stable in order. Plain
+ * records take a shorter way to the same result.
+ */
 public final class Json {
   public static final ObjectMapper MAPPER =
       JsonMapper.builder(
@@ -49,7 +54,12 @@ public final class Json {
 
   private Json() {}
 
-  public static String write(Object value) {
+  public static String write(@Nullable Object value) {
+    // A handler may pass null as a payload.
+    String plain = value == null ? null : PlainJson.write(value);
+    if (plain != null) {
+      return plain;
+    }
     try {
       return MAPPER.writeValueAsString(value);
     } catch (JsonProcessingException e) {
@@ -59,7 +69,7 @@ public final class Json {
 
   /** JSON with the same meaning that survives UTF-8, which has no form for half of a pair. */
   public static String escapeSurrogates(String json) {
-    if (json.codePoints().noneMatch(Json::isSurrogate)) {
+    if (!hasSurrogates(json)) {
       return json;
     }
     var escaped = new StringBuilder();
@@ -75,6 +85,15 @@ public final class Json {
     return escaped.toString();
   }
 
+  private static boolean hasSurrogates(String text) {
+    for (int index = 0, length = text.length(); index < length; index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean isSurrogate(int point) {
     return point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE;
   }
@@ -86,6 +105,10 @@ public final class Json {
 
   /** Decodes, or throws an {@link IllegalArgumentException} that names the member at fault. */
   public static <T> T read(String json, Class<T> type) {
+    T plain = PlainJson.read(json, type);
+    if (plain != null) {
+      return plain;
+    }
     try {
       T value = MAPPER.readValue(json, type);
       if (value == null) {

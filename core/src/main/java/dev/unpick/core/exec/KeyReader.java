@@ -8,12 +8,18 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Finds the partition key in a handler's input, and checks keys. */
 public final class KeyReader {
-  private final Map<Endpoint<?>, Method> accessors = new ConcurrentHashMap<>();
+  /** Of each input, the accessor that was last used. Few inputs are keyed in two ways. */
+  private final Map<Class<?>, Method> accessors = new ConcurrentHashMap<>();
 
   String read(Endpoint<?> endpoint, Record input) {
+    Method accessor = accessors.get(endpoint.input());
+    if (accessor == null || !accessor.getName().equals(endpoint.keyField())) {
+      accessor = accessor(endpoint);
+      accessors.put(endpoint.input(), accessor);
+    }
     Object value;
     try {
-      value = accessors.computeIfAbsent(endpoint, KeyReader::accessor).invoke(input);
+      value = accessor.invoke(input);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(
           "Cannot read " + endpoint.keyField() + " of " + endpoint, e);
