@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param sliceSteps the unit in which a repair's slices and jobs are sized, in actions
  * @param beforeHandler run before each piece of a service's code, so that a host that meters loops
  *     can reset its count
- * @param actionBytes the most that one live action may add to a batch
+ * @param actionBytes the most that one action may add to a batch
  */
 public record Settings(
     String cluster,

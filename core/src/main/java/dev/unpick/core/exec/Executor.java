@@ -53,6 +53,11 @@ public final class Executor {
     return keys.read(program.handler().endpoint(), program.input());
   }
 
+  /** The most that one run may save on this node. */
+  public long actionBytes() {
+    return settings.actionBytes();
+  }
+
   /** The highest loaded version of a handler, or 0. Only a guess may rest on it. */
   public int latestVersion(String handlerName) {
     Handler<?> handler = service.latest(handlerName);

@@ -19,10 +19,7 @@ public interface Source {
     return Value.Missing.ABSENT;
   }
 
-  /**
-   * Why a run that succeeded cannot be saved, or null if it can. Only a live action has to fit in
-   * one batch. This is not a read.
-   */
+  /** Why a run that succeeded cannot be saved, or null if it can. This is not a read. */
   default @Nullable String whyTooLarge(Run run) {
     return null;
   }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class PastValues {
   private static final int SHORT_WALK = 4;
 
+  /** A key's draft has one of these for each cell that it has seen, so long values are let go. */
+  private static final int KEPT_CHARS = 4096;
+
   private final RowRef row;
   private final int cell;
   private final long term;
@@ -95,7 +98,8 @@ public final class PastValues {
     Position to = walk.firstWriter != null ? walk.firstWriter : basis.complete();
     if (complete) {
       dear |= walk.steps > SHORT_WALK;
-      known = new Stretch(position, Position.max(position, to), value);
+      boolean kept = dear || value.chars() <= KEPT_CHARS;
+      known = kept ? new Stretch(position, Position.max(position, to), value) : null;
     }
     walk = null;
     return value;

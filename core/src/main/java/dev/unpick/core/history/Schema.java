@@ -11,6 +11,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -21,6 +22,7 @@ import java.util.function.BiFunction;
 public final class Schema {
   private final List<Layout> tables;
   private final long[] counters;
+  private final long[] texts;
   private final AddedFields addedFields;
 
   record Layout(String name, boolean scannable, List<Column> fields) {}
@@ -41,7 +43,8 @@ public final class Schema {
     }
     List<Layout> loaded = service.service().tables().stream().map(Schema::layout).toList();
     tables = longer(register.get().tables, loaded, (stored, own) -> merge(service, stored, own));
-    counters = tables.stream().mapToLong(Schema::countersOf).toArray();
+    counters = masksOf(Set.of(Field.Type.COUNTER));
+    texts = masksOf(Set.of(Field.Type.TEXT, Field.Type.BYTES));
     var added = staging.register(Spaces.META, 'n', Codec.json(AddedFields.class), AddedFields.NONE);
     addedFields = grown(added.get(), register.get().tables, clock.read());
     if (!addedFields.equals(added.get())) {
@@ -124,10 +127,19 @@ public final class Schema {
     return has(table) ? counters[table] : 0;
   }
 
-  private static long countersOf(Layout table) {
+  /** The mask of a table's cells of text or bytes. */
+  public long texts(int table) {
+    return has(table) ? texts[table] : 0;
+  }
+
+  private long[] masksOf(Set<Field.Type> types) {
+    return tables.stream().mapToLong(table -> maskOf(table, types)).toArray();
+  }
+
+  private static long maskOf(Layout table, Set<Field.Type> types) {
     long mask = 0;
     for (int field = 0; field < table.fields.size(); field++) {
-      mask |= table.fields.get(field).type == Field.Type.COUNTER ? Cells.bit(field + 1) : 0;
+      mask |= types.contains(table.fields.get(field).type) ? Cells.bit(field + 1) : 0;
     }
     return mask;
   }

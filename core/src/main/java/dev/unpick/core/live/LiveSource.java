@@ -1,5 +1,6 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.exec.ActionSize;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.link.Frame;
@@ -39,7 +40,7 @@ final class LiveSource implements Source {
 
   @Override
   public @Nullable String whyTooLarge(Run run) {
-    return ActionSize.excess(run, parts.rows(), parts.settings().actionBytes());
+    return ActionSize.excess(run, this, parts.schema()::texts, parts.settings().actionBytes());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.exec.ActionSize;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.history.Terms;
@@ -111,6 +112,12 @@ final class DraftSource implements Source {
   @Override
   public Value replaced(RowRef row, int cell) {
     return cell(row, cell);
+  }
+
+  @Override
+  public @Nullable String whyTooLarge(Run replay) {
+    return ActionSize.excess(
+        replay, this, setting.schema()::texts, setting.executor().actionBytes());
   }
 
   @Override
@@ -226,8 +233,9 @@ final class DraftSource implements Source {
 
   /** The same reads, with what they would now see. */
   Reads refresh(Reads reads) {
+    var changed = new ChangedValues(this);
     return new Reads(
-        reads.rows().stream().map(this::refresh).toList(),
+        reads.rows().stream().map(changed::refresh).toList(),
         reads.guards().stream().map(this::refresh).toList(),
         reads.scans().stream()
             .map(
@@ -238,7 +246,7 @@ final class DraftSource implements Source {
                         scan.to(),
                         keys(scan.table(), scan.from(), scan.to(), Integer.MAX_VALUE)))
             .toList(),
-        reads.remotes().stream().map(this::refresh).toList());
+        reads.remotes().stream().map(changed::refresh).toList());
   }
 
   /** The published reads with their drafted values, as far as those are known without asking. */

@@ -22,6 +22,7 @@ import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.RowView;
 import dev.unpick.sdk.Table;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -33,11 +34,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one handler or edit on the replay's world, which it leaves unchanged. */
 final class Execution implements Context {
+  /** All that one action may save on a node with the default memory. */
+  private static final long ACTION_BYTES = (512 << 20) / 24;
+
   private record LookedUp(int partition, RowRef row, Position point) {}
 
   private final World world;
@@ -62,8 +67,12 @@ final class Execution implements Context {
     this.service = world.catalog().ofPartition(subject.partition());
   }
 
-  /** Runs the handler, or the built-in edit if there is none. */
-  Run run(@Nullable Handler<?> handler, String input, LongPredicate tooMuchReplaced) {
+  /**
+   * Runs the handler, or the built-in edit if there is none.
+   *
+   * @param standing a run whose verdict on its size stands, since that rests on no read
+   */
+  Run run(@Nullable Handler<?> handler, String input, @Nullable Run standing) {
     try {
       Object answer = null;
       if (handler == null) {
@@ -71,12 +80,16 @@ final class Execution implements Context {
       } else {
         answer = invoke(handler, input);
       }
-      long replaced = rows.values().stream().mapToLong(ReplayRow::replacedBytes).sum();
-      require(!tooMuchReplaced.test(replaced), Run.REPLACES_TOO_MUCH);
+      String answered = answer == null ? "" : Json.write(answer);
+      if (standing == null) {
+        requireRoom(input, answered);
+      } else {
+        require(!standing.replacedTooMuch(), Run.REPLACES_TOO_MUCH);
+      }
       return new Run(
           Run.Status.DONE,
           input,
-          answer == null ? "" : Json.write(answer),
+          answered,
           reads(),
           rows.values().stream().map(ReplayRow::write).flatMap(Optional::stream).toList(),
           List.copyOf(calls.values()),
@@ -87,6 +100,30 @@ final class Execution implements Context {
     } catch (RuntimeException | StackOverflowError | AssertionError e) {
       return refused(Run.Status.FAILED, input, e);
     }
+  }
+
+  private void requireRoom(String input, String answer) {
+    long replaced = sum(ReplayRow::replacedBytes);
+    require(replaced <= Limits.REPLACED_BYTES, Run.REPLACES_TOO_MUCH);
+    long saved = sum(ReplayRow::savedBytes);
+    long sent =
+        Stream.concat(
+                calls.values().stream().map(Call::input),
+                effects.values().stream().map(Run.Effect::payload))
+            .mapToLong(Execution::bytesOf)
+            .sum();
+    long recorded =
+        bytesOf(input) + bytesOf(answer) + readBytes + replaced + sum(ReplayRow::writtenBytes);
+    require(
+        saved <= Limits.ROW_BYTES && recorded + 2 * sent + saved <= ACTION_BYTES, Run.TOO_LARGE);
+  }
+
+  private long sum(ToLongFunction<ReplayRow> bytes) {
+    return rows.values().stream().mapToLong(bytes).sum();
+  }
+
+  private static long bytesOf(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
   }
 
   /** Only a request gives its serial numbers back. */

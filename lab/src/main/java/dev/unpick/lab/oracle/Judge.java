@@ -18,7 +18,6 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that say what becomes of one action, given the world just before it. */
@@ -107,7 +106,7 @@ final class Judge {
               && code(subject, input).presence() == Presence.LOADED
               && subject.recorded().revisions().stream()
                   .allMatch(one -> codeClock(one.verdict()) == 0);
-      Run run = again ? execute(subject, input, _ -> last.replacedTooMuch()) : last;
+      Run run = again ? execute(subject, input, last) : last;
       Cause failure = action.version() == 0 ? Cause.HANDLER_MISSING : Cause.CALL_FAILED;
       return new Judgement(run, failedCall ? failure : null, false, false, true);
     }
@@ -290,12 +289,12 @@ final class Judge {
   }
 
   private Run execute(Subject subject, String input) {
-    return execute(subject, input, bytes -> bytes > Limits.REPLACED_BYTES);
+    return execute(subject, input, null);
   }
 
-  private Run execute(Subject subject, String input, LongPredicate tooMuchReplaced) {
+  private Run execute(Subject subject, String input, @Nullable Run standing) {
     boolean byNumber = deployed.goesByNumber(subject, codeClock(rulings.verdict(subject.id())));
     return new Execution(world, subject, byNumber)
-        .run(code(subject, input).handler(), input, tooMuchReplaced);
+        .run(code(subject, input).handler(), input, standing);
   }
 }

@@ -66,8 +66,20 @@ final class ReplayRow implements Row {
   }
 
   long replacedBytes() {
-    Cells old = stored.only(setMask);
-    return IntStream.range(0, old.width()).mapToLong(cell -> old.get(cell).textBytes()).sum();
+    return bytesOf(stored.only(setMask));
+  }
+
+  long writtenBytes() {
+    return bytesOf(own);
+  }
+
+  /** What the whole row holds afterwards, or 0 if the handler has left it alone. */
+  long savedBytes() {
+    return write().isEmpty() ? 0 : bytesOf(stored) - replacedBytes() + writtenBytes();
+  }
+
+  private static long bytesOf(Cells cells) {
+    return IntStream.range(0, cells.width()).mapToLong(cell -> cells.get(cell).textBytes()).sum();
   }
 
   Optional<Write> write() {

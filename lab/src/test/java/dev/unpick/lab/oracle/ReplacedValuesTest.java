@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.history.Doubt;
@@ -27,9 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/**
- * The limits on what one action reads, overwrites or deletes, as the engine and the oracle see it.
- */
+/** The limits on what one action reads, replaces and saves, as the engine and the oracle see it. */
 final class ReplacedValuesTest {
   private static final int FIT = Limits.REPLACED_BYTES / Limits.VALUE_CHARS;
   private static final int PAGES = FIT + 10;
@@ -39,7 +38,9 @@ final class ReplacedValuesTest {
     DELETE,
     INSERT,
     SET,
-    CLEAR
+    CLEAR,
+    STAMP,
+    REPRINT
   }
 
   enum Reading {
@@ -104,6 +105,8 @@ final class ReplacedValuesTest {
         case INSERT -> row.insert();
         case SET -> row.set(text, "once").set(text, "twice");
         case CLEAR -> row.clear(text);
+        case STAMP -> row.add(stamps, 1);
+        case REPRINT -> row.set(text, row.get(text));
       }
     }
   }
@@ -152,7 +155,7 @@ final class ReplacedValuesTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"DELETE", "INSERT", "SET", "CLEAR"})
   void aRequestWithOneValueTooManyFailsAndSavesNothing(Way way) {
     print("ann", "a", FIT + 1);
 
@@ -163,7 +166,7 @@ final class ReplacedValuesTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"DELETE", "INSERT", "SET", "CLEAR"})
   void theLimitItselfIsAllowedAndCanBeUndone(Way way) {
     print("ann", "a", FIT);
 
@@ -195,9 +198,69 @@ final class ReplacedValuesTest {
 
     unpick.revoke("bot");
 
+    assertAskedWith("bytes of values read");
+  }
+
+  @Test
+  void aDecisionDoesNotHoldAllThatItsActionWouldNowRead() {
+    print("ann", "a", PAGES);
+    for (int number = 0; number < PAGES; number++) {
+      unpick.as("bot").set(text, BOOK + "/" + number, "");
+    }
+    ActionId proofread = ann.call(proof, new Proof(BOOK, Reading.OWN)).action();
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.decisions()).extracting(Decision::action).containsExactly(proofread);
+    assertThat(unpick.revised().get(proofread).current().loadedChars())
+        .isLessThan((FIT + 7L) * Limits.VALUE_CHARS);
+    unpick.decide(unpick.decisions().getFirst().keep());
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.get(stamps, BOOK)).isEqualTo(PAGES);
+  }
+
+  @Test
+  void aReplayThatWouldSaveTooManyLargeRowsAwaitsADecision() {
+    print("ann", "汉", 22);
+    unpick.as("bot").set(doomed, BOOK, 2L);
+    ann.call(purge, new Purge(BOOK, Way.STAMP));
+
+    unpick.revoke("bot");
+
+    assertAskedWith("may hold at most " + Limits.ROW_BYTES + " bytes");
+    assertThat(unpick.get(stamps, BOOK + "/2")).isZero();
+  }
+
+  @Test
+  void aReplayThatJustFitsItsRowsIsReExecuted() {
+    print("ann", "汉", 21);
+    unpick.as("bot").set(doomed, BOOK, 2L);
+    ann.call(purge, new Purge(BOOK, Way.STAMP));
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.get(stamps, BOOK + "/20")).isEqualTo(1);
+  }
+
+  /** It keeps each limit of its own, but would save its pages four times over. */
+  @Test
+  void aReplayTooLargeForTheHeapAwaitsADecision() {
+    print("ann", "汉", 8);
+    unpick.as("bot").set(doomed, BOOK, 2L);
+    ann.call(purge, new Purge(BOOK, Way.REPRINT));
+
+    unpick.revoke("bot");
+
+    assertAskedWith("this node's memory allows");
+  }
+
+  private void assertAskedWith(String detail) {
     assertThat(unpick.decisions())
         .singleElement()
-        .satisfies(it -> assertThat(it.doubt().detail()).contains("bytes of values read"));
+        .extracting(Decision::doubt)
+        .satisfies(doubt -> assertThat(doubt.cause()).isEqualTo(Doubt.Cause.NOW_THROWS))
+        .satisfies(doubt -> assertThat(doubt.detail()).contains(detail));
   }
 
   @Test
@@ -272,12 +335,9 @@ final class ReplacedValuesTest {
     unpick.revoke("bot");
 
     assertThat(fullPages()).isEqualTo(PAGES - 20);
-    assertThat(unpick.decisions()).hasSize(1);
-    Decision decision = unpick.decisions().getFirst();
-    assertThat(decision.doubt().cause()).isEqualTo(Doubt.Cause.NOW_THROWS);
-    assertThat(decision.doubt().detail()).contains("overwrite or delete");
+    assertAskedWith("overwrite or delete");
 
-    unpick.decide(decision.undo());
+    unpick.decide(unpick.decisions().getFirst().undo());
     assertThat(fullPages()).isEqualTo(PAGES);
   }
 

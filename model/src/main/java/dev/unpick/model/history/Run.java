@@ -33,7 +33,7 @@ public record Run(
   public static final String REPLACES_TOO_MUCH =
       "An action may overwrite or delete at most " + Limits.REPLACED_BYTES + " bytes of values";
 
-  /** How the answer begins of a live run that did not fit in a batch. */
+  /** How the answer begins of a run that did not fit in a batch. */
   public static final String TOO_LARGE = "The action is too large: ";
 
   /** How a run ended. */

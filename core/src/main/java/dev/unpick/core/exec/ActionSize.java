@@ -1,30 +1,47 @@
-package dev.unpick.core.live;
+package dev.unpick.core.exec;
 
-import dev.unpick.core.history.Rows;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Limits;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
+import java.util.function.IntToLongFunction;
+import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Weighs what a live action would add to its batch, which cannot be split: its record, its messages
- * and each row that it changes, whole. Every replica holds several copies of that for a moment.
+ * Weighs what a run would save, live or in a replay: its record, its messages and each row that it
+ * changes, whole. That cannot be split, and every replica holds several copies of it for a moment.
  */
-final class ActionSize {
+public final class ActionSize {
+  private static final int MOST_VALUE_BYTES = 3 * Limits.VALUE_CHARS;
+
   private ActionSize() {}
 
-  /** Why the run cannot be saved, or null if it can. */
-  static @Nullable String excess(Run run, Rows rows, long mostBytes) {
+  /**
+   * Why the run cannot be saved, or null if it can. Past values are dear, so none is loaded for a
+   * run that would fit whatever its rows hold.
+   *
+   * @param texts the mask of a table's cells of text or bytes
+   */
+  public static @Nullable String excess(
+      Run run, Source source, IntToLongFunction texts, long mostBytes) {
+    return weigh(run, (_, _) -> MOST_VALUE_BYTES, texts, mostBytes) == null
+        ? null
+        : weigh(run, (row, cell) -> source.replaced(row, cell).textBytes(), texts, mostBytes);
+  }
+
+  private static @Nullable String weigh(
+      Run run, ToIntBiFunction<RowRef, Integer> oldBytes, IntToLongFunction texts, long mostBytes) {
     long rowBytes = 0;
     long bytes = bytesOf(run.input()) + bytesOf(run.answer());
     for (Write write : run.writes()) {
-      Cells before = rows.get(write.row());
-      for (int cell = Math.max(before.width(), write.values().width()) - 1; cell > 0; cell--) {
-        int old = before.get(cell).textBytes();
+      for (long rest = texts.applyAsLong(write.row().table()); rest != 0; rest &= rest - 1) {
+        int cell = Cells.first(rest);
+        int old = oldBytes.applyAsInt(write.row(), cell);
         int written = write.values().get(cell).textBytes();
         rowBytes += write.sets(cell) ? written : old;
         bytes += write.sets(cell) ? old + written : 0;
