@@ -10,6 +10,8 @@ import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.terminal.Words;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -26,6 +28,7 @@ public final class Traffic implements AutoCloseable {
   private final ClientGateway gateway;
   private final Firm firm;
   private final Acknowledgements acknowledgements;
+  private final List<LoadGenerator> live = new ArrayList<>();
   private int stretches;
 
   Traffic(Testbed bed, Firm firm, int peakRate) {
@@ -65,7 +68,7 @@ public final class Traffic implements AutoCloseable {
     Span span = Span.starting(Span.nowMicros(), WARM_UP_STEP);
     Schedule schedule = everyday().live(rate, span.fromMicros());
     double p99 =
-        generator().play(schedule, span, threads(rate)).latencies().percentileMillis(span, 99);
+        live(gateway).play(schedule, span, threads(rate)).latencies().percentileMillis(span, 99);
     progress.accept("Warming up: %s writes a second, p99 %s ms".formatted(Words.number(rate), p99));
     return p99;
   }
@@ -78,27 +81,33 @@ public final class Traffic implements AutoCloseable {
             everyday().live(rate, now),
             workload.awayFromDamage(rate, now),
             workload.onDamage(rate, now).onDamage());
-    return generator().start(schedule, now, threads(rate));
+    return live(gateway).start(schedule, now, threads(rate));
   }
 
   /** Starts ordinary traffic, through something that watches it. */
   LoadGenerator startWatched(int rate, UnaryOperator<Gateway> watcher) {
     long now = Span.nowMicros();
-    return new LoadGenerator(watcher.apply(gateway), acknowledgements)
-        .start(everyday().live(rate, now), now, threads(rate));
+    return live(watcher.apply(gateway)).start(everyday().live(rate, now), now, threads(rate));
   }
 
-  /** Sends plain single-partition writes at a rate for a span, and waits for their answers. */
+  /**
+   * Sends plain single-partition writes at a rate for a span, and waits for their answers. They
+   * probe for overload, so none counts as {@link #unserved}.
+   */
   LoadGenerator plainWrites(int rate, Span span) {
-    return generator().play(everyday().plainWrites(rate, span.fromMicros()), span, threads(rate));
+    return new LoadGenerator(gateway, acknowledgements)
+        .play(everyday().plainWrites(rate, span.fromMicros()), span, threads(rate));
   }
 
   Acknowledgements acknowledgements() {
     return acknowledgements;
   }
 
-  void reportRefusals(Figures figures) {
+  long unserved() {
+    return live.stream().mapToLong(LoadGenerator::unserved).sum();
+  }
 
+  void reportRefusals(Figures figures) {
     figures
         .put("longest_refusal_ms", gateway.longestRefusalMillis())
         .put("longest_refusals_ms", gateway.longestRefusalsMillis())
@@ -110,8 +119,9 @@ public final class Traffic implements AutoCloseable {
     gateway.close();
   }
 
-  private LoadGenerator generator() {
-    return new LoadGenerator(gateway, acknowledgements);
+  private LoadGenerator live(Gateway through) {
+    live.add(new LoadGenerator(through, acknowledgements));
+    return live.getLast();
   }
 
   private Everyday everyday() {

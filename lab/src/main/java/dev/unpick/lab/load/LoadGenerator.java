@@ -90,6 +90,14 @@ public final class LoadGenerator implements AutoCloseable {
     return counts;
   }
 
+  /** The tasks whose client gave up, for any reason but a repair of their own rows. */
+  public long unserved() {
+    return refusals().entrySet().stream()
+        .filter(count -> count.getKey().retryable() && count.getKey() != Problem.UNDER_REPAIR)
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
   /** Stops sending at once, and waits for nothing. */
   public void abandon() {
     endMicros = 0;

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadGeneratorTest {
   private static final Field<Long> NUMBER = Table.of("test", "items").integer("number");
@@ -81,6 +83,16 @@ class LoadGeneratorTest {
 
     assertThat(generator.refusals()).isEqualTo(Map.of(Problem.REVOKED, (long) TASKS));
     assertThat(acknowledgements.count()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNAVAILABLE, 1", "OVERLOADED, 1", "UNDER_REPAIR, 0", "REJECTED, 0"})
+  void aWriteIsUnservedIfItsClientGaveUpAndNoRepairHeldItsRow(Problem problem, long unserved) {
+    var refused =
+        CompletableFuture.<Gateway.Result>completedFuture(new Gateway.Refused(problem, ""));
+
+    assertThat(play((_, key) -> key.equals("test.7") ? refused : save(key)).unserved())
+        .isEqualTo(unserved);
   }
 
   private LoadGenerator play(Gateway gateway) {
