@@ -1,6 +1,7 @@
 package dev.unpick.core.history;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -29,7 +30,7 @@ public final class Postings {
   private @Nullable Map<Long, Integer> offsets;
 
   /** Without its guards, whose margins a run does not record. */
-  static Postings of(Run run) {
+  private static Postings of(Run run, Position position) {
     var postings = new Postings();
     Reads reads = run.reads();
     for (Reads.Local read : reads.rows()) {
@@ -42,7 +43,7 @@ public final class Postings {
     for (Reads.Remote remote : reads.remotes()) {
       postings.add(
           Terms.remote(remote.partition(), remote.row(), remote.cited()),
-          Terms.reads(remote.mask()));
+          ReadAges.posted(remote, position));
     }
     for (Write write : run.writes()) {
       postings.add(
@@ -53,7 +54,7 @@ public final class Postings {
 
   /** The rows are as they were before the action. */
   static Postings of(Action action, Rows rows) {
-    Postings postings = of(action.run());
+    Postings postings = of(action.run(), action.position());
     for (Reads.Guard guard : action.run().reads().guards()) {
       postings.add(guard, rows.get(guard.row()).get(guard.cell()));
     }
@@ -125,18 +126,19 @@ public final class Postings {
    *
    * @param counter the value that a guard of the replay was checked against
    */
-  public static long[] added(Run first, Run replay, Function<Reads.Guard, Value> counter) {
+  public static long[] added(Action action, Run replay, Function<Reads.Guard, Value> counter) {
+    Run first = action.run();
     if (covers(first, replay)) {
       return NONE;
     }
-    Postings all = of(replay);
+    Postings all = of(replay, action.position());
     Set<Reads.Guard> recordedGuards = new HashSet<>(first.reads().guards());
     for (Reads.Guard guard : replay.reads().guards()) {
       if (!recordedGuards.contains(guard)) {
         all.add(guard, counter.apply(guard));
       }
     }
-    Postings recorded = of(first);
+    Postings recorded = of(first, action.position());
     var added = new Postings();
     for (int i = 0; i < all.size; i += 2) {
       added.add(all.pairs[i], all.pairs[i + 1] & ~recorded.maskOf(all.pairs[i]));

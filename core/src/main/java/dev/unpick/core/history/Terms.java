@@ -10,7 +10,7 @@ import dev.unpick.model.RowRef;
  */
 public final class Terms {
   private static final int PRINCIPALS = 0xFFFE;
-  private static final int FOLD = 21;
+  static final int FOLD = 21;
 
   /** The mask of terms that are not about cells. */
   public static final long PRESENT = 1;

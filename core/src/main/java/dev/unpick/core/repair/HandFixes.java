@@ -153,7 +153,7 @@ final class HandFixes {
       var counters = adds.stream().map(add -> add.read(Cells.EMPTY)).toList();
       Run reader =
           request.run().withReads("", new Reads(counters, List.of(), List.of(), List.of()));
-      history.index(position, Postings.added(request.run(), reader, _ -> Value.Missing.ABSENT));
+      history.index(position, Postings.added(request, reader, _ -> Value.Missing.ABSENT));
     } else if (requests.get(true, position) != null) {
       requests.remove(true, position);
     }

@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.history.ReadAges;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Message;
@@ -91,7 +92,7 @@ final class Notices {
   static Sweep readers(int from, Message.Notice notice, boolean cited, long clock) {
     return new Sweep(
         Terms.remote(from, notice.row(), cited),
-        Terms.reads(Cells.bit(notice.cell())),
+        ReadAges.any(Cells.bit(notice.cell())),
         notice.position(),
         cited ? clock : Math.min(clock, notice.until().clock() + Limits.LOOKUP_AGE_MICROS),
         new Sweep.Window(from, notice.row(), cited, notice.position(), notice.until()));

@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.history.HistoryView;
+import dev.unpick.core.history.ReadAges;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
@@ -50,6 +51,11 @@ record Sweep(long term, long mask, Position after, long lastClock, @Nullable Win
       return !point.isBefore(first) && !last.isBefore(point);
     }
 
+    private boolean isApartFrom(@Nullable Window other) {
+      return other != null
+          && (last.successor().isBefore(other.first) || other.last.successor().isBefore(first));
+    }
+
     private @Nullable Window hull(@Nullable Window other) {
       return other != null
               && partition == other.partition
@@ -87,7 +93,8 @@ record Sweep(long term, long mask, Position after, long lastClock, @Nullable Win
     if (mask == 0
         || other.mask == 0
         || after.clock() > other.lastClock
-        || other.after.clock() > lastClock) {
+        || other.after.clock() > lastClock
+        || (reads != null && reads.isApartFrom(other.reads))) {
       return null;
     }
     return new Sweep(
@@ -104,7 +111,7 @@ record Sweep(long term, long mask, Position after, long lastClock, @Nullable Win
       if (quota.isSpent()) {
         return new Sweep(term, mask, reached, lastClock, reads);
       }
-      Position next = mask == 0 ? after : history.next(term, mask, reached);
+      Position next = mask == 0 ? after : next(history, reached);
       if (next == null || next.clock() > Math.min(lastClock, through)) {
         quota.spend(0);
         return null;
@@ -121,10 +128,27 @@ record Sweep(long term, long mask, Position after, long lastClock, @Nullable Win
     }
   }
 
+  /** The further an action is past the window, the older a read of it must be to lie within. */
+  private @Nullable Position next(HistoryView history, Position from) {
+    long sought = maskAt(from);
+    Position next = history.next(term, sought, from);
+    while (next != null && next.clock() <= lastClock && maskAt(next) != sought) {
+      sought = maskAt(next);
+      next = history.ceiling(term, sought, next);
+    }
+    return next;
+  }
+
+  private long maskAt(Position action) {
+    return reads == null
+        ? mask
+        : mask & ReadAges.atLeast(reads.cited, action.clock() - reads.last.clock());
+  }
+
   /** Whether the index has anything for it after a position. */
   boolean findsAny(HistoryView history, Position from) {
     Position start = Position.max(after, from);
-    Position next = start.clock() > lastClock ? null : history.next(term, mask, start);
+    Position next = start.clock() > lastClock ? null : next(history, start);
     return next != null && next.clock() <= lastClock;
   }
 

@@ -2,10 +2,7 @@ package dev.unpick.lab.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
-import dev.unpick.model.api.Caller;
-import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
@@ -153,10 +150,7 @@ final class ForgottenNoticeTest extends ThreeDepots {
       var receipts = new ArrayList<>(List.of(cited));
       receipts.add(receiptFrom(east));
       group(south)
-          .submit(
-              new Command.Invoke(
-                  Caller.of("ann"), "", endpoint.name(), Json.write(input), receipts),
-              replies::add);
+          .submit(invocation(endpoint, input, receipts.toArray(Receipt[]::new)), replies::add);
       pass(100);
     }
 

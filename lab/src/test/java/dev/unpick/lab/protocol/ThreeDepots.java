@@ -10,12 +10,17 @@ import dev.unpick.lab.protocol.Depot.Amount;
 import dev.unpick.lab.protocol.Depot.At;
 import dev.unpick.lab.protocol.Depot.Via;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.store.Store;
+import dev.unpick.sdk.Endpoint;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
@@ -74,6 +79,11 @@ abstract class ThreeDepots {
 
   static Via via(Depot depot) {
     return new Via("a", depot.name);
+  }
+
+  static <I extends Record> Command invocation(Endpoint<I> endpoint, I input, Receipt... cited) {
+    return new Command.Invoke(
+        Caller.of("ann"), "", endpoint.name(), Json.write(input), List.of(cited));
   }
 
   Group group(Depot depot) {
