@@ -239,8 +239,12 @@ public final class JsonScanner {
   public String raw() {
     peek();
     int from = at;
-    skip(Limits.JSON_DEPTH);
+    skip();
     return text.substring(from, at);
+  }
+
+  public void skip() {
+    skip(Limits.JSON_DEPTH);
   }
 
   private void skip(int levels) {

@@ -7,12 +7,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** What a token says. No identity can name one of Unpick's own principals, which start with $. */
 public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
-  private static final Pattern PRINCIPAL =
-      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_.:@+/~-]{0,254}");
+  private static final int MAX_PRINCIPAL_CHARS = 255;
   private static final String DELEGATED = "~";
   private static final int MAX_VIA = 16;
 
@@ -40,11 +38,29 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
   }
 
   public static void checkPrincipal(String name) {
-    if (!PRINCIPAL.matcher(name).matches()) {
+    if (!isPrincipal(name)) {
       throw new IllegalArgumentException(
           "The principal \"%.300s\" must start with a letter or digit and have at most 255 letters, digits or _.:@+/-"
               .formatted(name));
     }
+  }
+
+  private static boolean isPrincipal(String name) {
+    int count = 0;
+    for (int at = 0; at < name.length(); count++) {
+      int point = name.codePointAt(at);
+      if (!isLetterOrNumber(point) && (at == 0 || "_.:@+/~-".indexOf(point) < 0)) {
+        return false;
+      }
+      at += Character.charCount(point);
+    }
+    return count > 0 && count <= MAX_PRINCIPAL_CHARS;
+  }
+
+  private static boolean isLetterOrNumber(int point) {
+    return Character.isLetterOrDigit(point)
+        || Character.getType(point) == Character.LETTER_NUMBER
+        || Character.getType(point) == Character.OTHER_NUMBER;
   }
 
   /** Only delegation makes a name with its mark, so no delegate can share a name with another. */

@@ -10,6 +10,8 @@ public enum Role {
   OPERATOR,
   AUDITOR;
 
+  private final String text = name().toLowerCase(Locale.ROOT);
+
   public boolean may(Permission permission) {
     return switch (permission) {
       case SIGN_IN, READ -> true;
@@ -21,18 +23,17 @@ public enum Role {
   }
 
   public static Role parse(String name) {
-    return Arrays.stream(values())
-        .filter(role -> role.toString().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "There is no role %s. The roles are: %s"
-                        .formatted(name, Arrays.toString(values()))));
+    for (Role role : values()) {
+      if (role.text.equals(name)) {
+        return role;
+      }
+    }
+    throw new IllegalArgumentException(
+        "There is no role %s. The roles are: %s".formatted(name, Arrays.toString(values())));
   }
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return text;
   }
 }

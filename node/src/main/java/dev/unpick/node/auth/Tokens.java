@@ -1,43 +1,45 @@
 package dev.unpick.node.auth;
 
-import static java.util.Objects.requireNonNullElse;
+import static dev.unpick.node.auth.TokenReader.refuse;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.unpick.client.RefusedException;
-import dev.unpick.model.api.Caller;
-import dev.unpick.model.api.Problem;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Mints and verifies one cluster's tokens, which are JWTs signed with HS256. Thread-safe. */
 @SuppressWarnings("JavaUtilDate") // Nimbus takes and gives dates.
 public final class Tokens {
   public static final int MAX_CHARS = 8192;
 
-  /** About 30 MB of ordinary tokens. When it is full the cache starts again. */
-  private static final long MAX_CACHED_CHARS = 16_000_000;
+  /**
+   * Enough for a few busy principals. Among very many, finding a token in a large table would cost
+   * about as much as reading it again.
+   */
+  private static final int RECENT_TOKENS = 512;
 
   private final String cluster;
   private final KeyRing ring;
-  private final Map<String, Claims> verified = new ConcurrentHashMap<>();
-  private long cachedChars;
+  private final TokenReader reader;
 
-  private record Claims(Identity identity, Instant notBefore) {}
+  /** Threads may race: the entries are immutable, and any of them will do. */
+  private final @Nullable Verified[] recent = new Verified[RECENT_TOKENS];
+
+  private record Verified(String token, TokenReader.Claims claims) {}
 
   public Tokens(String cluster, KeyRing ring) {
     this.cluster = cluster;
     this.ring = ring;
+    reader = new TokenReader(cluster, ring);
   }
 
   public String mint(Identity identity) {
@@ -74,11 +76,7 @@ public final class Tokens {
 
   /** Throws a {@link RefusedException} unless the token is this cluster's and valid now. */
   public Identity verify(String token, Instant now) {
-    Claims claims = verified.get(token);
-    if (claims == null) {
-      claims = decode(token);
-      remember(token, claims);
-    }
+    TokenReader.Claims claims = claimsOf(token);
     if (now.isBefore(claims.notBefore())) {
       throw refuse("is not valid before " + claims.notBefore());
     }
@@ -110,58 +108,17 @@ public final class Tokens {
     }
   }
 
-  private synchronized void remember(String token, Claims claims) {
-    cachedChars += token.length();
-    if (cachedChars > MAX_CACHED_CHARS) {
-      verified.clear();
-      cachedChars = token.length();
-    }
-    verified.put(token, claims);
-  }
-
-  private Claims decode(String token) {
+  private TokenReader.Claims claimsOf(String token) {
     if (token.length() > MAX_CHARS) {
       throw refuse("is longer than " + MAX_CHARS + " characters");
     }
-    try {
-      SignedJWT jwt = SignedJWT.parse(token);
-      OctetSequenceKey key =
-          ring.find(requireNonNullElse(jwt.getHeader().getKeyID(), ""))
-              .orElseThrow(
-                  () -> refuse("was signed with a key that is retired, or is another cluster's"));
-      if (!jwt.getHeader().getAlgorithm().equals(JWSAlgorithm.HS256)
-          || !jwt.verify(new MACVerifier(key))) {
-        throw refuse("has a wrong signature");
-      }
-      JWTClaimsSet claims = jwt.getJWTClaimsSet();
-      Date notBefore = claims.getNotBeforeTime();
-      return new Claims(identity(claims), notBefore == null ? Instant.MIN : notBefore.toInstant());
-    } catch (RefusedException e) {
-      throw e;
-    } catch (ParseException | JOSEException | RuntimeException e) {
-      // Nimbus lets some malformed headers through as unchecked exceptions.
-      throw refuse("is malformed: " + e.getMessage());
+    int hash = token.hashCode();
+    Verified known = recent[hash & (RECENT_TOKENS - 1)];
+    // The hashes first, so that the time taken does not show how much of a guess is right.
+    if (known == null || known.token.hashCode() != hash || !known.token.equals(token)) {
+      known = new Verified(token, reader.read(token.strip()));
+      recent[hash & (RECENT_TOKENS - 1)] = known;
     }
-  }
-
-  private Identity identity(JWTClaimsSet claims) throws ParseException {
-    if (!claims.getAudience().contains(cluster)) {
-      throw refuse("is for " + claims.getAudience() + ", and this cluster is " + cluster);
-    }
-    String role = claims.getStringClaim("role");
-    if (claims.getSubject() == null || role == null || claims.getExpirationTime() == null) {
-      throw refuse("needs the claims sub, role and exp");
-    }
-    String scope = claims.getStringClaim("scope");
-    List<String> via = requireNonNullElse(claims.getStringListClaim("via"), List.of());
-    return new Identity(
-        new Caller(claims.getSubject(), List.copyOf(via)),
-        Role.parse(role),
-        scope == null ? Scope.EVERYTHING : Scope.parse(scope),
-        claims.getExpirationTime().toInstant());
-  }
-
-  private static RefusedException refuse(String why) {
-    return new RefusedException(Problem.UNAUTHENTICATED, "The token " + why);
+    return known.claims;
   }
 }

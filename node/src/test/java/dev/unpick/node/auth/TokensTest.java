@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
@@ -99,6 +102,46 @@ class TokensTest {
             claims.build());
     madeElsewhere.sign(new MACSigner(key));
     assertRefused(madeElsewhere.serialize(), "must start with a letter or digit");
+  }
+
+  private String signed(String header, String claims) throws Exception {
+    String keyed = header.formatted(ring.keys().getLast().getKeyID());
+    var token =
+        new JWSObject(
+            JWSHeader.parse(Base64URL.encode(keyed.replace('\'', '"'))),
+            new Payload(claims.replace('\'', '"')));
+    token.sign(new MACSigner(ring.keys().getLast()));
+    return token.serialize();
+  }
+
+  @Test
+  void takesTheFormsThatOtherLibrariesWrite() throws Exception {
+    String token =
+        signed(
+            "{'typ':'JWT', 'alg':'HS256', 'kid':'%s'}",
+            "{ 'aud': ['web','shop'], 'sub': 'zo\\u00eb', 'exp': 4e9, 'nbf': 1.5, 'role': 'staff',"
+                + " 'scope': null, 'other': {'sub': 'root'} }");
+
+    assertThat(tokens.verify(token + "\n", now))
+        .isEqualTo(
+            new Identity(
+                Caller.of("zoë"),
+                Role.STAFF,
+                Scope.EVERYTHING,
+                Instant.ofEpochSecond(4_000_000_000L)));
+  }
+
+  @Test
+  void refusesASignedTokenThatItDoesNotUnderstand() throws Exception {
+    String header = "{'alg':'HS256','kid':'%s'}";
+    String claims = "{'aud':'shop','sub':'a','exp':4000000000,'role':'agent'}";
+    assertThat(tokens.verify(signed(header, claims), now).principal()).isEqualTo("a");
+
+    assertRefused(signed("{'alg':'HS256','kid':'%s','crit':['x'],'x':1}", claims), "signature");
+    assertRefused(signed(header, claims.replace("4000000000", "'never'")), "malformed");
+    assertRefused(signed(header, claims.replace("}", ",'scope':['a:read']}")), "malformed");
+    assertRefused(signed(header, claims + "}"), "malformed");
+    assertRefused(signed(header, claims.replace("'exp'", "'iat'")), "needs the claims");
   }
 
   @Test
