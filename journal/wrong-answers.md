@@ -35,18 +35,20 @@ The 150 seeds of the build passed throughout. Each of these failed one or two se
 
 | Fault | Cause |
 |---|---|
-| A repair left wrong values (seed 7306165) | A key's next job waits until the postings of its drafts are committed, but only if they were new. An open plan had added the same ones a moment before, so a cursor missed a replayed call. It now waits for whoever added them. Three attempts at a directed test passed without the fix, so only the seed shows it. |
+| A repair left wrong values (seed 7306165) | A key's next job waits until the postings of its drafts are committed, but only if they were new. An open plan had added the same ones a moment before, so a cursor missed a replayed call. It now waits for whoever added them. `MessageTest` has the case. Its first forms passed without the fix, since they never had two epochs drafting: the same order twice makes one plan. |
 | A kept action was asked about again | A write that waits for its row and a run that creates the row had different hashes, though keeping either does the same. |
 | A keep held on to citations that a replacement had dropped | Both came in one order, and the keep took a shortcut that did not compare them. |
-| A replaced leader crashed | It took an acknowledgement or a handover that was meant for its successor. |
+| A replaced leader crashed (seed 7014506) | It took an acknowledgement or a handover that was meant for its successor. It joins a round of netting only if a new coordinator has lost its successor's report, and so names no later term. `MovedEffectsTest` arranges that. |
 | A call had not run a second after all was quiet | Every repeated fetch counted as large, so a lost one was sent again only after 1.2 s. |
 | The oracle expected a keep that no longer applied | An earlier repair had ended the question about a fix by hand, by a counter that its revision does not record. The oracle was wrong. |
 
 That last one shows a limit. A question about a fix by hand ends if a repair brings the counter back to what its author
 found, and it does not return if a later repair moves the counter again.
 
-Seed 7308147 fails `OnlyTheClosureChanges`, and it looks like the checker's mistake. A live action wrote to a row that a repair had just
-brought back, and was then taken back by that repair. The history before the repair has no such row, so the write counts in neither.
+Seed 7308147 failed `OnlyTheClosureChanges`, by the checker's mistake. A live call wrote to a row that a reinstatement had just brought
+back, and the same repair then cancelled that call. The history before the repair has no such row, and the one after it has no such
+write, so the checker held the cell to be untouched. Its writer was in the closure, and the oracle agrees with the result.
+The cells that such a write touches now count as affected, and no others do (`ComparisonTest`). Fault runs use the same checker.
 
 `WorkIsLinear` fails about one seed in 5,000, and that is not mended. Seven were run at up to 32 times the length. In five, the
 log bytes for each unit of the closure step up and level off. In two, the store reads keep growing, from 1.6 to 8.4 and from 3.5 to 24 a unit

@@ -172,6 +172,29 @@ final class MovedEffectsTest {
     assertThat(seen()).containsExactly("SEND 2", "SEND 2", "VOID 2");
   }
 
+  @Test
+  void aReplacedLeaderSurvivesTheHandoverThatIsMeantForItsSuccessor() {
+    MemoryCluster cluster = unpick.cluster();
+    Group taker = cluster.partitionOf("travel", "first");
+    taker.depose(0, Duration.ofHours(1));
+    mislead(Twin.OTHER_PARTITION, 2, 2);
+    int giver = cluster.partitionOf("travel", desk(Twin.OTHER_PARTITION)).number();
+    Network.Hold offers =
+        cluster.network().hold((from, to) -> from == taker.number() && to == giver);
+    // A new coordinator stores reports at once, and then not until this repair is done.
+    cluster.coordinator().restart();
+    unpick.startRevoking("agent");
+    assertThat(cluster.timeline().runUntil(() -> offers.size() > 0, Duration.ofSeconds(9)))
+        .isTrue();
+
+    // The next one knows no leader's term, so the replaced leader obeys it and joins the round.
+    cluster.coordinator().restart();
+    offers.release();
+    unpick.settle();
+
+    assertThat(seen()).containsExactly("SEND 2");
+  }
+
   @ParameterizedTest
   @EnumSource
   void theSurvivorInheritsTheKeyAndTheResult(Twin twin) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges what was seen of rows while repairs ran: a value outside the closure must never change,
@@ -28,7 +29,8 @@ import java.util.stream.IntStream;
  *
  * <p>A value is outside a repair's closure if the history before that repair and the history after
  * it agree on it at every position since it was last set. The {@link Oracle} vouches for those
- * histories. No order of publishing is assumed, and a row may be published more than once.
+ * histories. A write to a row that only the repair has brought back is in its closure too. No order
+ * of publishing is assumed, and a row may be published more than once.
  */
 public final class UnaffectedValues {
   /**
@@ -188,7 +190,7 @@ public final class UnaffectedValues {
   }
 
   /** A row after its writers so far, under two lists of repairs. */
-  private static final class Comparison {
+  static final class Comparison {
     Cells was = Cells.EMPTY;
     long unaffected = Cells.ALL;
     boolean differed;
@@ -202,11 +204,17 @@ public final class UnaffectedValues {
     }
 
     void take(Revised writer, RowRef row) {
-      Write old = run(writer, before).write(row);
-      Write repaired = run(writer, after).write(row);
+      take(run(writer, before).write(row), run(writer, after).write(row));
+    }
+
+    void take(@Nullable Write old, @Nullable Write repaired) {
       was = old == null ? was : World.after(was, old);
       is = repaired == null ? is : World.after(is, repaired);
       long differences = visible(was).differences(visible(is));
+      if (old != null && !was.exists() && !old.isWholeRow() && !old.dormant()) {
+        // It ran on a row that this repair had just brought back, and so is in its closure.
+        differences |= old.setMask() | old.addMask();
+      }
       unaffected = (unaffected | (old == null ? 0 : old.setMask())) & ~differences;
       differed |= differences != 0;
     }

@@ -56,6 +56,9 @@ final class Depot {
 
   final Endpoint<Amount> putSlowly;
 
+  /** Calls another depot's {@link #bump}, if {@code value} is positive. */
+  final Endpoint<Via> nudge;
+
   /** Adds to {@code value} by reading it, and passes the sum back and forth. */
   final Endpoint<Amount> rally;
 
@@ -91,6 +94,7 @@ final class Depot {
     forward = endpoint("forward", Via.class);
     forwardSlowly = endpoint("forwardSlowly", Via.class);
     putSlowly = endpoint("putSlowly", Amount.class);
+    nudge = endpoint("nudge", Via.class);
     rally = endpoint("rally", Amount.class);
     restock = endpoint("restock", Amount.class);
     take = endpoint("take", Amount.class);
@@ -116,6 +120,7 @@ final class Depot {
         .handler(Handler.of(forward, 1, (c, in) -> forward(c, other(in.depot).put)))
         .handler(Handler.of(forwardSlowly, 1, (c, in) -> forward(c, other(in.depot).putSlowly)))
         .handler(Handler.of(putSlowly, 1, this::putSlowly))
+        .handler(Handler.of(nudge, 1, this::nudge))
         .handler(Handler.of(rally, 1, this::rally))
         .handler(Handler.of(restock, 1, (c, in) -> row(c).add(stock, in.amount)))
         .handler(Handler.of(take, 1, this::take))
@@ -156,6 +161,12 @@ final class Depot {
     long own = row(context).get(value);
     if (own > 0) {
       context.call("forward", to, new Amount(context.key(), own));
+    }
+  }
+
+  private void nudge(Context context, Via in) {
+    if (row(context).get(value) > 0) {
+      context.call("nudge", other(in.depot).bump, new At(in.key));
     }
   }
 

@@ -3,12 +3,15 @@ package dev.unpick.lab.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.testkit.Network;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Amendments, notices and questions between partitions. */
@@ -45,6 +48,29 @@ final class MessageTest extends ThreeDepots {
     unpick.revoke("bot");
 
     assertThat(unpick.get(east.value, "a")).isEqualTo(8);
+  }
+
+  @Test
+  void aLateAmendmentReachesANewCallThatAnotherPlanHasJustIndexed() {
+    bot.set(east.value, "a", 9L);
+    ann.call(east.forward, via(south));
+    bot.set(north.value, "a", 0L);
+    ann.call(north.nudge, via(south));
+    Network.Hold newCall = cut(group(north), group(south));
+    Network.Hold earlierCall = cut(group(east), group(south));
+    startPlanning("bot", "another");
+    RepairView second = startPlanning("bot");
+    pass(50);
+
+    group(south).holdCommits(true);
+    newCall.release();
+    pass(20);
+    earlierCall.release();
+    pass(20);
+    group(south).holdCommits(false);
+    unpick.apply(unpick.await(second, RepairView.State.PLANNED));
+
+    assertThat(unpick.get(south.value, "a")).isEqualTo(2);
   }
 
   @Test
@@ -136,5 +162,10 @@ final class MessageTest extends ThreeDepots {
     unpick.apply(plan);
 
     assertThat(unpick.get(east.copy, "a")).isEqualTo(1);
+  }
+
+  private RepairView startPlanning(String... principals) {
+    var revocations = Stream.of(principals).map(one -> new Ruling.Revoke(one, 0, Long.MAX_VALUE));
+    return unpick.order(new Control.Revoke(unpick.author(), revocations.toList(), false));
   }
 }
