@@ -206,6 +206,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/amendments:
+    post:
+      operationId: amend
+      summary: Plan to undo chosen actions, or to run them with other input
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Amend"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/repairs:
     get:
       operationId: listRepairs
@@ -871,6 +886,7 @@ components:
     Revoke: {x-record: dev.unpick.client.wire.Orders$Revoke}
     Reinstate: {x-record: dev.unpick.client.wire.Orders$Reinstate}
     Unblock: {x-record: dev.unpick.client.wire.Orders$Unblock}
+    Amend: {x-record: dev.unpick.model.view.AmendmentOrder}
     RepairListing: {x-record: dev.unpick.client.wire.Orders$Listing}
     Apply: {x-record: dev.unpick.client.wire.Orders$Apply}
     Discard: {x-record: dev.unpick.client.wire.Orders$Discard}

@@ -24,6 +24,7 @@ import dev.unpick.cli.repair.ReinstateCommand;
 import dev.unpick.cli.repair.RepairCommand;
 import dev.unpick.cli.repair.RevokeCommand;
 import dev.unpick.cli.repair.UnblockCommand;
+import dev.unpick.cli.transfer.AmendCommand;
 import dev.unpick.cli.transfer.ExportCommand;
 import dev.unpick.cli.transfer.ImportCommand;
 import dev.unpick.lab.LabCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.TypeConversionException;
       StatusCommand.class,
       NodeCommand.class,
       RevokeCommand.class,
+      AmendCommand.class,
       RepairCommand.class,
       DecisionCommand.class,
       UnblockCommand.class,

@@ -146,6 +146,41 @@ class CommandsTest {
   }
 
   @Test
+  void aFileSuppliesTheRightPrices() throws IOException {
+    ok("edit", "cafe.menu", "pie", "price=300", "--insert", "--as=chef");
+    String wrong =
+        ok("edit", "cafe.menu", "pie", "price=4000", "--as=chef", "--json")
+            .json()
+            .get("action")
+            .asText();
+    String needless =
+        ok("edit", "cafe.menu", "flan", "price=10", "--insert", "--as=chef", "--json")
+            .json()
+            .get("action")
+            .asText();
+    ok("call", "cafe.order", "{\"customer\":\"p\",\"item\":\"pie\"}", "--as=diner");
+    Path file = folder.resolve("prices.csv");
+    String lines = "\uFEFFAction,undo,%s\r\n%s,,400\r\n%s,yes,\r\n,,\r\n";
+
+    Files.writeString(file, lines.formatted("fields.price", wrong, wrong));
+    assertThat(run("amend", file.toString(), "--reason=Test").err())
+        .contains("line 3", "also on line 2");
+    Files.writeString(file, lines.formatted("price", wrong, needless));
+    assertThat(run("amend", file.toString(), "--reason=Test").err())
+        .contains("Nothing was planned", wrong, "no value price");
+
+    Files.writeString(file, lines.formatted("fields.price", wrong, needless));
+    Ran planned = ok("amend", file.toString(), "--reason=From the list", "--json");
+    assertThat(planned.err()).contains("amend 2 actions", "price: 4000 -> 400");
+    ok("repair", "apply", planned.json().at("/repair/id").asText());
+
+    assertThat(ok("why", "cafe.tab", "p", "owed").out())
+        .contains("decided to replace it: From the list");
+    assertThat(ok("get", "cafe.menu", "flan", "--as=critic").out()).contains("has no row");
+    ok("edit", "cafe.menu", "pie", "price=410", "--as=chef");
+  }
+
+  @Test
   void aWriteCitesWhatItsUserHasRead() {
     ok("edit", "cafe.menu", "bun", "price=100", "--insert", "--as=baker");
     ok("edit", "cafe.menu", "bun", "price=70", "--as=cutter");

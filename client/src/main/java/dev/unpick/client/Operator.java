@@ -4,6 +4,7 @@ import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.AmendmentOrder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,13 @@ public final class Operator {
   /** Lets a principal work again, and leaves its revoked work undone. */
   public CompletableFuture<RepairView> unblock(String principal, String reason) {
     return post("/v1/unblocks", new Orders.Unblock(principal, reason));
+  }
+
+  /**
+   * Begins or adds to a plan that undoes chosen actions or changes their input. It blocks nobody.
+   */
+  public CompletableFuture<RepairView> amend(AmendmentOrder order) {
+    return post("/v1/amendments", order);
   }
 
   /** The limit is the most outside effects that may be sent or compensated; null for any number. */

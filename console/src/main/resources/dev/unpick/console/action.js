@@ -1,5 +1,6 @@
 // One action's provenance record.
 
+import { amendButtons } from "./amend.js";
 import { get } from "./api.js";
 import { card, h } from "./dom.js";
 import { badge, link, moment } from "./format.js";
@@ -69,6 +70,7 @@ export async function actionPage(page, { id }) {
         ".",
       ],
     ),
+    amendButtons(action.id, (repairs.findLast((each) => each.run.input)?.run ?? first)?.input),
     first && card("As it first ran", execution(first)),
     repairs.map(repaired),
   );

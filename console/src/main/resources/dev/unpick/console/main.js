@@ -2,6 +2,7 @@
 
 import { actionPage } from "./action.js";
 import { agentPage, agentsPage } from "./agents.js";
+import { amendPage } from "./amend.js";
 import { get, session } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { decisionsPage } from "./decisions.js";
@@ -18,6 +19,7 @@ const PAGES = new Map([
   ["agent", [agentPage, "agents"]],
   ["repairs", [repairsPage, "repairs"]],
   ["repair", [repairPage, "repairs"]],
+  ["amend", [amendPage, "repairs"]],
   ["why", [whyPage, "repairs"]],
   ["decisions", [decisionsPage, "decisions"]],
   ["rows", [rowsPage, "rows"]],

@@ -34,5 +34,9 @@ export function repairsPage() {
     h("a", { href: link("agents") }, "find the agent"),
     ".",
   ];
-  return [h("h1", {}, "Repairs"), h("section.card", {}, pager(load, draw, none))];
+  const others = [h("a", { href: link("amend") }, "Amend chosen actions")];
+  return [
+    h("div.spread", {}, h("h1", {}, "Repairs"), h("div.buttons", {}, others)),
+    h("section.card", {}, pager(load, draw, none)),
+  ];
 }

@@ -110,7 +110,7 @@ final class Partition implements Machine, Outbox.Host {
               () -> Reply.refuse(Problem.REVOKED, order.author().principal() + " is revoked"));
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
       case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(liaison::isBlocked));
-      case Control _, AuditCommand _ ->
+      case Control _, Command.ListVerdicts _, AuditCommand _ ->
           parts
               .post()
               .respond(

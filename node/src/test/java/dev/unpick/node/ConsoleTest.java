@@ -150,6 +150,29 @@ class ConsoleTest {
   }
 
   @Test
+  void anOperatorSuppliesTheRightPrice(@TempDir Path folder) throws Exception {
+    try (var browser = new Browser();
+        var shop = new ShopCluster(folder, 1, "").start();
+        var client = shop.client()) {
+      badNight(shop, client);
+      browser.open(shop.cluster.urls().getFirst());
+      browser.type("token", shop.token("olga", Role.OPERATOR));
+      browser.click("Sign in");
+      browser.click("pricer");
+      browser.clickInRow("99.00", "shop · direct edit");
+      browser.click("Change its input…");
+      browser.sees("Amend actions");
+      browser.run(
+          "const box = document.querySelector('textarea'); box.value = box.value.replace('99.00',"
+              + " '1.20')");
+      browser.type("reason", "the new price");
+      browser.click("Draft a plan");
+      browser.sees("Amend 1 action", "The plan is ready", "amount 99.00→1.20");
+      assertThat(browser.complaints()).isEmpty();
+    }
+  }
+
+  @Test
   void anOperatorPlansACascadeAndStopsARepair(@TempDir Path folder) throws Exception {
     try (var browser = new Browser();
         var shop = new ShopCluster(folder, 1, "").start();

@@ -234,6 +234,11 @@ class ContractTest {
         call(operator, "reinstate", "", again).path("id").asText(),
         "{'reason':'r'}");
     call(operator, "unblock", "", again);
+    call(
+        operator,
+        "amend",
+        "",
+        "{'amendments':[{'action':'%s','undo':true}],'reason':'r'}".formatted(quote));
     call(operator, "noteToken", "", "{'token':'%s','reason':'r'}".formatted(rogue));
     call(operator, "move", "1", "{'reason':'r'}");
 

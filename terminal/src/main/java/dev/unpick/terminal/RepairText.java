@@ -83,6 +83,9 @@ public final class RepairText {
     List<String> rulings =
         repair.rulings().stream()
             .filter(ruling -> !(ruling instanceof Ruling.Verdict))
+            .map(
+                each ->
+                    each instanceof Ruling.Amend ? new Ruling.Amend(repair.amendedActions()) : each)
             .map(RepairText::ruling)
             .distinct()
             .toList();
@@ -124,18 +127,18 @@ public final class RepairText {
                   : "");
       case Ruling.Reinstate reinstate -> "reinstate " + reinstate.principal();
       case Ruling.Unblock unblock -> "unblock " + unblock.principal();
+      case Ruling.Amend amend -> "amend " + Words.count(amend.actions(), "action");
       case Ruling.Retract stop -> "take back repair " + stop.repair();
       case Ruling.Verdict verdict -> "decide " + verdict.action();
     };
   }
 
   private static List<String> orders(RepairSummary summary) {
+    int decisions = summary.verdicts() - summary.repair().amendedActions();
     var lines = new ArrayList<String>();
     lines.add(
         subject(summary.repair())
-            + (summary.verdicts() > 0
-                ? " (" + Words.count(summary.verdicts(), "decision") + ")"
-                : ""));
+            + (decisions > 0 ? " (" + Words.count(decisions, "decision") + ")" : ""));
     for (RepairView.Order order : summary.repair().orders()) {
       lines.add(
           "%s %s by %s: %s"

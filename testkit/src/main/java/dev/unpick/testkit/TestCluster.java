@@ -1,6 +1,7 @@
 package dev.unpick.testkit;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
@@ -15,6 +16,8 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Archive;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
@@ -187,6 +190,13 @@ public final class TestCluster {
     return finish(order(new Control.Unblock(author(), principal)));
   }
 
+  /** Undoes actions or changes their input, in one repair. */
+  public RepairView amend(Amendment... amendments) {
+    Control.Author author = author();
+    var order = new AmendmentOrder(List.of(amendments), author.reason(), null, null);
+    return apply(cluster.inspector(Viewer.operator(author.principal())).amend(author, order));
+  }
+
   /** Applies verdicts, such as {@link Decision#keep}, in a follow-up repair. */
   public RepairView decide(Ruling.Verdict... verdicts) {
     return finish(order(new Control.Decide(author(), null, List.of(verdicts))));
@@ -205,7 +215,7 @@ public final class TestCluster {
   }
 
   public RepairView show(RepairView repair) {
-    return order(new Control.Show(repair.id()));
+    return order(new Control.Show(repair.id(), true));
   }
 
   /** Every repair so far, automatic follow-ups included, oldest first. */

@@ -104,7 +104,7 @@ public final class FieldTypes {
     }
   }
 
-  private static JsonNode flag(String field, String text) {
+  public static JsonNode flag(String field, String text) {
     String word = text.strip().toLowerCase(Locale.ROOT);
     if (!YES.contains(word) && !NO.contains(word)) {
       throw new IllegalArgumentException(mismatch(field, text, "true or false"));

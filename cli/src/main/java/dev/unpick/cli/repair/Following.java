@@ -14,11 +14,11 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Takes an operator through a repair: its progress, its summary, and what to type next. */
-record Following(Terminal terminal, Connection connection, long id) {
+public record Following(Terminal terminal, Connection connection, long id) {
   /** A plan follows live traffic, so an approval leaves it this much room, and a tenth more. */
   private static final long OUTSIDE_HEADROOM = 20;
 
-  record Outcome(@JsonValue RepairSummary summary) implements TerminalCommand.Judged {
+  public record Outcome(@JsonValue RepairSummary summary) implements TerminalCommand.Judged {
     @Override
     public int exitCode() {
       return summary.repair().state() == RepairView.State.NEEDS_APPROVAL
@@ -36,7 +36,7 @@ record Following(Terminal terminal, Connection connection, long id) {
   }
 
   /** Waits until it is planned or done, or needs approval, and reports. */
-  Outcome finish() throws InterruptedException {
+  public Outcome finish() throws InterruptedException {
     await(RepairWatch::isAtRest);
     return report();
   }

@@ -2,8 +2,15 @@ package dev.unpick.cli.transfer;
 
 import dev.unpick.cli.data.FieldTypes;
 import dev.unpick.terminal.CommandFailure;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** The kinds of file that rows travel in. */
 enum FileFormat {
@@ -21,6 +28,21 @@ enum FileFormat {
                   + " does not end in .csv, .tsv, .jsonl or .ndjson. If it is one of those, give"
                   + " --format csv or --format jsonl");
     };
+  }
+
+  static String delimiter(@Nullable String delimiter, Path file) {
+    if (delimiter == null) {
+      return file.toString().toLowerCase(Locale.ROOT).endsWith(".tsv") ? "\t" : ",";
+    }
+    return delimiter.equals("tab") || delimiter.equals("\\t") ? "\t" : delimiter;
+  }
+
+  /**
+   * The text without its byte order mark. Reading it fails at bytes that are not in the encoding.
+   */
+  static BufferedReader open(Path file, Charset encoding) throws IOException {
+    var bytes = BOMInputStream.builder().setInputStream(Files.newInputStream(file)).get();
+    return new BufferedReader(new InputStreamReader(bytes, encoding.newDecoder()));
   }
 
   /** The column that holds a row's key unless another is named. No field can be called $key. */

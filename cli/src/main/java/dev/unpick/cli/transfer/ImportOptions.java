@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -66,10 +65,7 @@ final class ImportOptions {
   Charset encoding = StandardCharsets.UTF_8;
 
   String delimiterOf(Path file) {
-    if (delimiter == null) {
-      return file.toString().toLowerCase(Locale.ROOT).endsWith(".tsv") ? "\t" : ",";
-    }
-    return delimiter.equals("tab") || delimiter.equals("\\t") ? "\t" : delimiter;
+    return FileFormat.delimiter(delimiter, file);
   }
 
   NumberStyle numbers(NumberStyle unstated) {

@@ -10,10 +10,8 @@ import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +24,6 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV or JSON Lines file as rows of one table. */
@@ -55,9 +52,7 @@ final class RowFile {
   /** Visits every line that is not blank. Throws if the file as a whole cannot be understood. */
   void read(Consumer<Line> visitor) throws IOException {
     FileFormat format = options.format != null ? options.format : FileFormat.of(file);
-    try (var bytes = BOMInputStream.builder().setInputStream(Files.newInputStream(file)).get();
-        var text =
-            new BufferedReader(new InputStreamReader(bytes, options.encoding.newDecoder()))) {
+    try (BufferedReader text = FileFormat.open(file, options.encoding)) {
       long skipped = 0;
       while (skipped < options.headerLine - 1 && text.readLine() != null) {
         skipped++;

@@ -69,18 +69,24 @@ public record Directive(
       Map<Integer, Long> reported) {}
 
   /**
-   * A repair's rulings, as far as one partition needs them.
+   * Some of a repair's rulings, as far as one partition needs them.
    *
-   * @param rulings how many the repair has in all
+   * @param from how many it takes the partition to have. Release 0.3.0 stored none
+   * @param rulings how many it has with these
    * @param principals those whose revocations it changes; null for everybody
    * @param inForce their revocations after this repair
    * @param changed the revocations that it adds or ends
    */
   public record Brief(
       long repair,
+      @Nullable Integer from,
       int rulings,
       @Nullable List<String> principals,
       List<Ruling.Revoke> inForce,
       List<Ruling.Revoke> changed,
-      List<Ruling.Verdict> verdicts) {}
+      List<Ruling.Verdict> verdicts) {
+    public int first() {
+      return from == null ? 0 : from;
+    }
+  }
 }

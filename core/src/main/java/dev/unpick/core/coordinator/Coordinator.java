@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -79,6 +80,10 @@ public final class Coordinator implements Machine {
     try {
       reply =
           switch (command) {
+            case Command.ListVerdicts list ->
+                docket
+                    .verdicts()
+                    .list(orders.findOrThrow(list.repair()), list.action(), list.paging());
             case Control control -> execute(control, now);
             case AuditCommand audit -> trail.submit(audit, now);
             case Command.Vouch vouch -> vouch.answer(docket.revocations().current()::isBlocked);
@@ -104,6 +109,7 @@ public final class Coordinator implements Machine {
           case Control.Stop c -> List.of(orders.once(c, c.author(), () -> orders.stop(c, now)));
           case Control.Reopen c -> List.of(orders.once(c, c.author(), () -> orders.reopen(c, now)));
           case Control.Decide c -> List.of(orders.once(c, c.author(), () -> orders.decide(c, now)));
+          case Control.Amend c -> List.of(orders.once(c, c.author(), () -> orders.amend(c, now)));
           case Control.Show c -> List.of(orders.findOrThrow(c.repair()));
           case Control.ListRepairs c ->
               Stream.iterate(
@@ -118,9 +124,7 @@ public final class Coordinator implements Machine {
       step(now);
     }
     return new Reply.Repairs(
-        repairs.stream()
-            .map(repair -> view(repair, !(control instanceof Control.ListRepairs), now))
-            .toList());
+        repairs.stream().map(repair -> view(repair, shownRulings(repair, control), now)).toList());
   }
 
   private RepairView.State stateOf(Repair repair) {
@@ -139,7 +143,16 @@ public final class Coordinator implements Machine {
         : course.state();
   }
 
-  private RepairView view(Repair repair, boolean withVerdicts, long now) {
+  private List<Ruling> shownRulings(Repair repair, Control control) {
+    return switch (control) {
+      case Control.Show show when show.whole() -> docket.verdicts().expand(repair);
+      case Control.ListRepairs _ ->
+          repair.rulings.stream().filter(ruling -> !(ruling instanceof Ruling.Verdict)).toList();
+      default -> List.copyOf(repair.rulings);
+    };
+  }
+
+  private RepairView view(Repair repair, List<Ruling> rulings, long now) {
     Course course = courses.get(repair.epoch);
     var holdups = new ArrayList<RepairView.Holdup>();
     if (course != null) {
@@ -152,9 +165,7 @@ public final class Coordinator implements Machine {
     return new RepairView(
         repair.id,
         stateOf(repair),
-        repair.rulings.stream()
-            .filter(ruling -> withVerdicts || !(ruling instanceof Ruling.Verdict))
-            .toList(),
+        rulings,
         List.copyOf(repair.orders),
         repair.order,
         repair.outsideLimit,
@@ -265,7 +276,8 @@ public final class Coordinator implements Machine {
     if (!repair.cascades.isEmpty() && course.hasCaughtUp()) {
       followCascade(repair, now);
     }
-    if (published) {
+    boolean indexed = (published || course.hasIssuedFrontier()) && reversals.indexSome(repair);
+    if (published && indexed) {
       docket.endRevocations(repair, reports.furthestClock());
       reversals.finish(repair, course.shares(), now);
     }
@@ -279,8 +291,10 @@ public final class Coordinator implements Machine {
       List<Ruling.Verdict> verdicts = round.verdicts();
       if (verdicts.isEmpty()) {
         plan.cascades.removeFirst();
+      } else {
+        plan.add(
+            verdicts, Objects.requireNonNull(plan.cascadeOrders.get(plan.cascades.getFirst())));
       }
-      plan.rulings.addAll(verdicts);
       docket.save(plan);
       cascades.remove(plan.id);
     }
@@ -306,7 +320,8 @@ public final class Coordinator implements Machine {
     for (Repair repair : docket.open()) {
       if (repair.epoch != 0) {
         epochs.add(repair.epoch);
-        courses.computeIfAbsent(repair.epoch, _ -> new Course(repair, reports, losingEpoch));
+        courses.computeIfAbsent(
+            repair.epoch, _ -> new Course(repair, docket.verdicts(), reports, losingEpoch));
       }
     }
     courses.keySet().retainAll(epochs);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * What this leader knows of one open epoch. Only whether it loses to live traffic is stored:
@@ -21,6 +22,7 @@ import java.util.TreeMap;
  */
 final class Course {
   private final Repair repair;
+  private final Verdicts verdicts;
   private final Reports reports;
   private final Register<Long> losingEpoch;
   private final FenceWidth fenceWidth;
@@ -37,10 +39,11 @@ final class Course {
   private int plannedRulings;
   private int caughtUpRulings;
 
-  Course(Repair repair, Reports reports, Register<Long> losingEpoch) {
+  Course(Repair repair, Verdicts verdicts, Reports reports, Register<Long> losingEpoch) {
     this.losingEpoch = losingEpoch;
     fenceWidth = new FenceWidth(losingEpoch.get() == repair.epoch);
     this.repair = repair;
+    this.verdicts = verdicts;
     this.reports = reports;
   }
 
@@ -121,7 +124,7 @@ final class Course {
     if (isApplying()) {
       return overLimit ? RepairView.State.NEEDS_APPROVAL : RepairView.State.APPLYING;
     }
-    return hasCaughtUp() && repair.cascades.isEmpty()
+    return hasCaughtUp() && repair.cascades.isEmpty() && !repair.incomplete
         ? RepairView.State.PLANNED
         : RepairView.State.DRAFTING;
   }
@@ -153,7 +156,7 @@ final class Course {
     boolean briefed = progress != null && progress.rulings() == repair.rulings.size();
     return new Directive.Drive(
         repair.epoch,
-        briefed ? null : brief(partition, before),
+        briefed ? null : brief(partition, progress == null ? 0 : progress.rulings(), before),
         isApplying(),
         issued,
         computed.position(),
@@ -162,21 +165,33 @@ final class Course {
         reported);
   }
 
-  private Directive.Brief brief(int partition, Revocations before) {
-    briefs.values().removeIf(brief -> brief.rulings() != repair.rulings.size());
-    return briefs.computeIfAbsent(
-        partition,
-        _ -> {
-          var delta = RevocationDelta.of(repair, before);
-          return new Directive.Brief(
+  /** The rulings from one on, up to and including a page of amendments. */
+  private Directive.Brief brief(int partition, int from, Revocations before) {
+    int size = repair.rulings.size();
+    int end =
+        1
+            + IntStream.range(from, size)
+                .filter(index -> repair.rulings.get(index) instanceof Ruling.Amend)
+                .findFirst()
+                .orElse(size - 1);
+    Directive.Brief last = briefs.get(partition);
+    if (last == null || last.first() != from || last.rulings() != end) {
+      var delta = RevocationDelta.of(repair, before);
+      last =
+          new Directive.Brief(
               repair.id,
-              repair.rulings.size(),
+              from,
+              end,
               delta.after().stream().map(PrincipalState::principal).toList(),
               delta.after().stream().flatMap(state -> state.revocations().stream()).toList(),
               delta.changed(),
-              repair.rulingsOf(Ruling.Verdict.class).stream()
+              IntStream.range(from, end)
+                  .boxed()
+                  .flatMap(index -> verdicts.at(repair, index).stream())
                   .filter(verdict -> verdict.action().partition() == partition)
                   .toList());
-        });
+      briefs.put(partition, last);
+    }
+    return last;
   }
 }

@@ -89,7 +89,9 @@ final class Director {
       if (drive.applying() != before.applying()
           || drive.wideFence() != before.wideFence()
           || (drive.brief() != null
-              && (before.brief() == null || before.brief().rulings() != drive.brief().rulings()))
+              && (before.brief() == null
+                  || before.brief().first() != drive.brief().first()
+                  || before.brief().rulings() != drive.brief().rulings()))
           || (!idle
               && !(drive.frontier().equals(before.frontier())
                   && drive.drafted().equals(before.drafted())))) {

@@ -26,6 +26,7 @@ final class Docket {
   private final Register<PlansTurn> plansTurn;
   private final Shelf<Long, Repair> stored;
   private final RevocationLog revocations;
+  private final Verdicts verdicts;
   private final Map<Long, Repair> open = new TreeMap<>();
 
   Docket(Staging staging) {
@@ -33,6 +34,7 @@ final class Docket {
     plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
     stored = staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Codec.json(Repair.class));
     revocations = new RevocationLog(staging);
+    verdicts = new Verdicts(staging);
     books.get().open.forEach(id -> open.put(id, Objects.requireNonNull(stored.get(id))));
   }
 
@@ -49,6 +51,10 @@ final class Docket {
 
   RevocationLog revocations() {
     return revocations;
+  }
+
+  Verdicts verdicts() {
+    return verdicts;
   }
 
   PrincipalState stateOf(String principal) {
@@ -84,7 +90,7 @@ final class Docket {
     var repair = new Repair();
     Books books = amend();
     repair.id = ++books.lastRepair;
-    repair.rulings.addAll(rulings);
+    repair.add(rulings, 0);
     repair.createdMicros = now;
     repair.record(command, author, now);
     List<PrincipalState> blocked =
@@ -134,6 +140,7 @@ final class Docket {
 
   void discard(Repair repair) {
     repair.discarded = true;
+    verdicts.dropPages(repair);
     release(repair);
     close(repair);
   }

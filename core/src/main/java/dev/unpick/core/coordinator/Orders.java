@@ -12,12 +12,14 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.AmendmentOrder;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -218,6 +220,10 @@ final class Orders {
         repair.cascades.isEmpty(),
         Problem.CONFLICT,
         "Plan " + repair.id + " is still following a cascade. Apply it once it is planned");
+    require(
+        !repair.incomplete,
+        Problem.CONFLICT,
+        "Plan " + repair.id + " has only a part of its amendments. Send the rest, or discard it");
     for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
       long revoked = docket.stateOf(reinstated.principal()).lastRevokedBy();
       require(
@@ -269,6 +275,7 @@ final class Orders {
         repair.takesBack == 0 && !repair.isAutomatic(),
         Problem.CONFLICT,
         "Repair " + repair.id + " only completes another, and ends by itself");
+    requireReversible(repair);
     repair.record("stop", command.author(), now);
     if (docket.isOpen(repair) && (repair.order == 0 || repair.unpublished)) {
       docket.discard(repair);
@@ -285,10 +292,13 @@ final class Orders {
 
   Repair reopen(Control.Reopen command, long now) {
     Repair repair = findOrThrow(command.repair());
+    requireReversible(repair);
     require(
         repair.doneMicros != 0
             && !repair.isAutomatic()
-            && repair.rulingsOf(Ruling.Verdict.class).stream()
+            && docket
+                .verdicts()
+                .of(repair)
                 .anyMatch(verdict -> verdict.choice() != Ruling.Choice.REPLACE),
         Problem.CONFLICT,
         "Repair "
@@ -319,19 +329,69 @@ final class Orders {
         docket.approve(repair);
       }
       repair.cascades.addAll(cascade);
+      cascade.forEach(group -> repair.cascadeOrders.put(group, 0));
       docket.save(repair);
       return repair;
     }
-    Repair plan = findOrThrow(command.plan());
-    require(
-        docket.isOpen(plan) && !docket.isApproved(plan),
-        Problem.CONFLICT,
-        "Repair " + plan.id + " is no longer a plan");
-    plan.rulings.addAll(command.verdicts());
+    Repair plan = planOrThrow(command.plan());
+    plan.add(command.verdicts(), plan.orders.size());
+    cascade.forEach(group -> plan.cascadeOrders.put(group, plan.orders.size()));
     plan.cascades.addAll(cascade);
     plan.record("decide", command.author(), now);
     docket.save(plan);
     return plan;
+  }
+
+  Repair amend(Control.Amend command, long now) {
+    List<Ruling.Verdict> page = command.verdicts();
+    page.forEach(this::check);
+    require(
+        !page.isEmpty() || command.more() || command.plan() != null,
+        Problem.BAD_REQUEST,
+        "Give one amendment or more");
+    var marker = List.of(new Ruling.Amend(page.size()));
+    Control.Author author = command.author();
+    Repair plan;
+    if (command.plan() == null) {
+      plan = docket.create(marker, "amend", author, now);
+    } else {
+      plan = planOrThrow(command.plan());
+      require(
+          plan.amendedActions() + page.size() <= AmendmentOrder.MAX_PER_REPAIR,
+          Problem.CONFLICT,
+          "One repair takes " + AmendmentOrder.MAX_PER_REPAIR + " amendments");
+      RepairView.Order last = plan.orders.getLast();
+      if (!plan.incomplete
+          || !last.equals(
+              new RepairView.Order(
+                  "amend", author.principal(), author.reason(), last.atMicros()))) {
+        plan.record("amend", author, now);
+      }
+      plan.add(marker, plan.orders.size() - 1);
+    }
+    docket.verdicts().putLast(plan, page);
+    plan.incomplete = command.more();
+    docket.save(plan);
+    return plan;
+  }
+
+  private Repair planOrThrow(long id) {
+    Repair plan = findOrThrow(id);
+    require(
+        docket.isOpen(plan) && !docket.isApproved(plan),
+        Problem.CONFLICT,
+        "Repair " + plan.id + " is no longer a plan");
+    return plan;
+  }
+
+  private static void requireReversible(Repair repair) {
+    require(
+        repair.canBeTakenBack()
+            || repair.order == 0
+            || (repair.unpublished && repair.doneMicros == 0),
+        Problem.CONFLICT,
+        "Repair %d has over %d amendments, and cannot be taken back. Amend its actions again"
+            .formatted(repair.id, MAX_RULINGS));
   }
 
   private static String checked(String group) {

@@ -7,6 +7,8 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The stored record of one repair. Times are microseconds, and 0 until they happen. */
@@ -41,6 +43,18 @@ final class Repair {
   /** The groups of decisions whose members this plan has yet to finish undoing. */
   List<String> cascades = new ArrayList<>();
 
+  /** By group, the place among the orders of the one that asked for its cascade. */
+  TreeMap<String, Integer> cascadeOrders = new TreeMap<>();
+
+  /** By the first of a run of rulings, the place of the order that gave them. */
+  TreeMap<Integer, Integer> givenBy = new TreeMap<>();
+
+  /** More amendments are on their way. */
+  boolean incomplete;
+
+  /** If it is too large to take back, how many of its rulings are in the {@link VerdictIndex}. */
+  int indexed;
+
   int fences;
   List<RepairView.Share> shares = new ArrayList<>();
 
@@ -51,6 +65,34 @@ final class Repair {
   /** Not if the principal has been revoked again since this was ordered. */
   boolean mayUnblock(PrincipalState state) {
     return state.blockedBy() < id && !stopped;
+  }
+
+  /** Adds rulings that one of its orders has given. */
+  void add(List<? extends Ruling> given, int byOrder) {
+    givenBy.put(rulings.size(), byOrder);
+    rulings.addAll(given);
+  }
+
+  /** Release 0.3.0 did not note which of several orders gave a verdict. */
+  RepairView.@Nullable Order orderOf(int ruling) {
+    Map.Entry<Integer, Integer> noted = givenBy.floorEntry(ruling);
+    if (noted != null) {
+      return orders.get(noted.getValue());
+    }
+    List<RepairView.Order> candidates =
+        orders.stream()
+            .filter(each -> List.of("decide", "follow-up").contains(each.command()))
+            .toList();
+    return candidates.size() == 1 ? candidates.getFirst() : null;
+  }
+
+  int amendedActions() {
+    return rulingsOf(Ruling.Amend.class).stream().mapToInt(Ruling.Amend::actions).sum();
+  }
+
+  /** Taking a repair back is one step of the coordinator. */
+  boolean canBeTakenBack() {
+    return amendedActions() <= Orders.MAX_RULINGS;
   }
 
   boolean isAutomatic() {

@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Takes a finished repair's rulings back, with a new repair. It never touches what a later repair
@@ -25,13 +27,35 @@ final class Reversals {
     this.index = index;
   }
 
+  /**
+   * Indexes a page of a repair that has begun to publish and is too large to take back. Returns
+   * whether it is ready to be finished.
+   */
+  boolean indexSome(Repair repair) {
+    if (repair.canBeTakenBack() || repair.indexed == repair.rulings.size()) {
+      return true;
+    }
+    index(docket.verdicts().at(repair, repair.indexed++).stream(), repair);
+    repair.unpublished = false;
+    docket.save(repair);
+    return false;
+  }
+
+  private void index(Stream<Ruling.Verdict> verdicts, Repair repair) {
+    verdicts
+        .filter(verdict -> !verdict.isRetry())
+        .forEach(verdict -> index.published(verdict.action(), repair.id));
+  }
+
   /** Ends a repair whose values are all published. */
   void finish(Repair repair, List<RepairView.Share> shares, long now) {
-    if (docket.isWithheld(repair)) {
+    if (docket.isWithheld(repair) && repair.canBeTakenBack()) {
       repair.overruled.addAll(RevocationDelta.of(repair, docket.revocations().current()).ended());
       repair.overruled.addAll(verdictsOverruledBy(repair));
     }
-    lastByAction(repair.rulings).keySet().forEach(action -> index.published(action, repair.id));
+    if (repair.canBeTakenBack()) {
+      index(docket.verdicts().of(repair), repair);
+    }
     docket.finish(repair, shares, now);
     if (repair.takesBack != 0) {
       docket.release(Objects.requireNonNull(docket.find(repair.takesBack)));
@@ -43,7 +67,8 @@ final class Reversals {
   private List<Ruling.Verdict> verdictsOverruledBy(Repair repair) {
     var byRepair = new HashMap<Long, Map<ActionId, Ruling.Verdict>>();
     var overruled = new ArrayList<Ruling.Verdict>();
-    for (ActionId action : lastByAction(repair.rulings).keySet()) {
+    Set<ActionId> actions = lastByAction(docket.verdicts().of(repair)).keySet();
+    for (ActionId action : actions) {
       long earlier = index.repairOf(action);
       if (earlier != 0) {
         overruled.add(
@@ -51,7 +76,12 @@ final class Reversals {
                 byRepair
                     .computeIfAbsent(
                         earlier,
-                        id -> lastByAction(Objects.requireNonNull(docket.find(id)).rulings))
+                        id ->
+                            lastByAction(
+                                docket
+                                    .verdicts()
+                                    .of(Objects.requireNonNull(docket.find(id)))
+                                    .filter(verdict -> actions.contains(verdict.action()))))
                     .get(action)));
       }
     }
@@ -66,7 +96,7 @@ final class Reversals {
         .distinct()
         .forEach(rulings::add);
     repair.overruled.stream().filter(Ruling.Revoke.class::isInstance).forEach(rulings::add);
-    Map<ActionId, Ruling.Verdict> earlier = lastByAction(repair.overruled);
+    Map<ActionId, Ruling.Verdict> earlier = lastByAction(repair.overruled.stream());
     for (Ruling.Verdict reopening : reopenings(repair)) {
       rulings.add(earlier.getOrDefault(reopening.action(), reopening));
     }
@@ -88,10 +118,14 @@ final class Reversals {
    * decision to keep that has seen nothing holds for nothing, so each action asks again.
    */
   List<Ruling.Verdict> reopenings(Repair repair) {
-    Map<ActionId, Ruling.Verdict> own = lastByAction(repair.rulings);
+    Map<ActionId, Ruling.Verdict> own = lastByAction(docket.verdicts().of(repair));
     for (Repair queued : docket.open()) {
       if (docket.isApproved(queued)) {
-        lastByAction(queued.rulings).keySet().forEach(own::remove);
+        docket
+            .verdicts()
+            .of(queued)
+            .filter(verdict -> !verdict.isRetry())
+            .forEach(verdict -> own.remove(verdict.action()));
       }
     }
     return own.values().stream()
@@ -103,13 +137,14 @@ final class Reversals {
         .toList();
   }
 
-  private static Map<ActionId, Ruling.Verdict> lastByAction(List<Ruling> rulings) {
+  private static Map<ActionId, Ruling.Verdict> lastByAction(Stream<? extends Ruling> rulings) {
     var last = new LinkedHashMap<ActionId, Ruling.Verdict>();
-    for (Ruling ruling : rulings) {
-      if (ruling instanceof Ruling.Verdict verdict && !verdict.isRetry()) {
-        last.put(verdict.action(), verdict);
-      }
-    }
+    rulings.forEachOrdered(
+        ruling -> {
+          if (ruling instanceof Ruling.Verdict verdict && !verdict.isRetry()) {
+            last.put(verdict.action(), verdict);
+          }
+        });
     return last;
   }
 }

@@ -11,10 +11,10 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Activity;
 import dev.unpick.model.view.AffectedAction;
+import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.Decision;
@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link Inspector} that asks the partitions. It holds no state, and its calls block. */
@@ -161,16 +160,17 @@ public final class Inspection implements Inspector {
     RepairView followUp =
         partitions.ask(Catalog.COORDINATOR, order, Reply.Repairs.class).repairs().getFirst();
     long decided =
-        partitions.repair(repair).rulings().stream()
-            .flatMap(
-                ruling ->
-                    ruling instanceof Ruling.Verdict verdict
-                        ? Stream.of(verdict.action())
-                        : Stream.empty())
+        Page.all(paging -> partitions.verdicts(repair, null, paging)).stream()
+            .map(given -> given.verdict().action())
             .distinct()
             .count();
     int reopened = followUp.rulings().size();
     return new Decided(reopened, followUp.id(), decided - reopened);
+  }
+
+  /** The caller checks that the author is an operator. */
+  public RepairView amend(Control.Author author, AmendmentOrder order) {
+    return Amending.carryOut(partitions, author, order);
   }
 
   @Override

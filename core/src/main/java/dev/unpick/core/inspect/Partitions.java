@@ -67,6 +67,15 @@ final class Partitions {
     return ask(Catalog.COORDINATOR, new Control.Show(id), Reply.Repairs.class).repairs().getFirst();
   }
 
+  Page<Reply.Verdicts.Given> verdicts(long repair, @Nullable ActionId action, Paging paging) {
+    Reply.Verdicts page =
+        ask(
+            Catalog.COORDINATOR,
+            new Command.ListVerdicts(repair, action, paging),
+            Reply.Verdicts.class);
+    return new Page<>(page.items(), page.next());
+  }
+
   <A> A ask(int group, Command command, Class<A> answer) {
     return askAll(List.of(new Leaders.Ask(group, command)), answer).getFirst();
   }

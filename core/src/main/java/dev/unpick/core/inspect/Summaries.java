@@ -77,7 +77,7 @@ final class Summaries {
         repair.rulings().stream().filter(ruling -> !(ruling instanceof Ruling.Verdict)).toList();
     return new RepairSummary(
         withRulings(repair, rulings),
-        repair.rulings().size() - rulings.size(),
+        repair.rulings().size() - rulings.size() + repair.amendedActions(),
         services.stream().map(RepairSummary.Impact::actions).reduce(NO_ACTIONS, Summaries::plus),
         services.stream().mapToLong(RepairSummary.Impact::published).sum(),
         repair.partitions().stream().mapToLong(share -> share.tally().outsideCount()).sum(),

@@ -5,8 +5,10 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionLabel;
+import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Why;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,16 +69,16 @@ final class Tracing {
   private String ruling() {
     RepairView view = Objects.requireNonNull(repair);
     ActionLabel action = steps.getLast().affected().action();
-    for (Ruling ruling : view.rulings().reversed()) {
-      if (ruling instanceof Ruling.Verdict verdict && verdict.action().equals(action.id())) {
-        List<RepairView.Order> orders =
-            view.orders().stream().filter(order -> order.command().equals("decide")).toList();
-        boolean reopened = verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == 0;
-        String choice = reopened ? "reconsider" : verdict.word();
-        return orders.size() == 1
-            ? sentence(orders.getFirst(), "decided to " + choice + " it")
-            : "A decision on plan %d was to %s it.".formatted(view.id(), choice);
-      }
+    List<Reply.Verdicts.Given> verdicts =
+        Page.all(paging -> partitions.verdicts(view.id(), action.id(), paging));
+    if (!verdicts.isEmpty()) {
+      Ruling.Verdict verdict = verdicts.getLast().verdict();
+      RepairView.Order order = verdicts.getLast().order();
+      boolean reopened = verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == 0;
+      String choice = reopened ? "reconsider" : verdict.word();
+      return order != null
+          ? sentence(order, "decided to " + choice + " it")
+          : "A decision on plan %d was to %s it.".formatted(view.id(), choice);
     }
     List<String> deeds =
         view.rulings().stream()
@@ -86,7 +88,7 @@ final class Tracing {
                     case Ruling.Revoke revoke -> sink.accept("revoked " + revoke.principal());
                     case Ruling.Reinstate back -> sink.accept("reinstated " + back.principal());
                     case Ruling.Retract stop -> sink.accept("stopped repair " + stop.repair());
-                    case Ruling.Unblock _, Ruling.Verdict _ -> {}
+                    case Ruling.Unblock _, Ruling.Amend _, Ruling.Verdict _ -> {}
                   }
                 })
             .distinct()

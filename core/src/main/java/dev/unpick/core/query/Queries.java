@@ -44,6 +44,7 @@ public final class Queries {
           decisions(evidence, find.selection(), open -> open.find(find.ids(), find.patch()));
       case Query.ShowDecisions show ->
           decisions(evidence, show.selection(), open -> open.show(show.ids()));
+      case Query.CheckAmendments check -> new AmendmentCheck(evidence).check(check);
       case Query.Trace trace -> new Trails(evidence, trace.repair()).follow(trace.clue());
       case Query.ListRows list -> new Provenance(evidence).rows(list);
       case Query.ReadChanges read -> changes.read(read.from(), now);

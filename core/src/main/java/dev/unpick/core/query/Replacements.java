@@ -9,10 +9,13 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
-import java.util.Set;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Makes the inputs of decisions to replace. A bad one is refused here, before any is on record. */
 final class Replacements {
+  private static final List<String> EDITABLE = List.of("fields", "clear");
+
   private final Parts parts;
 
   Replacements(Parts parts) {
@@ -31,11 +34,21 @@ final class Replacements {
       }
       return "";
     }
-    String original = touch.after().input();
+    return changed(action, touch.after().input(), input -> merge(input, patch));
+  }
+
+  String changed(Action action, String original, Consumer<ObjectNode> change) {
     if (original.isEmpty() || !(Words.parse(original) instanceof ObjectNode input)) {
       throw refusal(action, "It has no input");
     }
-    String patched = Json.write(merge(input, patch));
+    ObjectNode fixed =
+        action.handler().equals(Action.EDIT) ? input.deepCopy().remove(EDITABLE) : null;
+    try {
+      change.accept(input);
+    } catch (IllegalArgumentException e) {
+      throw refusal(action, String.valueOf(e.getMessage()));
+    }
+    String patched = Json.write(input);
     if (patched.length() > Limits.INPUT_CHARS) {
       throw refusal(action, "An input has at most " + Limits.INPUT_CHARS + " characters");
     }
@@ -48,9 +61,7 @@ final class Replacements {
         } catch (Refusal e) {
           throw refusal(action, e.refusal().detail());
         }
-        if (!patch
-            .propertyStream()
-            .allMatch(member -> Set.of("fields", "clear").contains(member.getKey()))) {
+        if (!input.remove(EDITABLE).equals(fixed)) {
           throw refusal(action, "Only an edit's \"fields\" and \"clear\" can be replaced");
         }
       }
@@ -63,7 +74,7 @@ final class Replacements {
     return patched;
   }
 
-  private static ObjectNode merge(ObjectNode target, ObjectNode patch) {
+  static ObjectNode merge(ObjectNode target, ObjectNode patch) {
     for (var member : patch.properties()) {
       if (member.getValue() instanceof ObjectNode inner
           && target.get(member.getKey()) instanceof ObjectNode old) {

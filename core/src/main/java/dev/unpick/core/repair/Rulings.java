@@ -15,18 +15,23 @@ import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** The rulings under which one epoch replays, and the queueing of the actions that they name. */
 final class Rulings {
   private final Register<Directive.Brief> brief;
   private final Shelf<Position, Ruling.Verdict> verdicts;
-  private final Register<Long> verdictCount;
+
+  /**
+   * Running jobs may see a verdict that came after they began. Its action is visited again anyway.
+   */
+  private final Map<Position, Ruling.Verdict> decided = new ConcurrentHashMap<>();
+
   private final RevocationLog log;
   private final String service;
   private RulingSet snapshot;
@@ -39,9 +44,18 @@ final class Rulings {
             space,
             'b',
             Codec.json(Directive.Brief.class),
-            new Directive.Brief(0, 0, List.of(), List.of(), List.of(), List.of()));
+            new Directive.Brief(0, 0, 0, List.of(), List.of(), List.of(), List.of()));
     verdicts = staging.shelf(space, 'v', Keys::of, HistoryCodec.VERDICT);
-    verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
+    if (count() > 0) {
+      verdicts.visit(
+          new byte[] {'v'},
+          new byte[] {'v' + 1},
+          Integer.MAX_VALUE,
+          found -> {
+            decided.put(found.value().action().position(), found.value());
+            return true;
+          });
+    }
     index();
   }
 
@@ -54,9 +68,9 @@ final class Rulings {
     return brief.get().rulings();
   }
 
-  /** Takes a brief. A later one only adds verdicts to the end. */
+  /** Takes a brief, if it is the next. Any but the first only adds verdicts. */
   void take(Directive.Brief next, long horizon, Consumer<Sweep> sweeps) {
-    if (next.rulings() <= count()) {
+    if (next.first() != count()) {
       return;
     }
     for (Ruling.Revoke revocation : count() == 0 ? next.changed() : List.<Ruling.Revoke>of()) {
@@ -66,18 +80,18 @@ final class Rulings {
           new Sweep(
               Terms.principal(revocation.principal()), Terms.PRESENT, after, Long.MAX_VALUE, null));
     }
-    for (Ruling.Verdict verdict :
-        next.verdicts().subList(verdictCount.get().intValue(), next.verdicts().size())) {
+    for (Ruling.Verdict verdict : next.verdicts()) {
       Position position = verdict.action().position();
       if (position.clock() >= horizon) {
-        verdicts.put(position, RulingSet.after(verdicts.get(position), verdict));
+        verdicts.put(position, decided.merge(position, verdict, RulingSet::after));
         sweeps.accept(Sweep.at(position));
       }
     }
-    verdictCount.set((long) next.verdicts().size());
+
     brief.set(
         new Directive.Brief(
             next.repair(),
+            0,
             next.rulings(),
             next.principals(),
             next.inForce(),
@@ -104,12 +118,6 @@ final class Rulings {
             inForce.entrySet().stream()
                 .map(each -> others.of(each.getKey()).with(each.getValue()))
                 .toList());
-    var decided = new HashMap<Position, Ruling.Verdict>();
-    if (verdictCount.get() > 0) {
-      verdicts
-          .all('v')
-          .forEach(found -> decided.put(found.value().action().position(), found.value()));
-    }
     snapshot = new RulingSet(repair(), service, revocations, decided);
   }
 

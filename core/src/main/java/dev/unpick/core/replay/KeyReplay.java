@@ -204,7 +204,9 @@ public final class KeyReplay {
   private static boolean takesBack(@Nullable Revision revision) {
     return revision != null
         && revision.run().isCancelled()
-        && (revision.verdict() == null || revision.verdict().choice() != Ruling.Choice.UNDO);
+        && (revision.verdict() == null
+            || revision.verdict().choice() != Ruling.Choice.UNDO
+            || revision.verdict().seen() != 0);
   }
 
   /** An earlier release has published it, so a change that is told again cannot move it. */

@@ -43,7 +43,8 @@ final class HandFixes {
     if (!rulings.isLast(latest.repair())) {
       return paired || asks(latest);
     }
-    boolean undone = latest.verdict() != null && latest.verdict().choice() == Ruling.Choice.UNDO;
+    boolean undone =
+        new Ruling.Verdict(subject.id(), Ruling.Choice.UNDO, "", 0).equals(latest.verdict());
     if (latest.run().isCancelled() && !undone) {
       for (Amount amount : amounts(subject, subject.earlier().current())) {
         owed.merge(

@@ -67,8 +67,8 @@ public final class Oracle {
    * An oracle for stores that nothing else is using, and in which no history has expired.
    *
    * @param stores one replica of each partition, from partition 1 on
-   * @param repairs as {@code Control.Show} gives them, verdicts included, in any order. Plans and
-   *     discarded ones are ignored, and none may be partly published
+   * @param repairs as {@code Control.Show} gives them whole, in any order. Plans and discarded ones
+   *     are ignored, and none may be partly published
    */
   public static Oracle of(Catalog catalog, List<? extends Store> stores, List<RepairView> repairs) {
     if (stores.size() != catalog.partitionCount()) {

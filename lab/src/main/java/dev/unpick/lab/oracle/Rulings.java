@@ -60,6 +60,7 @@ final class Rulings {
                     horizon,
                     Long.MAX_VALUE,
                     Objects.requireNonNullElse(revoke.lastClock(), Long.MAX_VALUE)));
+        case Ruling.Amend _ -> {} // Its verdicts follow.
         case Ruling.Unblock unblock -> unblock(unblock);
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
         case Ruling.Retract(String principal, long made) ->

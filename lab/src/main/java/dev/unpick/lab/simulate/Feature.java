@@ -50,7 +50,9 @@ enum Feature {
   /** Approved repairs are stopped, and decisions taken back. */
   STOPS(35),
   /** Revocations name services, handlers and keys, and agents are unblocked. */
-  SELECTORS(25);
+  SELECTORS(25),
+  /** Actions are undone or given other input, in plans that take several orders. */
+  AMENDMENTS(30);
 
   private final int percent;
 

@@ -83,6 +83,10 @@ final class Operator {
   }
 
   void giveAnyOrder() {
+    if (features.contains(Feature.AMENDMENTS) && dice.percent(50)) {
+      amend(null, dice.between(0, 3), plan -> follow(plan, false));
+      return;
+    }
     if (features.contains(Feature.SELECTORS) && !revoked.isEmpty() && dice.percent(35)) {
       order(new Control.Unblock(author(), dice.pick(List.copyOf(revoked))), this::perhapsStop);
       return;
@@ -144,6 +148,9 @@ final class Operator {
     }
     if (features.contains(Feature.DECISIONS) && dice.percent(40)) {
       later(dice.around(50_000), () -> decide(repair.id()));
+    }
+    if (features.contains(Feature.AMENDMENTS) && dice.percent(25)) {
+      later(dice.around(30_000), () -> amend(repair.id(), dice.below(2), _ -> {}));
     }
     Long limit = dice.percent(25) ? Long.valueOf(dice.below(4)) : null;
     Control verdict =
@@ -207,6 +214,32 @@ final class Operator {
       order(
           new Control.Decide(author(), plan, List.copyOf(verdicts.values())), this::perhapsRegret);
     }
+  }
+
+  /** Sends a page of amendments, and then some more. */
+  private void amend(@Nullable Long plan, int more, Consumer<RepairView> then) {
+    var page = new ArrayList<Ruling.Verdict>();
+    for (Group partition : cluster.partitions()) {
+      for (Action action : new Archive(partition.store()).actions(0, Integer.MAX_VALUE)) {
+        if (dice.percent(2)) {
+          var id = new ActionId(partition.number(), action.position());
+          String input = action.run().isDone() && dice.percent(60) ? replacement(action) : null;
+          page.add(
+              input == null
+                  ? Ruling.Verdict.cancel(id)
+                  : new Ruling.Verdict(id, Ruling.Choice.REPLACE, input, 0));
+        }
+      }
+    }
+    order(
+        new Control.Amend(author(), plan, page, more > 0),
+        repair -> {
+          if (more == 0) {
+            then.accept(repair);
+          } else {
+            later(dice.around(20_000), () -> amend(repair.id(), more - 1, then));
+          }
+        });
   }
 
   private GroupKey groupOf(Group partition, Action action, Doubt doubt) {

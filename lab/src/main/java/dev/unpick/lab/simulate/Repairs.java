@@ -85,7 +85,7 @@ final class Repairs {
     long now = group.wallClock();
     Machine reader =
         Machine.open(group.number(), cluster.catalog(), cluster.settings(), group.store(), 0, now);
-    ids.forEach(id -> reader.submit(id, new Control.Show(id), now));
+    ids.forEach(id -> reader.submit(id, new Control.Show(id, true), now));
     return reader.drain(now).outputs();
   }
 

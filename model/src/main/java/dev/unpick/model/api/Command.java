@@ -1,7 +1,9 @@
 package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.history.EditInput;
+import dev.unpick.model.view.Paging;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Command
-    permits Command.Write, Command.Get, Command.Vouch, Control, AuditCommand, Query, OutboxCommand {
+    permits Command.Write,
+        Command.Get,
+        Command.Vouch,
+        Command.ListVerdicts,
+        Control,
+        AuditCommand,
+        Query,
+        OutboxCommand {
   /** Makes an action. Answered with {@link Reply.Done}. */
   sealed interface Write extends Command {
     Caller caller();
@@ -51,4 +60,9 @@ public sealed interface Command
           : new Reply.Accepted();
     }
   }
+
+  /**
+   * Asks the coordinator for {@link Reply.Verdicts}, in the order given. A null action matches all.
+   */
+  record ListVerdicts(long repair, @Nullable ActionId action, Paging paging) implements Command {}
 }

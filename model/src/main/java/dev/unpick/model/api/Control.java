@@ -59,7 +59,23 @@ public sealed interface Control extends Command {
     }
   }
 
-  record Show(long repair) implements Control {}
+  /**
+   * Adds verdicts about any actions to a plan.
+   *
+   * @param plan null to begin one
+   * @param more the plan cannot be applied until an order without this has followed
+   */
+  record Amend(Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts, boolean more)
+      implements Control {}
+
+  /**
+   * If {@code whole}, each {@link Ruling.Amend} is followed by its verdicts, however many they are.
+   */
+  record Show(long repair, boolean whole) implements Control {
+    public Show(long repair) {
+      this(repair, false);
+    }
+  }
 
   /** Newest first, without their verdicts. */
   record ListRepairs(long beforeRepair, int limit) implements Control {}

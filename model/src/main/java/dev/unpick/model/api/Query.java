@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.AffectedAction;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.EffectFilter;
@@ -82,6 +84,9 @@ public sealed interface Query extends Command {
    */
   record FindOpen(Selection selection, List<String> ids, @Nullable ObjectNode patch)
       implements Query {}
+
+  /** Answered with {@link Checked}. It is refused if any of them cannot be carried out. */
+  record CheckAmendments(Repair plan, List<Amendment> amendments) implements Query {}
 
   /** Those of the ids that are open. Answered with {@link Decisions}. */
   record ShowDecisions(Selection selection, List<String> ids) implements Query {}
@@ -189,6 +194,9 @@ public sealed interface Query extends Command {
   }
 
   record Decisions(List<Decision> items) implements Answer {}
+
+  /** The verdicts for one or more of the first amendments. */
+  record Checked(List<Ruling.Verdict> verdicts) implements Answer {}
 
   /**
    * Where a path goes on: at an action, or at the last repaired write of some cells before a point.

@@ -37,6 +37,13 @@ public record RepairView(
     boolean settled,
     List<Share> partitions) {
 
+  /** How many amendments it has. */
+  public int amendedActions() {
+    return rulings.stream()
+        .mapToInt(each -> each instanceof Ruling.Amend page ? page.actions() : 0)
+        .sum();
+  }
+
   /** A repair's stage. */
   public enum State {
     /**

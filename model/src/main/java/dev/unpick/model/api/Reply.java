@@ -3,6 +3,7 @@ package dev.unpick.model.api;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.history.Ruling;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public sealed interface Reply
         Reply.Read,
         Reply.Refused,
         Reply.Repairs,
+        Reply.Verdicts,
         Reply.Audit,
         Reply.Accepted,
         Query.Answer {
@@ -35,6 +37,11 @@ public sealed interface Reply
   record Refused(Problem problem, String detail, @Nullable ActionId action) implements Reply {}
 
   record Repairs(List<RepairView> repairs) implements Reply {}
+
+  record Verdicts(List<Given> items, @Nullable String next) implements Reply {
+    /** The order is null if release 0.3.0 took it, and it is one of several. */
+    public record Given(Ruling.Verdict verdict, RepairView.@Nullable Order order) {}
+  }
 
   record Audit(List<AuditEntry> entries) implements Reply {}
 

@@ -82,12 +82,18 @@ public sealed interface Ruling {
   record Retract(String principal, long repair) implements OnPrincipal {}
 
   /**
+   * Stands for a page of verdicts, which the coordinator keeps apart since there may be a million.
+   */
+  record Amend(int actions) implements Ruling {}
+
+  /**
    * A decision about one action, replacing any earlier one. It does not bring back an action that
    * is revoked or withdrawn.
    *
    * @param input the replacement, or empty; keeping an action keeps its earlier replacement too
    * @param seen for {@link Choice#KEEP}, the {@link Doubt#seen} that was shown. For a run, the
-   *     clock value whose code it runs, if not its own. Otherwise 0
+   *     clock value whose code it runs, if not its own. For an undo, 1 if it answers no question.
+   *     Otherwise 0
    */
   record Verdict(ActionId action, Choice choice, String input, long seen) implements Ruling {
     /** Lets a call run that is too deep. It replaces nothing, so the input stays its parent's. */
@@ -98,6 +104,11 @@ public sealed interface Ruling {
     /** Runs an action again, with the code that was active at a clock value. */
     public static Verdict run(ActionId action, long codeClock) {
       return new Verdict(action, Choice.REPLACE, "", codeClock);
+    }
+
+    /** An undo out of the blue. As under a revocation, somebody may have made up for the action. */
+    public static Verdict cancel(ActionId action) {
+      return new Verdict(action, Choice.UNDO, "", 1);
     }
 
     public static Verdict retry(ActionId action) {

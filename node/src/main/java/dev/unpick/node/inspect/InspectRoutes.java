@@ -9,6 +9,7 @@ import dev.unpick.client.wire.FeedRequest;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.http.Routes;
@@ -92,6 +93,14 @@ public final class InspectRoutes {
     get("/v1/decisions/groups", SIGN_IN, (cluster, in) -> cluster.decisionGroups(in.decisions()));
     get("/v1/decisions", SIGN_IN, (cluster, in) -> cluster.decisions(in.decisions(), in.paging()));
     routes.post("/v1/decisions", DECIDE_OWN, endpoint((cluster, in) -> cluster.decide(in.order())));
+    routes.post(
+        "/v1/amendments",
+        Permission.OPERATE,
+        endpoint(
+            (cluster, in) -> {
+              AmendmentOrder order = in.exchange().body(AmendmentOrder.class);
+              return cluster.amend(in.exchange().author(order.reason()), order);
+            }));
     routes.post(
         "/v1/repairs/:id/reopen",
         Permission.OPERATE,

@@ -1,0 +1,111 @@
+package dev.unpick.core.query;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.view.Amendment;
+import java.util.ArrayList;
+
+/** Turns amendments into verdicts. One that could not take effect is refused, and not recorded. */
+final class AmendmentCheck {
+  private final Evidence evidence;
+  private final Parts parts;
+
+  AmendmentCheck(Evidence evidence) {
+    this.evidence = evidence;
+    parts = evidence.parts;
+  }
+
+  Query.Checked check(Query.CheckAmendments query) {
+    var verdicts = new ArrayList<Ruling.Verdict>();
+    for (Amendment amendment : query.amendments()) {
+      verdicts.add(verdict(query.plan(), amendment));
+      if (evidence.budget.isSpent()) {
+        break;
+      }
+    }
+    return new Query.Checked(verdicts);
+  }
+
+  private Ruling.Verdict verdict(Query.Repair plan, Amendment amendment) {
+    ActionId id = amendment.action();
+    Revised stored = find(plan, id);
+    evidence.budget.spend(1);
+    if (Boolean.TRUE.equals(amendment.undo())) {
+      return Ruling.Verdict.cancel(id);
+    }
+    Action action = stored.action();
+    String offered = stored.offered();
+    if (offered == null || parts.revocations().current().revokes(parts.service().name(), action)) {
+      throw new IllegalArgumentException(
+          id
+              + " is revoked, or its caller no longer makes it, so a new input would not bring it"
+              + " back");
+    }
+    if (action.origin() instanceof Origin.Request && !action.run().isDone()) {
+      throw new IllegalArgumentException(
+          id + " was refused, and its client was told so. Send a new request instead");
+    }
+    Run current = stored.current();
+    String input =
+        new Replacements(parts)
+            .changed(
+                action,
+                current.isCancelled() ? offered : current.input(),
+                members -> change(members, amendment));
+    evidence.budget.spendOn(input);
+    return new Ruling.Verdict(id, Ruling.Choice.REPLACE, input, 0);
+  }
+
+  /** An action that the plan asks about is taken as the plan shows it. */
+  private Revised find(Query.Repair plan, ActionId id) {
+    Touch drafted = plan.drafts() ? evidence.touch(plan, id.position()) : null;
+    Revised stored = parts.history().get(id.position());
+    if (drafted != null && (stored == null || drafted.revision().awaitsDecision())) {
+      return drafted.revised();
+    }
+    if (stored == null) {
+      throw new IllegalArgumentException("There is no action " + id + " in retained history");
+    }
+    return stored;
+  }
+
+  private static void change(ObjectNode input, Amendment amendment) {
+    if (amendment.input() != null) {
+      Replacements.merge(input, amendment.input());
+    }
+    if (amendment.values() != null) {
+      amendment.values().forEach((path, text) -> set(input, path, text));
+    }
+  }
+
+  private static void set(ObjectNode input, String path, String text) {
+    var pointer = JsonPointer.compile("/" + path.replace('.', '/'));
+    JsonNode old = input.at(pointer);
+    if (old.isMissingNode() || old.isNull()) {
+      throw new IllegalArgumentException("It has no value %s. It is %.200s".formatted(path, input));
+    }
+    JsonNode value;
+    try {
+      value = old.isTextual() ? TextNode.valueOf(text) : Words.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s is now %.40s, and \"%.40s\" is not written like that".formatted(path, old, text), e);
+    }
+    if (input.at(pointer.head()) instanceof ArrayNode list) {
+      list.set(pointer.last().getMatchingIndex(), value);
+    } else {
+      ((ObjectNode) input.at(pointer.head())).set(pointer.last().getMatchingProperty(), value);
+    }
+  }
+}
