@@ -109,6 +109,12 @@ final class BenchOptions {
       description = "Run \"PROGRAM start NODE=PID...\" before the repair, and with stop after it.")
   @Nullable Path profiler;
 
+  @Option(
+      names = "--mirror",
+      paramLabel = "URL",
+      description = "Run `unpick mirror` into this PostgreSQL database, time it and check it.")
+  @Nullable String mirror;
+
   /** When the history ends. */
   long endMicros = Span.nowMicros();
 

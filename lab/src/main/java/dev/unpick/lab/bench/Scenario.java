@@ -87,6 +87,9 @@ abstract class Scenario extends TerminalCommand {
       afterLoading(trial.bed());
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
+      if (options.mirror != null) {
+        trial.mirrorTo(options.mirror);
+      }
       trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
       var profiler = new Profiler(options.profiler, trial.bed());
       profiler.tell("start");

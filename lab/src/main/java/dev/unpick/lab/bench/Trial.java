@@ -38,6 +38,7 @@ public final class Trial implements AutoCloseable {
   private @Nullable LoadGenerator live;
   private @Nullable StatusWatch statuses;
   private @Nullable Meters meters;
+  private @Nullable MirrorWatch mirror;
   private long liveSinceMicros;
   private boolean right;
 
@@ -96,6 +97,10 @@ public final class Trial implements AutoCloseable {
     bed.start(terminal);
     traffic = new Traffic(bed, workload.firm(), peakRate);
     return traffic;
+  }
+
+  void mirrorTo(String url) throws IOException {
+    mirror = new MirrorWatch(bed, url, figures);
   }
 
   /** Returns once traffic has run for long enough to know its latency before the repair. */
@@ -157,6 +162,9 @@ public final class Trial implements AutoCloseable {
     workload.describe(bed.repairs(), bed.catalog(), figures);
     terminal.progress("Reading the repair's listings");
     Objects.requireNonNull(statuses).finish(figures);
+    if (mirror != null) {
+      mirror.finish(clock.untilDone(), figures);
+    }
   }
 
   /** Stops the cluster and checks its stores and what the stand-ins got. */
@@ -183,6 +191,9 @@ public final class Trial implements AutoCloseable {
   public void close() {
     memory.close();
     withMeters(Meters::close);
+    if (mirror != null) {
+      mirror.close();
+    }
     if (statuses != null) {
       statuses.close();
     }
