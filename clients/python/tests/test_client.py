@@ -129,7 +129,7 @@ class ClientTest(unittest.TestCase):
 
     def test_a_write_based_on_a_repaired_value_comes_back_as_a_decision(self):
         client = self.connect()
-        client.session().insert("shop", "items", "py-tea", {"price": 1})
+        client.session().upsert("shop", "items", "py-tea", {"price": 1})
         self.connect(token="UNPICK_ROGUE").session().set("shop", "items", "py-tea", {"price": 99})
         session = client.session()
         price = session.get("shop", "items", "py-tea", "price")["price"]

@@ -126,6 +126,12 @@ class Session:
     ) -> Saved:
         return self._write("insert", idempotency_key, service=service, table=table, key=key, fields=row)
 
+    def upsert(
+        self, service: str, table: str, key: str, fields: Mapping[str, Any], *, idempotency_key: str = ""
+    ) -> Saved:
+        """Writes the named fields, and first creates the row if it does not exist."""
+        return self._write("upsert", idempotency_key, service=service, table=table, key=key, fields=fields)
+
     def save(
         self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:

@@ -10,8 +10,8 @@ paths:
   /v1/invoke:
     post:
       operationId: invoke
-      summary: Run a handler
-      x-roles: [agent, staff, operator]
+      summary: Run a handler. An auditor may run only those that are read-only
+      x-roles: [agent, staff, operator, auditor]
       parameters:
         - $ref: "#/components/parameters/Idempotency-Key"
       requestBody:
@@ -54,6 +54,21 @@ paths:
     post:
       operationId: insert
       summary: Create a row
+      x-roles: [agent, staff, operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Edit"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/upsert:
+    post:
+      operationId: upsert
+      summary: Write fields of a row, and create it if it does not exist
       x-roles: [agent, staff, operator]
       parameters:
         - $ref: "#/components/parameters/Idempotency-Key"
@@ -779,7 +794,7 @@ components:
         table: {type: string}
         key: {$ref: "#/components/schemas/Key"}
         fields: {type: object, description: Not for delete}
-        clear: {$ref: "#/components/schemas/Names", description: Only for set}
+        clear: {$ref: "#/components/schemas/Names", description: Only for set and upsert}
         receipts: {$ref: "#/components/schemas/Receipts"}
         idempotencyKey: {$ref: "#/components/schemas/Key"}
     Saved:
@@ -800,7 +815,7 @@ components:
       type: object
       required: [op]
       properties:
-        op: {enum: [invoke, get, set, insert, save, delete]}
+        op: {enum: [invoke, get, set, insert, upsert, save, delete]}
         token: {type: string}
       anyOf:
         - $ref: "#/components/schemas/Invoke"

@@ -66,6 +66,16 @@ public sealed interface Request {
     return edit(service, new Edit(Op.INSERT, table, key, Json.write(fields), List.of()));
   }
 
+  /** Like {@link #set}, but first creates the row if it does not exist. */
+  static Write upsert(String service, String table, String key, ObjectNode fields) {
+    return upsert(service, table, key, fields, List.of());
+  }
+
+  static Write upsert(
+      String service, String table, String key, ObjectNode fields, List<String> clear) {
+    return edit(service, new Edit(Op.UPSERT, table, key, Json.write(fields), List.copyOf(clear)));
+  }
+
   /** Writes what differs from the whole row as it was read. It must cite that read's receipt. */
   static Write save(String service, String table, String key, ObjectNode row) {
     return edit(service, new Edit(Op.SAVE, table, key, Json.write(row), List.of()));

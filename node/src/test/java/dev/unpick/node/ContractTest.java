@@ -133,7 +133,7 @@ class ContractTest {
                 .withScope(Scope.parse("sales:write")));
     String row = "'service':'shop','table':'items','key':'k'";
 
-    for (String op : List.of("set", "insert", "save", "delete")) {
+    for (String op : List.of("set", "insert", "upsert", "save", "delete")) {
       for (String token : List.of(narrow, shop.token("auditor", Role.AUDITOR))) {
         assertThat(
                 call(token, "batch", "", "{'op':'%s',%s}".formatted(op, row))
@@ -175,6 +175,7 @@ class ContractTest {
     call(operator, "delete", "", "{'service':'shop','table':'items','key':'gone'}");
     String cursor = call(operator, "feed", "", "{'service':'shop'}").path("cursor").asText();
     call(operator, "feed", "", "{'service':'shop','cursor':'%s'}".formatted(cursor));
+    call(operator, "upsert", "", "{'service':'shop','table':'items','key':'new','clear':['note']}");
     call(operator, "delegate", "", "{'name':'helper'}");
     call(operator, "mcp", "", "{'jsonrpc':'2.0','id':1,'method':'ping'}");
 

@@ -13,6 +13,7 @@ public record Handler<I extends Record>(
     Body<I> body,
     boolean isFact,
     boolean isInternal,
+    boolean isReadOnly,
     String description) {
 
   /** A handler's code. What it returns goes to the client as JSON. */
@@ -24,6 +25,9 @@ public record Handler<I extends Record>(
   public Handler {
     if (version < 1) {
       throw new IllegalArgumentException(endpoint + " needs a version of 1 or more");
+    }
+    if (isReadOnly && isFact) {
+      throw new IllegalArgumentException(endpoint + " is read-only, so it cannot record a fact");
     }
   }
 
@@ -41,21 +45,34 @@ public record Handler<I extends Record>(
 
   public static <I extends Record> Handler<I> answering(
       Endpoint<I> endpoint, int version, Body<I> body) {
-    return new Handler<>(endpoint, version, body, false, false, "");
+    return new Handler<>(endpoint, version, body, false, false, false, "");
   }
 
   /** It records something that happened in the world. If its reads change, a person decides. */
   public Handler<I> fact() {
-    return new Handler<>(endpoint, version, body, true, isInternal, description);
+    return new Handler<>(endpoint, version, body, true, isInternal, isReadOnly, description);
   }
 
   /** Only calls and outside effects reach it, never clients. */
   public Handler<I> internal() {
-    return new Handler<>(endpoint, version, body, isFact, true, description);
+    return new Handler<>(endpoint, version, body, isFact, true, isReadOnly, description);
   }
 
   /** Says what it does, for people and for agents that get it as a tool. */
   public Handler<I> described(String text) {
-    return new Handler<>(endpoint, version, body, isFact, isInternal, text);
+    return new Handler<>(endpoint, version, body, isFact, isInternal, isReadOnly, text);
+  }
+
+  /**
+   * A query: whoever may read the service may run it. It fails if it writes, calls, sends an effect
+   * or takes a serial number. A repair corrects its answer without asking anybody.
+   */
+  public Handler<I> readOnly() {
+    return new Handler<>(endpoint, version, body, isFact, isInternal, true, description);
+  }
+
+  /** The same declaration around other code. */
+  public Handler<I> withBody(Body<I> other) {
+    return new Handler<>(endpoint, version, other, isFact, isInternal, isReadOnly, description);
   }
 }

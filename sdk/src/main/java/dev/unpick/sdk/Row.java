@@ -7,6 +7,13 @@ public interface Row extends RowView {
   /** Makes the row exist with no fields, replacing any row with its key. Reads nothing. */
   Row insert();
 
+  /**
+   * Creates the row if it is missing, and otherwise leaves it as it is. Reads whether it exists.
+   */
+  default Row upsert() {
+    return exists() ? this : insert();
+  }
+
   /** Removes the row, if there is one. Reads nothing. */
   void delete();
 

@@ -21,6 +21,7 @@ public final class Table {
   private final String name;
   private final boolean scannable;
   private final List<Field<?>> fields = new ArrayList<>();
+  private boolean handlersOnly;
 
   private Table(String service, String name, boolean scannable) {
     this.service = Names.check("service", service);
@@ -35,6 +36,12 @@ public final class Table {
   /** A table that handlers may {@link Context#scan scan}. It remembers the keys of deleted rows. */
   public static Table scannable(String service, String name) {
     return new Table(service, name, true);
+  }
+
+  /** Refuses every direct edit, whoever makes it, so that the handlers' rules always hold. */
+  public Table handlersOnly() {
+    handlersOnly = true;
+    return this;
   }
 
   public Field<String> text(String field) {
@@ -85,6 +92,10 @@ public final class Table {
 
   public boolean isScannable() {
     return scannable;
+  }
+
+  public boolean isHandlersOnly() {
+    return handlersOnly;
   }
 
   public List<Field<?>> fields() {

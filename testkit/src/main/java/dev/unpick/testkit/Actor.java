@@ -73,6 +73,11 @@ public final class Actor {
     return edit(EditInput.Kind.INSERT, table, key, Json.MAPPER.valueToTree(fields));
   }
 
+  /** Writes fields by name, and first creates the row if it does not exist. */
+  public Reply.Done upsert(Table table, String key, Map<String, ?> fields) {
+    return edit(EditInput.Kind.UPSERT, table, key, Json.MAPPER.valueToTree(fields));
+  }
+
   /** Saves a whole row, which this actor has just read. */
   public Reply.Done save(Table table, String key, Map<String, ?> fields) {
     return edit(EditInput.Kind.SAVE, table, key, Json.MAPPER.valueToTree(fields));

@@ -53,13 +53,7 @@ final class Determinism {
     if (handler.body() instanceof Watched) {
       return handler; // It comes from a jar, and the engine checks it.
     }
-    return new Handler<>(
-        handler.endpoint(),
-        handler.version(),
-        (context, input) -> runTwice(handler, context, input),
-        handler.isFact(),
-        handler.isInternal(),
-        handler.description());
+    return handler.withBody((context, input) -> runTwice(handler, context, input));
   }
 
   private <I extends Record> @Nullable Object runTwice(

@@ -41,7 +41,7 @@ public final class TokenCommand extends TerminalCommand {
   @Option(
       names = "--scope",
       paramLabel = "RIGHTS",
-      description = "Such as 'orders:write billing:read'. Default: every service.")
+      description = "Such as 'orders:write billing:read billing.pay:call'. Default: every service.")
   private @Nullable String scope;
 
   @Option(
@@ -73,9 +73,8 @@ public final class TokenCommand extends TerminalCommand {
   protected Minted run(Terminal terminal) throws IOException {
     Cluster cluster = clusterOption.read();
     Scope rights = scope == null ? Scope.EVERYTHING : Scope.parse(scope);
-    for (String service : rights.readable()) {
-      if (!service.equals("*")
-          && cluster.services().stream().noneMatch(spec -> spec.name().equals(service))) {
+    for (String service : rights.services().toList()) {
+      if (cluster.services().stream().noneMatch(spec -> spec.name().equals(service))) {
         throw new CommandFailure(cluster.file() + " has no service " + service);
       }
     }

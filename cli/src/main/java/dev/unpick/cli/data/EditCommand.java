@@ -39,25 +39,34 @@ public final class EditCommand extends WritingCommand {
   @Option(names = "--insert", description = "Create the row, which must not exist.")
   private boolean insert;
 
+  @Option(names = "--upsert", description = "Create the row if it does not exist.")
+  private boolean upsert;
+
   @Option(names = "--delete", description = "Remove the row.")
   private boolean delete;
 
   @Override
   Request.Write request(Connection connection) {
     boolean namesFields = !values.isEmpty() || !nulls.isEmpty() || !clear.isEmpty();
+    if (upsert && (insert || delete)) {
+      throw new CommandFailure("--upsert cannot go with --insert or --delete");
+    }
     if (delete) {
       if (insert || namesFields) {
         throw new CommandFailure("--delete takes no fields, and cannot go with --insert");
       }
       return Request.delete(table.service(), table.name(), key);
     }
-    if (!insert && !namesFields) {
+    if (!insert && !upsert && !namesFields) {
       throw new CommandFailure("Give at least one FIELD=VALUE");
     }
     var types = new FieldTypes(connection.table(table));
     ObjectNode fields = Json.MAPPER.createObjectNode();
     values.forEach((name, text) -> fields.set(name, types.fromText(name, text, NumberStyle.POINT)));
     nulls.forEach(fields::putNull);
+    if (upsert) {
+      return Request.upsert(table.service(), table.name(), key, fields, clear);
+    }
     return insert
         ? Request.insert(table.service(), table.name(), key, fields)
         : Request.set(table.service(), table.name(), key, fields, clear);

@@ -23,17 +23,18 @@ public final class SchemaCommand extends ConnectedCommand {
       var lines = new ArrayList<String>();
       for (Schema.Table table : service.tables()) {
         lines.add(
-            "table %s.%s: %s"
+            "table %s.%s%s: %s"
                 .formatted(
                     service.name(),
                     table.name(),
+                    table.handlersOnly() ? " (handlers only)" : "",
                     table.fields().stream()
                         .map(field -> field.name() + " (" + field.type() + ")")
                         .collect(Collectors.joining(", "))));
       }
       for (Schema.Handler handler : service.handlers()) {
         lines.add(
-            "handler %s.%s(%s) %s"
+            "handler %s.%s(%s)%s %s"
                 .formatted(
                     service.name(),
                     handler.name(),
@@ -43,6 +44,7 @@ public final class SchemaCommand extends ConnectedCommand {
                         .propertyStream()
                         .map(Map.Entry::getKey)
                         .collect(Collectors.joining(", ")),
+                    handler.readOnly() ? " (read-only)" : "",
                     handler.description()));
       }
       terminal.say(

@@ -4,6 +4,7 @@ import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.cli.data.FieldTypes;
+import dev.unpick.client.wire.Schema;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
@@ -67,7 +68,11 @@ public final class ImportCommand extends ConnectedCommand {
       throw new CommandFailure(
           file + " must be an ordinary file, since it is checked first and then read again");
     }
-    var rows = new RowFile(file, options, new FieldTypes(connection.table(table)));
+    Schema.Table target = connection.table(table);
+    if (target.handlersOnly()) {
+      throw new CommandFailure("Only handlers write " + table + ", so it takes no import");
+    }
+    var rows = new RowFile(file, options, new FieldTypes(target));
     var bad = new Faults();
     Map<String, Long> lineOfKey = check(terminal, rows, bad);
     if (lineOfKey.isEmpty() && bad.count() == 0) {

@@ -35,7 +35,8 @@ class RowFileTest {
                   new Schema.Field("name", "text"),
                   new Schema.Field("unitPrice", "decimal"),
                   new Schema.Field("stock", "counter"),
-                  new Schema.Field("active", "flag"))));
+                  new Schema.Field("active", "flag")),
+              false));
 
   private static final String MUG =
       "007 {\"name\":\"Mug, café\",\"unitPrice\":1234.10,\"stock\":12,\"active\":true}";
@@ -173,7 +174,7 @@ class RowFileTest {
             "a {\"name\":\"  indented \",\"unitPrice\":1.10,\"active\":true}",
             "b {\"stock\":3,\"active\":false}");
     var blobs =
-        new FieldTypes(new Schema.Table("blob", List.of(new Schema.Field("data", "bytes"))));
+        new FieldTypes(new Schema.Table("blob", List.of(new Schema.Field("data", "bytes")), false));
     assertThat(blobs.fromText("data", "\\x00ff10", NumberStyle.POINT).asText()).isEqualTo("AP8Q");
   }
 

@@ -10,7 +10,8 @@ public enum Op {
   SET,
   INSERT,
   DELETE,
-  SAVE;
+  SAVE,
+  UPSERT;
 
   private static final List<Op> ALL = List.of(values());
 

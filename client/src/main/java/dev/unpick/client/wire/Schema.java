@@ -7,7 +7,7 @@ import java.util.List;
 public record Schema(String cluster, List<Service> services) {
   public record Service(String name, int partitions, List<Table> tables, List<Handler> handlers) {}
 
-  public record Table(String name, List<Field> fields) {}
+  public record Table(String name, List<Field> fields, boolean handlersOnly) {}
 
   /** The type is text, integer, decimal, flag, bytes or counter. */
   public record Field(String name, String type) {}
@@ -18,5 +18,10 @@ public record Schema(String cluster, List<Service> services) {
    * @param input a JSON Schema
    */
   public record Handler(
-      String name, int version, String description, String keyField, ObjectNode input) {}
+      String name,
+      int version,
+      String description,
+      String keyField,
+      ObjectNode input,
+      boolean readOnly) {}
 }

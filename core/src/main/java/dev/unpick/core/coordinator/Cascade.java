@@ -38,7 +38,7 @@ final class Cascade {
     this.post = post;
     epoch = plan.epoch;
     round = plan.rulings.size();
-    selection = new Query.Selection(new Query.Repair(plan.id, true), group, null, null);
+    selection = new Query.Selection(new Query.Repair(plan.id, true), group, null, null, null);
     String service = GroupKey.parse(group).service();
     for (int partition = 1; partition <= catalog.partitionCount(); partition++) {
       if (catalog.ofPartition(partition).name().equals(service)) {

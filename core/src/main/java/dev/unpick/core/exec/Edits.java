@@ -49,6 +49,13 @@ public final class Edits {
     return new Program.Edit(edit.kind(), table, KeyReader.checkRowKey(edit.key()), mask, values);
   }
 
+  /** For new values only: an edit from before its table was closed to them is still replayed. */
+  public static void checkAllowed(Program.Edit edit) {
+    if (edit.table().isHandlersOnly()) {
+      throw new Refusal(Problem.FORBIDDEN, "Only handlers write " + edit.table());
+    }
+  }
+
   /** For a new edit, which would otherwise be recorded as a failure of this handler. */
   public static void checkDecimals(Program.Edit edit) {
     for (Field<?> field : edit.table().fields()) {
@@ -143,6 +150,7 @@ public final class Edits {
         row.requireExistence();
         row.delete();
       }
+      case UPSERT -> row.upsert();
       case SET, SAVE -> row.requireExistence();
     }
     for (long rest = edit.mask(); rest != 0; rest &= rest - 1) {

@@ -314,6 +314,15 @@ final class Execution implements Context {
         .number();
   }
 
+  void requireNoChange() {
+    var writes = new ArrayList<Write>();
+    rows.values().forEach(row -> row.addWriteTo(writes));
+    if (!(writes.isEmpty() && calls.isEmpty() && effects.isEmpty() && serials.isEmpty())) {
+      throw new IllegalStateException(
+          "A read-only handler may not write, call, send an effect or take a serial number");
+    }
+  }
+
   /**
    * Asked once the handler has ended, so that it cannot catch the answer, nor be metered for it.
    */

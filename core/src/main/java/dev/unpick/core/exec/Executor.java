@@ -116,6 +116,9 @@ public final class Executor {
             handled.isSpent() ? bind(handled.release(), handled.handler(), input) : handled;
         settings.beforeHandler().run();
         Object answer = fresh.run(execution);
+        if (handled.isReadOnly()) {
+          execution.requireNoChange();
+        }
         return answer == null ? "" : execution.output(Json.write(answer));
       }
       case Program.Edit edit -> Edits.apply(edit, execution.row(edit.table(), edit.key()));

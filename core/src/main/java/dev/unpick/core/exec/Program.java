@@ -56,6 +56,10 @@ public sealed interface Program {
   /** There is no code to run. */
   record Missing(String reason) implements Program {}
 
+  default boolean isReadOnly() {
+    return this instanceof Handled<?> handled && handled.handler.isReadOnly();
+  }
+
   default boolean isFact() {
     return this instanceof Handled<?> handled && handled.handler.isFact();
   }

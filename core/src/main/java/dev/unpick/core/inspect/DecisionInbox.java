@@ -108,7 +108,7 @@ final class DecisionInbox {
   }
 
   boolean reaches(int partition) {
-    return viewer.services().test(partitions.service(partition));
+    return viewer.reaches(partitions.service(partition));
   }
 
   /** A plan's decisions are given only once it is whole, so that no group is shown in part. */
@@ -118,10 +118,11 @@ final class DecisionInbox {
         throw new Refusal(Problem.FORBIDDEN, "Only operators and auditors see plans");
       }
       Caller caller = viewer.caller();
-      return new Query.Selection(Query.Repair.LATEST, filter.group(), caller.principal(), caller);
+      return new Query.Selection(
+          Query.Repair.LATEST, filter.group(), caller.principal(), caller, viewer.reach());
     }
     Query.Repair plan = filter.plan() == null ? Query.Repair.LATEST : draftOf(filter.plan());
-    return new Query.Selection(plan, filter.group(), filter.principal(), null);
+    return new Query.Selection(plan, filter.group(), filter.principal(), null, null);
   }
 
   private Query.Repair draftOf(long plan) {

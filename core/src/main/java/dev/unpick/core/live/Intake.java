@@ -18,6 +18,7 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
 import dev.unpick.sdk.Handler;
 import java.util.Comparator;
+import java.util.List;
 
 /** Turns a client's write into a task, if it is within the limits and fits its service. */
 final class Intake {
@@ -111,6 +112,10 @@ final class Intake {
       throw new Refusal(
           Problem.FORBIDDEN, handler.endpoint() + " is only for other services to call");
     }
+    if (invoke.query() && !handler.isReadOnly()) {
+      throw new Refusal(
+          Problem.UNAVAILABLE, handler.endpoint() + " is not read-only in the code that is active");
+    }
     Program.Handled<?> program = parts.executor().bind(release, handler, invoke.input());
     String key = parts.requireOwn(parts.executor().keyOf(program));
     return new Runner.Task(
@@ -120,12 +125,13 @@ final class Intake {
         handler.version(),
         invoke.input(),
         program,
-        invoke.receipts(),
+        handler.isReadOnly() ? List.of() : invoke.receipts(),
         false);
   }
 
   private Runner.Task prepare(Origin origin, Command.Edit command, String input) {
     Program.Edit edit = Edits.compile(parts.service(), command.edit());
+    Edits.checkAllowed(edit);
     Edits.checkDecimals(edit);
     String key = RowRef.partitionKey(parts.requireOwn(edit.key()));
     if (edit.kind() != EditInput.Kind.SAVE) {

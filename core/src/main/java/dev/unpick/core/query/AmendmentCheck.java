@@ -58,7 +58,7 @@ final class AmendmentCheck {
     }
     Run current = stored.current();
     String input =
-        new Replacements(parts)
+        new Replacements(parts, true)
             .changed(
                 action,
                 current.isCancelled() ? offered : current.input(),

@@ -111,7 +111,7 @@ final class OpenDecisions {
   }
 
   Query.Opens find(List<String> ids, @Nullable ObjectNode patch) {
-    var replacements = new Replacements(evidence.parts);
+    var replacements = new Replacements(evidence.parts, selection.asker() == null);
     return new Query.Opens(
         each(
             ids,
@@ -168,6 +168,7 @@ final class OpenDecisions {
             && touch.revision().awaitsDecision()
             && (selection.plan().id() == 0 || touch.isDraft())
             && (principal == null || Senders.isBy(touch.action(), principal))
+            && selection.reaches(service, touch.action().handler())
             && (group == null || group.equals(groupOf(touch)))
         ? touch
         : null;

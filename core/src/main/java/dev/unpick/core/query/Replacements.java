@@ -17,8 +17,10 @@ final class Replacements {
   private static final List<String> EDITABLE = List.of("fields", "clear");
 
   private final Parts parts;
+  private final boolean byOperator;
 
-  Replacements(Parts parts) {
+  Replacements(Parts parts, boolean byOperator) {
+    this.byOperator = byOperator;
     this.parts = parts;
   }
 
@@ -58,6 +60,9 @@ final class Replacements {
       case Program.Edit edit -> {
         try {
           Edits.checkDecimals(edit);
+          if (!byOperator) {
+            Edits.checkAllowed(edit);
+          }
         } catch (Refusal e) {
           throw refusal(action, e.refusal().detail());
         }

@@ -221,6 +221,11 @@ final class Judge {
           Reads.NONE);
     }
     Run run = execute(program, input, source);
+    if (program.isReadOnly()
+        && action.origin() instanceof Origin.Request
+        && last.changesNothing()) {
+      return revision(run, null, false); // There is nothing to keep. Who cited its answer is asked.
+    }
     if (run.status() == Run.Status.FAILED && (last.isDone() || last.isCancelled())) {
       return doubt(Doubt.Cause.NOW_THROWS, run.answer(), input, run.reads());
     }

@@ -86,15 +86,18 @@ final class Execution implements Context {
       } else {
         require(!standing.replacedTooMuch(), Run.REPLACES_TOO_MUCH);
       }
-      return new Run(
-          Run.Status.DONE,
-          input,
-          answered,
-          reads(),
-          rows.values().stream().map(ReplayRow::write).flatMap(Optional::stream).toList(),
-          List.copyOf(calls.values()),
-          List.copyOf(effects.values()),
-          List.copyOf(serials));
+      var run =
+          new Run(
+              Run.Status.DONE,
+              input,
+              answered,
+              reads(),
+              rows.values().stream().map(ReplayRow::write).flatMap(Optional::stream).toList(),
+              List.copyOf(calls.values()),
+              List.copyOf(effects.values()),
+              List.copyOf(serials));
+      require(handler == null || !handler.isReadOnly() || run.changesNothing(), "It is read-only");
+      return run;
     } catch (Rejection e) {
       return refused(Run.Status.REJECTED, input, e);
     } catch (RuntimeException | StackOverflowError | AssertionError e) {
@@ -141,14 +144,17 @@ final class Execution implements Context {
   private void edit(EditInput edit) {
     Table table = service.table(service.tableNumberOrThrow(edit.table()));
     ReplayRow row = row(table, edit.key());
-    if (row.exists() == (edit.kind() == EditInput.Kind.INSERT)) {
+    boolean creates =
+        edit.kind() == EditInput.Kind.INSERT
+            || (edit.kind() == EditInput.Kind.UPSERT && !row.exists());
+    if (row.exists() == creates) {
       throw new Rejection("The row " + edit.key() + " is not as the edit needs it");
     }
     if (edit.kind() == EditInput.Kind.DELETE) {
       row.delete();
       return;
     }
-    if (edit.kind() == EditInput.Kind.INSERT) {
+    if (creates) {
       row.insert();
     }
     if (edit.fields() != null) {

@@ -193,6 +193,10 @@ final class Judge {
   }
 
   private @Nullable Cause causeAfterRunning(Subject subject, Run last, Run run, String input) {
+    Handler<?> handler = code(subject, input).handler();
+    if (handler != null && handler.isReadOnly() && !isCall(subject) && last.changesNothing()) {
+      return null;
+    }
     if (run.status() == Run.Status.REJECTED && last.isDone()) {
       boolean rowMissing =
           isEdit(subject) && Json.read(input, EditInput.class).kind() != EditInput.Kind.INSERT;

@@ -90,6 +90,9 @@ final class Application {
         .handler(Handler.of(own.seed, 1, (context, job) -> seed(own, context, job)))
         .handler(Handler.of(own.retry, 1, (context, job) -> retry(own, next.retry, context, job)))
         .handler(Handler.of(own.churn, 1, (context, job) -> churn(own, next.churn, context, job)))
+        .handler(
+            Handler.answering(own.query, 1, (context, job) -> query(own, next, context, job))
+                .readOnly())
         .handler(Handler.of(own.booked, 1, (context, in) -> booked(own, context, in)).internal())
         .handler(Handler.of(own.post, 1, (context, in) -> post(own, context, in)).internal())
         .build();
@@ -119,6 +122,16 @@ final class Application {
     if (job.fuel() > 0) {
       context.call("on", next, new Job(job.key(), (int) value, job.fuel() - 1));
     }
+  }
+
+  /** A missing value rejects it, and on one value it fails by trying to write. */
+  private static long query(Blueprint own, Blueprint next, Context context, Job job) {
+    Row item = context.row(own.item.table(), job.key());
+    long value = item.get(own.item.plain().getFirst());
+    if (value == job.value()) {
+      item.add(own.item.counter(), 1);
+    }
+    return value + context.lookUp(next.item.table(), job.key()).get(next.item.counter());
   }
 
   private static void booked(Blueprint own, Context context, Booked result) {

@@ -46,6 +46,7 @@ final class Blueprint {
   final Endpoint<Job> seed;
   final Endpoint<Job> retry;
   final Endpoint<Job> churn;
+  final Endpoint<Job> query;
   final Endpoint<Booked> booked;
   final Endpoint<Note> post;
   final List<EffectKind<Note>> kinds;
@@ -58,6 +59,7 @@ final class Blueprint {
     seed = endpoint("seed", Job.class);
     retry = endpoint("retry", Job.class);
     churn = endpoint("churn", Job.class);
+    query = endpoint("query", Job.class);
     booked = endpoint("booked", Booked.class);
     post = endpoint("post", Note.class);
     Duration day = Duration.ofDays(1);

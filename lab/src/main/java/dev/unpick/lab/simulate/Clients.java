@@ -175,6 +175,11 @@ final class Clients {
       invoke(dice.pick(application.blueprints()).churn, new Job(Blueprint.key(0), 1, 2), List.of());
       return;
     }
+    boolean upserts = features.contains(Feature.UPSERTS_AND_QUERIES);
+    if (upserts && dice.percent(20)) {
+      invoke(dice.pick(application.blueprints()).query, job(), receipts);
+      return;
+    }
     if (dice.percent(70)) {
       invoke(dice.pick(dice.pick(application.blueprints()).jobs), job(), receipts);
       return;
@@ -187,6 +192,8 @@ final class Clients {
       edit(EditInput.Kind.DELETE, target, null, receipts);
     } else if (kind == 1 && features.contains(Feature.RECEIPTS)) {
       read(target, List.of(), read -> save(target, read, fields));
+    } else if (upserts && kind > 5) {
+      edit(EditInput.Kind.UPSERT, target, fields, receipts);
     } else {
       edit(kind == 2 ? EditInput.Kind.INSERT : EditInput.Kind.SET, target, fields, receipts);
     }

@@ -52,7 +52,9 @@ enum Feature {
   /** Revocations name services, handlers and keys, and agents are unblocked. */
   SELECTORS(25),
   /** Actions are undone or given other input, in plans that take several orders. */
-  AMENDMENTS(30);
+  AMENDMENTS(30),
+  /** Clients upsert rows, and run read-only handlers. */
+  UPSERTS_AND_QUERIES(35);
 
   private final int percent;
 

@@ -31,10 +31,28 @@ public sealed interface Command
     List<Receipt> receipts();
   }
 
-  /** Runs a handler on its JSON input, in the partition of the input's key field. */
+  /**
+   * Runs a handler on its JSON input, in the partition of the input's key field.
+   *
+   * @param query the caller's rights were checked for a read-only handler, so no other may run
+   */
   record Invoke(
-      Caller caller, String idempotencyKey, String handler, String input, List<Receipt> receipts)
-      implements Write {}
+      Caller caller,
+      String idempotencyKey,
+      String handler,
+      String input,
+      List<Receipt> receipts,
+      boolean query)
+      implements Write {
+    public Invoke(
+        Caller caller,
+        String idempotencyKey,
+        String handler,
+        String input,
+        List<Receipt> receipts) {
+      this(caller, idempotencyKey, handler, input, receipts, false);
+    }
+  }
 
   record Edit(Caller caller, String idempotencyKey, EditInput edit, List<Receipt> receipts)
       implements Write {}

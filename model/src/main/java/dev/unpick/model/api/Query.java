@@ -66,9 +66,18 @@ public sealed interface Query extends Command {
    *
    * @param plan {@link Repair#LATEST} for what is being asked now
    * @param asker set if it may see only its own, and none once it is revoked
+   * @param reach the only services, and handlers as {@code service.handler}, whose actions count
    */
   record Selection(
-      Repair plan, @Nullable String group, @Nullable String principal, @Nullable Caller asker) {}
+      Repair plan,
+      @Nullable String group,
+      @Nullable String principal,
+      @Nullable Caller asker,
+      @Nullable List<String> reach) {
+    public boolean reaches(String service, String handler) {
+      return reach == null || reach.contains(service) || reach.contains(service + "." + handler);
+    }
+  }
 
   /** Answered with {@link Counts}. */
   record CountDecisions(Selection selection, @Nullable String cursor) implements Query {}

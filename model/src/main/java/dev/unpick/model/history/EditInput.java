@@ -27,6 +27,8 @@ public record EditInput(
     /**
      * The whole row, with its receipt. It is recorded as a SET of what differs from the receipt.
      */
-    SAVE
+    SAVE,
+    /** Writes the named fields, and first creates the row if it does not exist. */
+    UPSERT
   }
 }

@@ -57,6 +57,10 @@ public record Run(
     return status == Status.DONE;
   }
 
+  public boolean changesNothing() {
+    return writes.isEmpty() && calls.isEmpty() && effects.isEmpty() && serials.isEmpty();
+  }
+
   public boolean isCancelled() {
     return status == Status.CANCELLED;
   }

@@ -3,6 +3,8 @@ package dev.unpick.node.auth;
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Problem;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -110,6 +112,21 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
     return may(permission) && (changes ? scope.writes(service) : scope.reads(service));
   }
 
+  public boolean mayInvoke(String service, String handler, boolean readOnly) {
+    return (may(Permission.WRITE) && scope.calls(service, handler))
+        || (readOnly && may(Permission.READ, service));
+  }
+
+  public void requireToInvoke(Handler<?> handler) {
+    Endpoint<?> endpoint = handler.endpoint();
+    if (!mayInvoke(endpoint.service(), endpoint.name(), handler.isReadOnly())) {
+      require(Permission.WRITE);
+      throw new RefusedException(
+          Problem.FORBIDDEN,
+          "%s may not invoke %s. Its token has: %s".formatted(principal(), endpoint, scope));
+    }
+  }
+
   public void require(Permission permission) {
     if (!may(permission)) {
       throw new RefusedException(
@@ -124,7 +141,13 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
       throw new RefusedException(
           Problem.FORBIDDEN,
           "%s may not %s in %s. Its token has: %s"
-              .formatted(principal(), permission.phrase(), service, scope));
+              .formatted(
+                  principal(),
+                  permission == Permission.WRITE && scope.reaches(service)
+                      ? "edit rows"
+                      : permission.phrase(),
+                  service,
+                  scope));
     }
   }
 }

@@ -4,7 +4,7 @@ package dev.unpick.node.auth;
 public enum Permission {
   SIGN_IN("see the schema and the routes"),
   READ("read rows"),
-  WRITE("invoke handlers or edit rows"),
+  WRITE("invoke handlers that write, or edit rows"),
   DELEGATE("delegate"),
   DECIDE_OWN("make decisions"),
   HISTORY("read history"),

@@ -45,7 +45,9 @@ final class Admission {
     Op op = request.checkedOp();
     String name = required("service", request.service);
     checkLength("service", name.length(), Limits.KEY_CHARS);
-    identity.require(op == Op.GET ? Permission.READ : Permission.WRITE, name);
+    if (op != Op.INVOKE || !identity.scope().reaches(name)) {
+      identity.require(op == Op.GET ? Permission.READ : Permission.WRITE, name);
+    }
     Deployment service =
         catalog.find(name).orElseThrow(() -> unknown("There is no service " + name));
     return switch (op) {
@@ -54,6 +56,7 @@ final class Admission {
       case SET -> edit(identity, service, request, EditInput.Kind.SET);
       case INSERT -> edit(identity, service, request, EditInput.Kind.INSERT);
       case DELETE -> edit(identity, service, request, EditInput.Kind.DELETE);
+      case UPSERT -> edit(identity, service, request, EditInput.Kind.UPSERT);
       case SAVE -> edit(identity, service, request, EditInput.Kind.SAVE);
     };
   }
@@ -75,6 +78,7 @@ final class Admission {
                   service.name(),
                   request.handler,
                   Schemas.publicHandlers(service).stream()
+                      .filter(it -> Schemas.shows(identity, it))
                       .map(it -> it.endpoint().name())
                       .toList()));
     }
@@ -82,6 +86,7 @@ final class Admission {
       throw new RefusedException(
           Problem.FORBIDDEN, handler.endpoint() + " is internal: only services call it");
     }
+    identity.requireToInvoke(handler);
     String input = required("input", request.input);
     checkLength("input", input.length(), Limits.INPUT_CHARS);
     String keyField = handler.endpoint().keyField();
@@ -98,7 +103,8 @@ final class Admission {
             idempotencyKey(request),
             handler.endpoint().name(),
             input,
-            receipts(request.receipts)));
+            handler.isReadOnly() ? List.of() : receipts(request.receipts),
+            handler.isReadOnly()));
   }
 
   private Routed get(Identity identity, Deployment service, Envelope request) {

@@ -77,7 +77,7 @@ public final class DataRoutes {
     // Each line is authenticated by itself, so the route as a whole is not.
     routes.unguarded(Batches.PATH, this::batch);
     for (Op op : Op.values()) {
-      Permission permission = op == Op.GET ? Permission.READ : Permission.WRITE;
+      Permission permission = op == Op.GET || op == Op.INVOKE ? Permission.READ : Permission.WRITE;
       routes.direct(
           HttpMethod.POST,
           "/v1/" + op,

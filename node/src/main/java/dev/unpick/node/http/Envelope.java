@@ -76,8 +76,11 @@ final class Envelope {
     allow("input", input, invokes);
     allow("table", table, !invokes);
     allow("key", key, !invokes);
-    allow("fields", fields, what == Op.SET || what == Op.INSERT || what == Op.SAVE);
-    allow("clear", clear, what == Op.SET);
+    allow(
+        "fields",
+        fields,
+        what == Op.SET || what == Op.INSERT || what == Op.SAVE || what == Op.UPSERT);
+    allow("clear", clear, what == Op.SET || what == Op.UPSERT);
     allow("select", select, what == Op.GET);
     allow("receipts", receipts, what != Op.GET);
     return what;

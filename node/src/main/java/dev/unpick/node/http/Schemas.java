@@ -9,19 +9,31 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Table;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 
 /** Describes services to their clients. */
 public final class Schemas {
   private Schemas() {}
 
-  /** The services that an identity may read. */
+  /** All of each service that an identity may read, and elsewhere the handlers that it may call. */
   public static Schema describe(String cluster, Catalog catalog, Identity identity) {
     return new Schema(
         cluster,
         catalog.services().stream()
-            .filter(service -> identity.may(Permission.READ, service.name()))
-            .map(Schemas::describe)
+            .filter(service -> identity.scope().reaches(service.name()))
+            .map(
+                service ->
+                    describe(
+                        service,
+                        identity.may(Permission.READ, service.name()),
+                        handler -> shows(identity, handler)))
             .toList());
+  }
+
+  static boolean shows(Identity identity, Handler<?> handler) {
+    String service = handler.endpoint().service();
+    return identity.scope().reads(service)
+        || identity.scope().calls(service, handler.endpoint().name());
   }
 
   /** The latest version of each handler that clients may invoke. */
@@ -34,11 +46,16 @@ public final class Schemas {
   }
 
   public static Schema.Service describe(Deployment service) {
+    return describe(service, true, _ -> true);
+  }
+
+  private static Schema.Service describe(
+      Deployment service, boolean withTables, Predicate<Handler<?>> shown) {
     return new Schema.Service(
         service.name(),
         service.partitions(),
-        service.service().tables().stream().map(Schemas::describe).toList(),
-        publicHandlers(service).stream().map(Schemas::describe).toList());
+        service.service().tables().stream().filter(_ -> withTables).map(Schemas::describe).toList(),
+        publicHandlers(service).stream().filter(shown).map(Schemas::describe).toList());
   }
 
   private static Schema.Table describe(Table table) {
@@ -48,7 +65,8 @@ public final class Schemas {
             .map(
                 field ->
                     new Schema.Field(field.name(), field.type().name().toLowerCase(Locale.ROOT)))
-            .toList());
+            .toList(),
+        table.isHandlersOnly());
   }
 
   private static Schema.Handler describe(Handler<?> handler) {
@@ -57,6 +75,7 @@ public final class Schemas {
         handler.version(),
         handler.description(),
         handler.endpoint().keyField(),
-        JsonSchemas.of(handler.endpoint().input()));
+        JsonSchemas.of(handler.endpoint().input()),
+        handler.isReadOnly());
   }
 }

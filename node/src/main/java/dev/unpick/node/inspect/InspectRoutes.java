@@ -9,12 +9,15 @@ import dev.unpick.client.wire.FeedRequest;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.http.Routes;
 import dev.unpick.node.http.Vouched;
 import dev.unpick.node.replica.Groups;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -57,8 +60,23 @@ public final class InspectRoutes {
         new Viewer(
             identity.caller(),
             !seesAll,
-            service -> seesAll || identity.may(DECIDE_OWN, service),
+            seesAll ? null : reach(catalog, identity),
             identity.scope()::reads));
+  }
+
+  /** A token decides only about what it could itself have sent. */
+  private static List<String> reach(Catalog catalog, Identity identity) {
+    var reach = new ArrayList<String>();
+    for (Deployment service : catalog.services()) {
+      if (identity.may(DECIDE_OWN, service.name())) {
+        reach.add(service.name());
+      } else {
+        service.latestVersions().keySet().stream()
+            .filter(handler -> identity.mayInvoke(service.name(), handler, false))
+            .forEach(handler -> reach.add(service.name() + "." + handler));
+      }
+    }
+    return reach;
   }
 
   private void mountRepairs() {

@@ -47,7 +47,10 @@ final class Tools {
     for (Schema.Service service : catalog.services().stream().map(Schemas::describe).toList()) {
       if (!service.tables().isEmpty()) {
         tools.add(get(service));
-        tools.add(edit(service));
+      }
+      List<Schema.Table> open = service.tables().stream().filter(it -> !it.handlersOnly()).toList();
+      if (!open.isEmpty()) {
+        tools.add(edit(new Schema.Service(service.name(), service.partitions(), open, List.of())));
       }
       service.handlers().forEach(handler -> tools.add(call(service.name(), handler)));
     }
@@ -75,11 +78,14 @@ final class Tools {
     Arguments arguments =
         row(service)
             .required(
-                "op", oneOf(List.of("set", "insert", "delete"), "set changes a row that exists."))
+                "op",
+                oneOf(
+                    List.of("set", "insert", "upsert", "delete"),
+                    "set changes a row that exists. upsert also creates it if it does not."))
             .optional(
                 "fields",
                 typed("object", "The values to write, by field. Name only those that change."))
-            .optional("clear", texts("For set: fields to make absent."));
+            .optional("clear", texts("For set and upsert: fields to make absent."));
     return new Tool(
         service.name() + "-edit",
         "Changes, creates or removes a row of %s directly. Prefer a handler where one fits. %s"
@@ -96,14 +102,15 @@ final class Tools {
   }
 
   private Tool call(String service, Schema.Handler handler) {
+    Arguments arguments = new Arguments().required("input", handler.input());
     return new Tool(
         service + "-call-" + handler.name(),
         "Runs the handler %s of %s. %s"
             .formatted(handler.name(), service, handler.description())
             .strip(),
-        writing(new Arguments().required("input", handler.input())),
-        false,
-        identity -> identity.may(Permission.WRITE, service),
+        handler.readOnly() ? arguments.schema() : writing(arguments),
+        handler.readOnly(),
+        identity -> identity.mayInvoke(service, handler.name(), handler.readOnly()),
         (identity, given) ->
             run(identity, Op.INVOKE, service, given.put("handler", handler.name())));
   }

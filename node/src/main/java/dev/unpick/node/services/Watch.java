@@ -28,13 +28,7 @@ final class Watch<I> implements Handler.Body<I>, Watched {
   }
 
   private static <I extends Record> Handler<I> over(Handler<I> handler, OutsideState jar) {
-    return new Handler<>(
-        handler.endpoint(),
-        handler.version(),
-        new Watch<>(handler.body(), jar),
-        handler.isFact(),
-        handler.isInternal(),
-        handler.description());
+    return handler.withBody(new Watch<>(handler.body(), jar));
   }
 
   @Override

@@ -247,7 +247,8 @@ class DecisionsTest {
                         "undo", "mine", ids.stream().map(ActionId::toString).toList())))
         .hasMessageContaining("of yours");
     assertThat(
-            Teashop.inspect(test, new Viewer(Caller.of("helper"), true, "books"::equals, _ -> true))
+            Teashop.inspect(
+                    test, new Viewer(Caller.of("helper"), true, List.of("books"), _ -> true))
                 .decisionGroups(DecisionFilter.OPEN))
         .isEmpty();
     assertThat(decide(helper, DecisionOrder.ofGroup("undo", "mine", NOTES)).count()).isEqualTo(1);
