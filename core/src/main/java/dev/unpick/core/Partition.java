@@ -74,6 +74,9 @@ final class Partition implements Machine, Outbox.Host {
             parts.history(),
             parts.rows(),
             parts.serials(),
+            // An open epoch must go on telling whomever it has told.
+            (from, limit, before) ->
+                repairs.isOpen() ? from : parts.readers().sweep(from, limit, before),
             parts.settings().retention());
     doorstep = new Doorstep(parts.post());
     codeWatch = new CodeWatch(parts, liaison::requestVerdict);

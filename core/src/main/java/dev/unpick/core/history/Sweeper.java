@@ -13,9 +13,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the graves, and the replays' serial numbers and index entries, that only expired history
- * needed. None is keyed by time, and an index by time would cost every delete and every replay
- * another write. So a slow pass goes over them, a few times in each period of retention.
+ * Deletes the graves, the rows' readers, and the replays' serial numbers and index entries, that
+ * only expired history needed. None is keyed by time, and an index by time would cost every delete
+ * and every replay another write. So a slow pass goes over them, a few times in each period of
+ * retention.
  */
 public final class Sweeper {
   private static final int PASSES_PER_RETENTION = 8;
@@ -24,6 +25,7 @@ public final class Sweeper {
   private final History history;
   private final Rows rows;
   private final Serials serials;
+  private final Swept readers;
   private final long strideMicros;
 
   /** The expiry that the last whole pass covered. A new leader starts a pass afresh. */
@@ -31,11 +33,18 @@ public final class Sweeper {
 
   private @Nullable Pass pass;
 
+  /** A table that is kept elsewhere. */
+  public interface Swept {
+    /** Looks at a number of entries. Returns where to go on from, or null at the end. */
+    byte @Nullable [] sweep(byte[] from, int limit, long expiredBefore);
+  }
+
   private static final class Pass {
     final Position before;
     @Nullable RowRef lastGrave;
     boolean gravesDone;
     byte @Nullable [] nextClaim = {};
+    byte @Nullable [] nextRead = {};
     long nextTerm;
 
     Pass(long clock) {
@@ -43,7 +52,14 @@ public final class Sweeper {
     }
   }
 
-  public Sweeper(Staging staging, History history, Rows rows, Serials serials, Duration retention) {
+  public Sweeper(
+      Staging staging,
+      History history,
+      Rows rows,
+      Serials serials,
+      Swept readers,
+      Duration retention) {
+    this.readers = readers;
     this.serials = serials;
     this.history = history;
     this.rows = rows;
@@ -63,6 +79,8 @@ public final class Sweeper {
       pass.gravesDone = sweepGraves(pass);
     } else if (pass.nextClaim != null) {
       pass.nextClaim = serials.sweep(pass.nextClaim, STEPS_PER_TICK, pass.before.clock());
+    } else if (pass.nextRead != null) {
+      pass.nextRead = readers.sweep(pass.nextRead, STEPS_PER_TICK, pass.before.clock());
     } else if (sweepPostings(pass)) {
       swept.set(pass.before.clock());
       pass = null;

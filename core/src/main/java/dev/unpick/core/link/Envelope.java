@@ -25,6 +25,7 @@ public record Envelope(int from, List<Frame> frames) {
               .number(f.id())
               .row(f.row())
               .mask(f.mask())
+              .mask(f.watched())
               .number(f.readClock())
               .number(f.clock());
       case Frame.Fetched f ->
@@ -48,7 +49,8 @@ public record Envelope(int from, List<Frame> frames) {
     return switch (tag) {
       case 0 -> new Frame.Packet(in.number(), in.number(), in.bytes());
       case 1 -> new Frame.Ack(in.number(), in.number());
-      case 2 -> new Frame.Fetch(in.number(), in.row(), in.mask(), in.number(), in.number());
+      case 2 ->
+          new Frame.Fetch(in.number(), in.row(), in.mask(), in.mask(), in.number(), in.number());
       case 3 ->
           new Frame.Fetched(
               in.number(),

@@ -14,13 +14,16 @@ public sealed interface Frame {
   record Ack(long epoch, long number) implements Frame {}
 
   /**
-   * Asks for a row's cells, and registers the sender as a reader of its table.
+   * Asks for a row's cells, and registers the sender as a reader: of the whole table, if it checks
+   * a receipt.
    *
    * @param mask the cells that a receipt covers, or else those to send even if they are large
+   * @param watched the cells whose changes the sender of a look-up must be told of
    * @param readClock the read point of a receipt to check, or 0 for the row as it is now
    * @param clock the sender's
    */
-  record Fetch(long id, RowRef row, long mask, long readClock, long clock) implements Frame {}
+  record Fetch(long id, RowRef row, long mask, long watched, long readClock, long clock)
+      implements Frame {}
 
   /**
    * The cells, when the source's clock had this value.

@@ -1,6 +1,5 @@
 package dev.unpick.core.live;
 
-import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.Cells;
@@ -25,11 +24,7 @@ final class Citations {
     this.lookups = lookups;
   }
 
-  /**
-   * The citations, or null if a receipt is no longer right.
-   *
-   * @throws Suspended if a source has to be asked first
-   */
+  /** The citations, or null if a receipt is no longer right. They hold unless the reader waits. */
   @Nullable List<Reads.Remote> check(List<Receipt> receipts, Run run, Lookups.Reader reader) {
     var citations = new LinkedHashSet<Reads.Remote>();
     for (Receipt receipt : receipts) {
@@ -43,9 +38,6 @@ final class Citations {
           return null;
         }
       }
-    }
-    if (reader.isWaiting()) {
-      throw new Suspended();
     }
     return List.copyOf(citations);
   }

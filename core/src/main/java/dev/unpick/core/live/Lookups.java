@@ -8,6 +8,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.history.Reads;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,6 +69,7 @@ public final class Lookups {
   private static final class Answer {
     final Frame.Fetched fetched;
     final long lastDone;
+    final long watched;
     final long bytes;
 
     /** The cells that were asked for or read, and the last attempt that came to the row. */
@@ -75,9 +77,10 @@ public final class Lookups {
 
     int attempt;
 
-    Answer(Frame.Fetched fetched, long lastDone) {
+    Answer(Frame.Fetched fetched, Pending asked) {
       this.fetched = fetched;
-      this.lastDone = lastDone;
+      lastDone = asked.lastDone;
+      watched = asked.watched;
       bytes =
           ANSWER_BYTES + (long) CELL_BYTES * fetched.values().width() + fetched.values().chars();
     }
@@ -92,6 +95,7 @@ public final class Lookups {
     final long needed;
     final List<Reader> readers = new ArrayList<>(1);
     long lastDone;
+    long watched;
     long sentAt;
     int waits;
     boolean large;
@@ -149,6 +153,15 @@ public final class Lookups {
       ask(address, earlier == null ? 0 : earlier.needed);
     }
 
+    /** Fetches a row again if a run has read a cell of it that its source does not watch. */
+    void watch(Reads.Remote read) {
+      var address = Address.current(read.partition(), read.row());
+      if ((read.mask() & ~Objects.requireNonNull(answers.get(address)).watched) != 0) {
+        parts.coverage().watch(read.partition(), read.row(), read.mask());
+        fetch(address);
+      }
+    }
+
     /** Fetches a row that the action has yet to read. */
     void prefetch(Address address) {
       if (get(address) == null && awaitedRows < MAX_PREFETCHES) {
@@ -204,7 +217,7 @@ public final class Lookups {
         return;
       }
       awaitedRows--;
-      var answer = new Answer(fetched, pending.lastDone);
+      var answer = new Answer(fetched, pending);
       answer.needed = pending.needed;
       answer.attempt = attempt;
       Answer earlier = answers.put(pending.address, answer);
@@ -277,6 +290,8 @@ public final class Lookups {
       pending.lastDone = repairs.standing().lastDone();
       if (pending.address.isCheck()) {
         parts.coverage().checkBegan(pending.address.partition, pending.address.row);
+      } else {
+        pending.watched = parts.coverage().watched(pending.address.partition, pending.address.row);
       }
       send(++lastId, pending, now);
     }
@@ -304,6 +319,7 @@ public final class Lookups {
                 id,
                 address.row,
                 address.isCheck() ? address.mask : pending.needed,
+                pending.watched,
                 address.readClock,
                 parts.clock().read()));
   }
@@ -321,7 +337,9 @@ public final class Lookups {
     }
     parts.clock().advance(fetched.clock());
     repairs.hear(fetched.suspicions());
-    parts.coverage().registered(pending.address.partition, pending.address.row, fetched.clock());
+    if (pending.address.isCheck()) {
+      parts.coverage().registered(pending.address.partition, pending.address.row, fetched.clock());
+    }
     ended(pending.address);
     for (Reader reader : pending.readers) {
       reader.receive(pending, fetched, now);

@@ -83,8 +83,12 @@ public final class Reading {
     if (row.table() != RowRef.ANSWERS && !parts.schema().has(row.table())) {
       return 0; // The reader runs a newer release. It asks again until this partition does too.
     }
-    parts.readers().add(row.table(), reader);
     long clock = parts.clock().advance(Math.max(now, fetch.clock()));
+    if (fetch.readClock() == 0) {
+      parts.readers().add(row, fetch.watched(), reader);
+    } else {
+      parts.readers().addToTable(row.table(), reader);
+    }
     Position point = Position.after(fetch.readClock() == 0 ? clock : fetch.readClock());
     Cells values;
     long withheld = 0;

@@ -83,6 +83,7 @@ public final class Runner {
     Run run;
     try {
       run = execute(task, header, new LiveSource(parts, reader));
+      run.reads().remotes().forEach(reader::watch);
       if (run.isDone() && !task.receipts.isEmpty()) {
         List<Reads.Remote> cited = citations.check(task.receipts, run, reader);
         if (cited == null) {
@@ -91,6 +92,9 @@ public final class Runner {
         run = run.withReads(run.input(), run.reads().citing(cited));
       }
     } catch (Suspended e) {
+      return new Fetching();
+    }
+    if (reader.isWaiting()) {
       return new Fetching();
     }
     Repairs.Admission admission =

@@ -7,11 +7,14 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,9 @@ public final class Coverage {
 
   /** By source and table, the source's clock after which every read is covered. */
   private final Shelf<Long, Long> since;
+
+  /** By source and table, the cells that look-ups here have ever read. */
+  private final Shelf<Long, Long> watched;
 
   /** Not stored: a new leader's actions check their receipts again. */
   private final Map<RemoteRow, Integer> checks = new HashMap<>();
@@ -36,6 +42,21 @@ public final class Coverage {
   Coverage(Staging staging, Clock clock) {
     this.clock = clock;
     since = staging.shelf(Spaces.META, 'g', key -> Keys.of(key.longValue()), Codec.NUMBER);
+    watched =
+        staging.shelf(
+            Spaces.META,
+            'G',
+            key -> Keys.of(key.longValue()),
+            new Codec<>(Encoder::mask, Decoder::mask));
+  }
+
+  /** The cells that a look-up of a row is expected to read, and registers for. */
+  public long watched(int source, RowRef row) {
+    return Objects.requireNonNullElse(watched.get(table(source, row)), 0L);
+  }
+
+  public void watch(int source, RowRef row, long cells) {
+    watched.putLazily(table(source, row), cells | watched(source, row));
   }
 
   /** Null until the source has certainly registered this partition as a reader of the table. */
@@ -43,7 +64,7 @@ public final class Coverage {
     return since.get(table(source, row));
   }
 
-  /** The source has answered a fetch at a time on its clock, and owes notices from then on. */
+  /** The source has checked a receipt at a time on its clock, and owes notices from then on. */
   public void registered(int source, RowRef row, long sourceClock) {
     if (since(source, row) == null) {
       since.put(table(source, row), sourceClock);
@@ -68,10 +89,13 @@ public final class Coverage {
   public boolean giveUp(int source, RowRef row, Position point) {
     forgetOldChecks();
     Long from = since(source, row);
-    if (from == null || isRecent(point.clock()) || checks.containsKey(new RemoteRow(source, row))) {
+    // The first check's answer says from when receipts are covered, and it may be an old one.
+    boolean checking =
+        from == null ? !checks.isEmpty() : checks.containsKey(new RemoteRow(source, row));
+    if (checking || isRecent(point.clock())) {
       return false;
     }
-    if (from < point.clock()) {
+    if (from != null && from < point.clock()) {
       since.put(table(source, row), point.clock());
     }
     return true;

@@ -75,7 +75,7 @@ public record Parts(
         post,
         new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
         new WaitingCalls(staging),
-        new Readers(staging),
+        new Readers(staging, clock),
         new RevocationLog(staging),
         new Coverage(staging, clock),
         workers);

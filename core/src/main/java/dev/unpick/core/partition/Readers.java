@@ -1,21 +1,64 @@
 package dev.unpick.core.partition;
 
+import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The partitions that hold reads of each of this partition's tables, and so are owed notices. */
+/**
+ * The partitions that may hold reads of this partition's cells, and so are owed notices. Look-ups
+ * and asks register for some cells of one row. A receipt can be cited without this partition's
+ * knowledge, so whoever cites one registers for its whole table, as every reader did in 0.3.0.
+ */
 public final class Readers {
-  private final Shelf<Integer, List<Integer>> byTable;
+  /** A row's last use is kept in periods of about six days, so that it is seldom written again. */
+  private static final int PERIOD_SHIFT = 39;
 
-  Readers(Staging staging) {
+  private final Clock clock;
+  private final Shelf<Integer, List<Integer>> byTable;
+  private final Shelf<RowRef, OfRow> byRow;
+
+  /** By table, the cells that are watched in any row. */
+  private final Shelf<Integer, Long> watched;
+
+  private record Reader(int partition, long cells) {}
+
+  /** The period is the last in which a reader was given a value of the row. */
+  private record OfRow(long period, List<Reader> readers) {
+    static final OfRow NONE = new OfRow(0, List.of());
+
+    static final Codec<OfRow> CODEC =
+        new Codec<>(
+            (out, row) ->
+                out.number(row.period)
+                    .list(
+                        row.readers, (o, reader) -> o.number(reader.partition).mask(reader.cells)),
+            in -> new OfRow(in.number(), in.list(i -> new Reader(i.count(), i.mask()))));
+
+    long cellsOf(int partition) {
+      for (Reader reader : readers) {
+        if (reader.partition == partition) {
+          return reader.cells;
+        }
+      }
+      return 0;
+    }
+  }
+
+  Readers(Staging staging, Clock clock) {
+    this.clock = clock;
     byTable =
         staging.shelf(
             Spaces.META,
@@ -24,26 +67,116 @@ public final class Readers {
             new Codec<>(
                 (out, list) -> out.list(list, (o, partition) -> o.number(partition)),
                 in -> in.list(Decoder::count)));
+    watched =
+        staging.shelf(
+            Spaces.META,
+            'J',
+            table -> Keys.of(table.longValue()),
+            new Codec<>(Encoder::mask, Decoder::mask));
+    byRow = staging.shelf(Spaces.READERS, Keys::of, OfRow.CODEC);
   }
 
-  public List<Integer> of(int table) {
-    return Objects.requireNonNullElse(byTable.get(table), List.of());
-  }
-
-  public void add(int table, int partition) {
-    if (!of(table).contains(partition)) {
-      var more = new ArrayList<>(of(table));
+  public void addToTable(int table, int partition) {
+    if (!ofTable(table).contains(partition)) {
+      var more = new ArrayList<>(ofTable(table));
       more.add(partition);
       byTable.put(table, more);
     }
+  }
+
+  public void add(RowRef row, long cells, int partition) {
+    if (cells == 0 || ofTable(row.table()).contains(partition)) {
+      return;
+    }
+    OfRow known = ofRow(row);
+    long had = known.cellsOf(partition);
+    if ((cells & ~had) == 0) {
+      renew(row, known);
+      return;
+    }
+    var readers = new ArrayList<>(known.readers);
+    readers.remove(new Reader(partition, had));
+    readers.add(new Reader(partition, had | cells));
+    put(row, readers);
+    if ((cells & ~watchedIn(row.table())) != 0) {
+      watched.put(row.table(), cells | watchedIn(row.table()));
+    }
+  }
+
+  /**
+   * Those who must be told that a cell has changed. Any of their replays may then use its value
+   * without asking, so this counts as a use of the row.
+   */
+  public List<Integer> toTell(RowRef row, int cell) {
+    List<Integer> whole = ofTable(row.table());
+    OfRow known = Cells.has(watchedIn(row.table()), cell) ? ofRow(row) : OfRow.NONE;
+    if (known.readers.isEmpty()) {
+      return whole;
+    }
+    renew(row, known);
+    var all = new ArrayList<>(whole);
+    for (Reader reader : known.readers) {
+      if (Cells.has(reader.cells, cell) && !whole.contains(reader.partition)) {
+        all.add(reader.partition);
+      }
+    }
+    return all;
+  }
+
+  /** Whether any row of a table has a reader. */
+  public boolean isRead(int table) {
+    return !ofTable(table).isEmpty() || watchedIn(table) != 0;
   }
 
   /** Which of the first tables have any. */
   public BitSet tables(int count) {
     var read = new BitSet();
     for (int table = 0; table < count; table++) {
-      read.set(table, !of(table).isEmpty());
+      read.set(table, isRead(table));
     }
     return read;
+  }
+
+  /**
+   * Forgets the readers of those of a number of rows that only expired history used. Returns where
+   * to go on from, or null at the end.
+   */
+  public byte @Nullable [] sweep(byte[] from, int limit, long expiredBefore) {
+    var rows = byRow.scan(from, null, limit);
+    for (Shelf.Found<OfRow> found : rows) {
+      // A value may be used a little after its period, so the next must have expired too.
+      if (found.value().period + 1 < expiredBefore >> PERIOD_SHIFT) {
+        byRow.put(Keys.row(found.key()), null);
+      }
+    }
+    return rows.size() < limit
+        ? null
+        : Arrays.copyOf(rows.getLast().key(), rows.getLast().key().length + 1);
+  }
+
+  private void renew(RowRef row, OfRow known) {
+    if (known.period < period()) {
+      put(row, known.readers);
+    }
+  }
+
+  private void put(RowRef row, List<Reader> readers) {
+    byRow.put(row, new OfRow(period(), readers));
+  }
+
+  private long period() {
+    return clock.read() >> PERIOD_SHIFT;
+  }
+
+  private List<Integer> ofTable(int table) {
+    return Objects.requireNonNullElse(byTable.get(table), List.of());
+  }
+
+  private OfRow ofRow(RowRef row) {
+    return Objects.requireNonNullElse(byRow.read(row), OfRow.NONE);
+  }
+
+  private long watchedIn(int table) {
+    return Objects.requireNonNullElse(watched.get(table), 0L);
   }
 }

@@ -137,7 +137,7 @@ final class Findings {
     for (Segment.RowMark mark : segment.rows()) {
       RowRef row = mark.row();
       if (!setting.readTables().get(row.table())
-          && !parts.readers().of(row.table()).isEmpty()
+          && parts.readers().isRead(row.table())
           && !Terms.isRange(row)) {
         for (long rest = mark.changed(); rest != 0; rest &= rest - 1) {
           var notice = new Message.Notice(from, row, Cells.first(rest), Position.END, null);

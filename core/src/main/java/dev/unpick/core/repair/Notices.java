@@ -82,7 +82,7 @@ final class Notices {
   }
 
   private void send(Message.Notice notice) {
-    for (int reader : parts.readers().of(notice.row().table())) {
+    for (int reader : parts.readers().toTell(notice.row(), notice.cell())) {
       messenger.send(reader, notice);
       tallies.countMessage(reader);
     }
@@ -99,9 +99,9 @@ final class Notices {
   }
 
   /**
-   * A notice goes to every reader of its table, and most have no use for it. It is kept only if a
-   * read here depends on it, or yet might. A redraft that comes to need a forgotten one has no
-   * recorded value either, and asks.
+   * A notice goes to all who have ever read its row, whenever that was. It is kept only if a read
+   * here depends on it, or yet might. A redraft that comes to need a forgotten one has no recorded
+   * value either, and asks.
    *
    * @param lookedUp whether a job found a handler that looked it up, among the committed actions
    * @param cited likewise for receipts
@@ -136,13 +136,14 @@ final class Notices {
 
   void receive(int from, Message.Ask ask) {
     RowRef row = ask.row();
-    parts.readers().add(row.table(), from);
     if (row.table() == RowRef.ANSWERS) {
+      parts.readers().addToTable(row.table(), from);
       Revised action = drafts.drafted(Position.parse(row.key()));
       Cells values = action == null ? Cells.EMPTY : action.current().answerCells();
       messenger.send(
           from, new Message.Answer(ask.position(), row, ask.cells(), ask.point(), values));
     } else {
+      parts.readers().add(row, ask.answered(parts.schema()), from);
       queue.add(
           RowRef.partitionKey(row.key()), ask.position(), Visit.of(new Visit.Asked(from, ask)));
     }

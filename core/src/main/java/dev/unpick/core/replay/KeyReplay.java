@@ -4,7 +4,6 @@ import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.history.Add;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.Postings;
-import dev.unpick.core.history.Schema;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -91,12 +90,10 @@ public final class KeyReplay {
     return true;
   }
 
-  /** Answers with every cell that is cheap to find, to save the asker a round trip for each. */
   private Finding answer(Visit.Asked asked) {
     Message.Ask ask = asked.ask();
     RowRef row = ask.row();
-    Schema schema = setting.schema();
-    long cells = ask.cells() | (schema.cells(row.table()) & ~schema.counters(row.table()));
+    long cells = ask.answered(setting.schema());
     Cells values = Cells.gather(cells, cell -> view.value(row, cell, ask.point()));
     bench.spend(values.chars());
     return new Finding.Send(

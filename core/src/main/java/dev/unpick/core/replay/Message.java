@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.history.Schema;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -42,7 +43,12 @@ public sealed interface Message {
       implements Message {}
 
   /** The action at the position needs some cells at a read point. */
-  record Ask(Position position, RowRef row, long cells, Position point) implements Message {}
+  record Ask(Position position, RowRef row, long cells, Position point) implements Message {
+    /** The answer has every cell that is cheap to find, to save a round trip for each. */
+    public long answered(Schema schema) {
+      return cells | (schema.cells(row.table()) & ~schema.counters(row.table()));
+    }
+  }
 
   record Answer(Position position, RowRef row, long cells, Position point, Cells values)
       implements Message {}

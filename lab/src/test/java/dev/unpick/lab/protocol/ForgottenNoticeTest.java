@@ -30,6 +30,7 @@ final class ForgottenNoticeTest extends ThreeDepots {
   @BeforeEach
   void theSouthReadsTheNorthsTable_butNotTheRowThatGoesBad() {
     ann.call(south.fetch, new Depot.Via("b", north.name));
+    ann.cite(ann.readRow(north.bin, "b", "value").receipt()).set(south.value, "b", 1L);
     unpick.settleAfterEachWrite(false);
   }
 

@@ -41,6 +41,8 @@ final class ReadAgeTest extends ThreeDepots {
   @ParameterizedTest
   @ValueSource(ints = {0, 4, 50, 130, 1000})
   void aLookUpWhoseAnswerWasDelayedIsFound(int millis) {
+    // The first look-up of a field is made twice.
+    ann.call(south.fetch, new Depot.Via("b", north.name));
     Network.Hold answer = cut(group(north), group(south));
     group(south).submit(invocation(south.fetch, via(north)), _ -> {});
     pass(5);

@@ -70,6 +70,22 @@ final class SweepTest {
     assertThat(stored(Spaces.POSTINGS, 'a', 'b')).isEmpty();
   }
 
+  @Test
+  void aRowsReadersAreKeptAsLongAsARepairCanReachTheirReads() {
+    ann.insert(depot.bin, "a", Map.of("value", 1));
+    ann.call(depot.fetch, new Depot.Via("a", "north"));
+    passDays(28);
+    unpick.as("bot").set(depot.value, "a", 9L);
+    ann.call(depot.fetch, new Depot.Via("a", "north"));
+
+    passDays(28);
+    unpick.revoke("bot");
+    assertThat(unpick.get(depot.copy, "a")).isEqualTo(1);
+
+    passDays(50);
+    assertThat(stored(Spaces.READERS, '\0', 'z')).isEmpty();
+  }
+
   /** Each of these requests writes a cell only in its replay. */
   private void indexReplays(String bot, int requests) {
     unpick.as(bot).set(depot.value, "a", 0L);

@@ -32,6 +32,9 @@ public final class Spaces {
   /** The coordinator's idempotency keys, and the last idle report of each partition. */
   public static final int CONTROL = 9;
 
+  /** Ordered. By row, the partitions that have looked it up. */
+  public static final int READERS = 12;
+
   /** The log of changed rows, while the change feed has a follower. */
   public static final int FEED = 13;
 
