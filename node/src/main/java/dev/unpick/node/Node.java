@@ -18,6 +18,7 @@ import dev.unpick.node.http.HttpApi;
 import dev.unpick.node.http.Routes;
 import dev.unpick.node.inspect.InspectRoutes;
 import dev.unpick.node.mcp.McpRoutes;
+import dev.unpick.node.replica.Chores;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.node.replica.Placement;
@@ -31,11 +32,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,7 +106,7 @@ public final class Node implements AutoCloseable {
       node.close();
       throw e;
     }
-    var _ = node.watcher.scheduleWithFixedDelay(node::followFiles, 1, 1, TimeUnit.SECONDS);
+    Chores.repeat(node.watcher, Duration.ofSeconds(1), Duration.ofSeconds(1), node::followFiles);
     LOG.info(
         "{} listens at {} and holds {}",
         name,

@@ -8,6 +8,7 @@ import dev.unpick.node.services.Fuel;
 import dev.unpick.node.services.ServiceJar;
 import dev.unpick.sdk.Service;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,11 @@ public final class NodeMain {
   private static final int MISTAKE = 2;
   private static final int BROKEN = 70;
 
+  /** Ready beforehand, for a heap that has no room even for a line of the log. */
+  private static final byte[] LAST_WORDS =
+      "{\"level\":\"ERROR\",\"message\":\"Stopping, since the heap is full (OutOfMemoryError)\"}\n"
+          .getBytes(StandardCharsets.UTF_8);
+
   private NodeMain() {}
 
   public static void main(String[] arguments) throws InterruptedException {
@@ -29,6 +35,7 @@ public final class NodeMain {
     }
     Logs.toStandardOutputAsJson();
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::halt);
+    HeapWatch.start();
     try {
       Cluster cluster = ClusterFile.read(Path.of(arguments[0]));
       List<Service> services = ServiceJar.loadAll(cluster.jars());
@@ -61,6 +68,9 @@ public final class NodeMain {
     try {
       LoggerFactory.getLogger(NodeMain.class)
           .error("Stopping, since the thread {} failed", thread.getName(), failure);
+    } catch (OutOfMemoryError _) {
+      System.out.write(LAST_WORDS, 0, LAST_WORDS.length);
+      System.out.flush();
     } finally {
       Runtime.getRuntime().halt(BROKEN);
     }

@@ -105,7 +105,7 @@ final class HostedGroups implements Groups {
     links.serve(Lane.CODE, codeExchange);
     startReplicas();
     WORKERS.execute(this::warmUp);
-    var _ = upkeep.scheduleWithFixedDelay(this::keepUp, 0, 1, TimeUnit.SECONDS);
+    Chores.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
     scheduleScrub(config.scrubPeriod());
   }
 
@@ -240,12 +240,9 @@ final class HostedGroups implements Groups {
   private void scheduleScrub(Duration period) {
     long step = Math.min(SCRUB_STEP.toMillis(), period.toMillis());
     double share = (double) step / period.toMillis();
-    var _ =
-        upkeep.scheduleWithFixedDelay(
-            () -> replicas.values().forEach(replica -> replica.scrub(share)),
-            step,
-            step,
-            TimeUnit.MILLISECONDS);
+    Duration pause = Duration.ofMillis(step);
+    Chores.repeat(
+        upkeep, pause, pause, () -> replicas.values().forEach(replica -> replica.scrub(share)));
   }
 
   private void keepUp() {

@@ -1,0 +1,34 @@
+# A node whose heap has been full
+
+## The problem
+
+A run that went out of memory left nodes up and groups without a leader. A replica's thread reopens after an `OutOfMemoryError`, and
+an uncaught one halts the node. But the error goes to whichever thread allocates next, and many swallow it. A task of
+`scheduleWithFixedDelay` that throws is never run again, and nothing is logged. Raft's timers and the node's upkeep were such tasks,
+so one error there ended all elections on that node. A future keeps the error, and Vert.x logs it and goes on.
+
+To see it, an agent filled the heaps of three idle nodes for 4 s and let go. That was done three times, with 192 and 512 MB:
+
+| 26 s later, of nine nodes | Exited, and said why | Exited in silence | Up and not ready | Up and ready |
+|---|---|---|---|---|
+| Before | 1 | 1 | 1 | 6 |
+| Now | 9 | 0 | 0 | 0 |
+
+"Ready" proves little, since a node without its timers follows a leader as before.
+
+## Options
+
+| Option | |
+|---|---|
+| Catch the error wherever it is swallowed | Not enough: every future and library is such a place. It is done for repeating tasks (`Chores`), which also meet errors that are not the heap's. |
+| `-XX:+ExitOnOutOfMemoryError` | One `new byte[n]` in a handler would stop the leader, and the client's retries the other nodes. Today that fails only the action. |
+| Stop if a soft reference has been cleared | The JVM clears them all before it throws, so no error goes unseen. But that huge allocation clears them too, and so does age. |
+| The same, if the old generation was also over 90% full after a collection | Chosen (`HeapWatch`). Only then can a small allocation have failed. A large one fails in code that expects it. |
+
+A heap that is nearly full may throw nothing, and collect for ever. So the node also stops after 10 s in which each half second went over 80% to
+collecting, with the old generation that full. Counting looks, and not time, keeps a paused process from being taken for one.
+
+## What it costs
+
+A node that might have come through now restarts, which takes a supervisor: `unpick up` has none. A load that fills every node's heap stops them all.
+A handler may allocate 128 MB, so on a node with little more than that, it can. `FullHeapTest` runs each case on a real process.

@@ -1,0 +1,101 @@
+package dev.unpick.node;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.ref.SoftReference;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A thread that fails, and so halts its node, once the heap has been full. Any thread may then have
+ * met an {@link OutOfMemoryError} at any point, and futures, timers and libraries swallow those.
+ * One allocation that is too large for a heap with room is left to the thread that asked for it,
+ * since a handler must not be able to stop a node. See journal/full-heap.md.
+ *
+ * <p>It allocates nothing while it looks.
+ */
+final class HeapWatch implements Runnable {
+  private static final long LOOK_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Of the old generation, after a collection. */
+  private static final double CROWDED_SHARE = 0.9;
+
+  /** Of the time, for this many looks in a row. A collector can go on like that for ever. */
+  private static final double THRASHING_SHARE = 0.8;
+
+  private static final int THRASHING_LOOKS = 20;
+
+  private final OutOfMemoryError full =
+      new OutOfMemoryError("The heap was full. Give this node more memory");
+  private final GarbageCollectorMXBean[] collectors =
+      ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
+  private final MemoryPoolMXBean[] oldGenerations =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+          .toArray(MemoryPoolMXBean[]::new);
+
+  /** The JVM clears every soft reference before it throws. */
+  private SoftReference<Object> canary = new SoftReference<>(new Object());
+
+  private long lookedNanos = System.nanoTime();
+  private long collectingMillis;
+  private long crowdedCollections;
+  private boolean wasCleared;
+  private boolean wasCrowded;
+  private int thrashingLooks;
+
+  private HeapWatch() {
+    for (MemoryPoolMXBean pool : oldGenerations) {
+      pool.setCollectionUsageThreshold((long) (pool.getUsage().getMax() * CROWDED_SHARE));
+    }
+  }
+
+  static void start() {
+    Thread.ofPlatform().name("heap-watch").daemon().start(new HeapWatch());
+  }
+
+  @Override
+  public void run() {
+    while (true) {
+      LockSupport.parkNanos(LOOK_NANOS);
+      look();
+    }
+  }
+
+  private void look() {
+    boolean cleared = canary.get() == null;
+    boolean crowded = hasBeenCrowded();
+    thrashingLooks = hasMostlyCollected() && crowded ? thrashingLooks + 1 : 0;
+    // The JVM tells of the two at slightly different times.
+    if (((cleared || wasCleared) && (crowded || wasCrowded)) || thrashingLooks == THRASHING_LOOKS) {
+      throw full;
+    }
+    wasCleared = cleared;
+    wasCrowded = crowded;
+    if (cleared) {
+      canary = new SoftReference<>(new Object());
+    }
+  }
+
+  private boolean hasBeenCrowded() {
+    long before = crowdedCollections;
+    crowdedCollections = 0;
+    for (MemoryPoolMXBean pool : oldGenerations) {
+      crowdedCollections += pool.getCollectionUsageThresholdCount();
+    }
+    return crowdedCollections > before;
+  }
+
+  private boolean hasMostlyCollected() {
+    long before = collectingMillis;
+    long since = lookedNanos;
+    lookedNanos = System.nanoTime();
+    collectingMillis = 0;
+    for (GarbageCollectorMXBean collector : collectors) {
+      collectingMillis += collector.getCollectionTime();
+    }
+    return (collectingMillis - before) * 1e6 > (lookedNanos - since) * THRASHING_SHARE;
+  }
+}
