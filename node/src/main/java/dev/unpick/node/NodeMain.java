@@ -10,6 +10,7 @@ import dev.unpick.sdk.Service;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -29,6 +30,9 @@ public final class NodeMain {
 
   public static void main(String[] arguments) throws InterruptedException {
     ProcessLocale.pin();
+    // A peer may move, and the JDK would remember its address, or that it had none, for up to 30 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     if (arguments.length != 2) {
       System.err.println("Give the cluster file and the node's name");
       System.exit(MISTAKE);

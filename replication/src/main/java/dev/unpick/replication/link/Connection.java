@@ -1,34 +1,71 @@
 package dev.unpick.replication.link;
 
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.internal.net.NetSocketInternal;
-import io.vertx.core.net.NetSocket;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.CancelledKeyException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** One socket, seen as a stream of frames. Only the event loop touches it. */
+/**
+ * One socket, seen as a stream of frames. Any thread may write, and does so itself as far as the
+ * socket has room, which saves waking the event loop. All else is the event loop's.
+ */
 final class Connection {
   /** Until a peer has proved itself, it cannot make this node allocate more than this. */
   private static final int MAX_HANDSHAKE_BYTES = 1024;
 
-  private final NetSocket socket;
+  private static final int WRITE_BYTES = 64 << 10;
+
+  /** After this many the event loop goes on, so that a large frame holds nobody up. */
+  private static final int WRITES_IN_A_ROW = 8;
+
+  private final EventLoop loop;
+  private final SocketChannel channel;
+  private final SelectionKey key;
+  private final @Nullable Tls tls;
   private final Consumer<String> onClose;
   private final byte[] header = new byte[Frame.HEADER_BYTES];
+  private final ByteBuffer fields = ByteBuffer.wrap(header);
   private Consumer<Frame> receiver = _ -> {};
   private int maxBodyBytes = MAX_HANDSHAKE_BYTES;
   private byte @Nullable [] body;
   private int filled;
-  private long unwrittenBytes;
   private boolean heard;
-  private boolean closed;
 
-  Connection(NetSocket socket, Consumer<String> onClose) {
-    this.socket = socket;
+  // These are guarded by the connection's lock.
+  private final Queue<ByteBuffer> frames = new ArrayDeque<>();
+  private final ByteBuffer leaving = ByteBuffer.allocate(WRITE_BYTES).flip();
+  private long queuedBytes;
+  private boolean awaitsRoom;
+  private volatile boolean closed;
+
+  /** Closes the channel if it throws. */
+  Connection(
+      EventLoop loop,
+      SocketChannel channel,
+      @Nullable SSLContext security,
+      boolean dialed,
+      Consumer<String> onClose)
+      throws IOException {
+    this.loop = loop;
+    this.channel = channel;
     this.onClose = onClose;
-    socket.handler(this::receive);
-    socket.exceptionHandler(error -> close(String.valueOf(error.getMessage())));
-    socket.closeHandler(_ -> close("the peer closed the connection"));
+    try {
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+      tls = security == null ? null : new Tls(security, dialed);
+      key = loop.register(channel, SelectionKey.OP_READ, this::ready);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+    flush();
   }
 
   void expectHandshake(Consumer<Frame> step) {
@@ -40,8 +77,9 @@ final class Connection {
     maxBodyBytes = Links.MAX_BODY_BYTES;
   }
 
-  long unwrittenBytes() {
-    return unwrittenBytes;
+  /** Roughly. Any thread may ask. */
+  synchronized long unwrittenBytes() {
+    return queuedBytes;
   }
 
   /** Whether any byte arrived since the last call. */
@@ -51,31 +89,120 @@ final class Connection {
     return result;
   }
 
-  void write(Buffer frame) {
+  /** Any thread may. It never blocks, and calls nobody back. */
+  synchronized void write(ByteBuffer frame) {
     if (!closed) {
-      int length = frame.length();
-      unwrittenBytes += length;
-      socket.write(frame).onComplete(_ -> unwrittenBytes -= length);
+      frames.add(frame);
+      queuedBytes += frame.remaining();
+      if (!awaitsRoom && !Cork.holds(this)) {
+        flush();
+      }
     }
+  }
+
+  /** Any thread may. */
+  synchronized void flush() {
+    if (closed || !key.isValid()) {
+      return;
+    }
+    try {
+      boolean unfinished = !writeSome();
+      if (unfinished != awaitsRoom) {
+        awaitsRoom = unfinished;
+        key.interestOps(SelectionKey.OP_READ | (unfinished ? SelectionKey.OP_WRITE : 0));
+        loop.wake();
+      }
+    } catch (IOException | CancelledKeyException e) {
+      closeSoon(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Any thread may. */
+  void closeSoon(String reason) {
+    loop.execute(() -> close(reason));
   }
 
   void close(String reason) {
-    if (!closed) {
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
       closed = true;
-      // NetSocket.close would first wait to flush, which never ends on a link that has gone dark.
-      var _ = ((NetSocketInternal) socket).channelHandlerContext().close();
-      onClose.accept(reason);
+      frames.clear();
+    }
+    try {
+      channel.close();
+    } catch (IOException _) {
+      // The descriptor is released all the same.
+    }
+    onClose.accept(reason);
+  }
+
+  /** Returns whether all is written that can be. */
+  private boolean writeSome() throws IOException {
+    for (int writes = 0; writes < WRITES_IN_A_ROW; writes++) {
+      if (!leaving.hasRemaining()) {
+        gather();
+        if (!leaving.hasRemaining()) {
+          return true;
+        }
+      }
+      channel.write(leaving);
+      if (leaving.hasRemaining() || frames.isEmpty()) {
+        return !leaving.hasRemaining();
+      }
+    }
+    return false;
+  }
+
+  private void gather() throws IOException {
+    leaving.clear();
+    try {
+      if (tls != null) {
+        queuedBytes -= tls.seal(frames, leaving);
+        return;
+      }
+      for (ByteBuffer frame; leaving.hasRemaining() && (frame = frames.peek()) != null; ) {
+        int count = Math.min(frame.remaining(), leaving.remaining());
+        leaving.put(frame.array(), frame.arrayOffset() + frame.position(), count);
+        queuedBytes -= count;
+        if (!frame.position(frame.position() + count).hasRemaining()) {
+          frames.remove();
+        }
+      }
+    } finally {
+      leaving.flip();
     }
   }
 
-  private void receive(Buffer bytes) {
-    heard = true;
-    int offset = 0;
+  private void ready() {
+    if (!closed && key.isWritable()) {
+      flush();
+    }
+    if (closed || !key.isReadable()) {
+      return;
+    }
+    try {
+      ByteBuffer bytes = loop.scratch();
+      int count = tls == null ? channel.read(bytes) : tls.open(channel, bytes, this::flush);
+      heard |= count > 0;
+      receive(bytes.flip());
+      if (count < 0) {
+        close("the peer closed the connection");
+      }
+    } catch (IOException e) {
+      close(String.valueOf(e.getMessage()));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The rest of what was read is lost, so the next bytes would not be a header.
+      close("a frame could not be handled: " + e);
+    }
+  }
+
+  private void receive(ByteBuffer bytes) {
     while (!closed) {
       byte[] target = body == null ? header : body;
-      int count = Math.min(target.length - filled, bytes.length() - offset);
-      bytes.getBytes(offset, offset + count, target, filled);
-      offset += count;
+      int count = Math.min(target.length - filled, bytes.remaining());
+      bytes.get(target, filled, count);
       filled += count;
       if (filled < target.length) {
         return;
@@ -91,30 +218,19 @@ final class Connection {
   }
 
   private void beginBody() {
-    int length = ByteBuffer.wrap(header).getInt(0);
+    int length = fields.getInt(0);
     if (length < 0 || length > maxBodyBytes) {
       close("a frame of " + length + " bytes is over the limit of " + maxBodyBytes);
     } else {
-      try {
-        body = new byte[length];
-      } catch (OutOfMemoryError _) {
-        // Vert.x would log it and go on, and the body's bytes would be read as headers.
-        close("there is no memory for a frame of " + length + " bytes");
-      }
+      body = new byte[length];
     }
   }
 
   private void deliver(byte[] content) {
-    ByteBuffer fields = ByteBuffer.wrap(header);
-    var frame = new Frame(fields.getLong(8), content);
-    if (frame.checksum() != fields.getInt(4)) {
+    if (Frame.checksum(header, content) == fields.getInt(Frame.CHECKSUM_OFFSET)) {
+      receiver.accept(new Frame(fields.getLong(Frame.ID_OFFSET), content));
+    } else {
       close("a frame failed its checksum");
-      return;
-    }
-    try {
-      receiver.accept(frame);
-    } catch (RuntimeException e) {
-      close("a frame could not be handled: " + e);
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.unpick.replication.link;
 
-import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -16,23 +15,23 @@ import java.util.zip.CRC32C;
 @SuppressWarnings("ArrayRecordComponent")
 record Frame(long id, byte[] body) {
   static final int HEADER_BYTES = 16;
-
+  static final int CHECKSUM_OFFSET = 4;
+  static final int ID_OFFSET = 8;
   static final long ONE_WAY = 0;
   static final long PING = -1;
   static final long HANDSHAKE = -2;
 
-  Buffer encode() {
-    return Buffer.buffer(HEADER_BYTES + body.length)
-        .appendInt(body.length)
-        .appendInt(checksum())
-        .appendLong(id)
-        .appendBytes(body);
+  ByteBuffer encode() {
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.length);
+    frame.putInt(0, body.length).putLong(ID_OFFSET, id);
+    System.arraycopy(body, 0, frame.array(), HEADER_BYTES, body.length);
+    return frame.putInt(CHECKSUM_OFFSET, checksum(frame.array(), body));
   }
 
-  int checksum() {
+  static int checksum(byte[] header, byte[] body) {
     var crc = new CRC32C();
-    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, id));
-    crc.update(body);
+    crc.update(header, ID_OFFSET, Long.BYTES);
+    crc.update(body, 0, body.length);
     return (int) crc.getValue();
   }
 }

@@ -1,48 +1,30 @@
 package dev.unpick.replication.link;
 
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Promise;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.dns.AddressResolverOptions;
-import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.ClientAuth;
-import io.vertx.core.net.NetClient;
-import io.vertx.core.net.NetClientOptions;
-import io.vertx.core.net.NetServerOptions;
-import io.vertx.core.net.NetSocket;
-import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.PemTrustOptions;
-import io.vertx.core.net.TCPSSLOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import javax.net.ssl.SSLContext;
 
 /**
- * Requests and one-way messages between named nodes. Any thread may call it. Services and responses
- * run on its one event loop, so they must not block. What one thread sends to one peer on one lane
- * arrives in order, though a broken connection loses part of it.
+ * Requests and one-way messages between named nodes. Any thread may call it. Services, responses
+ * and timers run on its one event loop, so they must not block. What one thread sends to one peer
+ * on one lane arrives in order, though a broken connection loses part of it.
  */
 public final class Links implements AutoCloseable {
   public static final int MAX_BODY_BYTES = 96 << 20;
 
+  static final String STOPPING = "this node is stopping";
+
   private static final int SWEEP_MILLIS = 250;
   private static final int HEARD_SWEEPS = 8;
-  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
   /** The receiving end of a lane. */
   public interface Service {
@@ -53,64 +35,51 @@ public final class Links implements AutoCloseable {
     default void peerLost(String peer) {}
   }
 
-  private record Destination(String peer, Lane lane) {}
+  /** Hears once how a request ended. A failure may come before the request has returned. */
+  public interface Reply {
+    void received(byte[] response);
+
+    void failed(LinkException failure);
+  }
 
   private final String self;
-  private final Vertx vertx;
-  private final Context context;
-  private final NetClient client;
+  private final EventLoop loop;
+  private final Sockets sockets;
   private final Handshake handshake;
   private final Listener listener;
   private final AtomicLong requestIds = new AtomicLong();
-  private final Map<Destination, Outbound> outbound = new HashMap<>();
+
+  private final Map<Lane, Map<String, Outbound>> outbound = new EnumMap<>(Lane.class);
+
   private final Map<String, Long> heardInSweep = new ConcurrentHashMap<>();
   private long sweeps;
-  private volatile Map<String, Address> addresses;
-  private volatile @Nullable Thread eventLoop;
-  private volatile boolean closed;
 
-  private Links(LinkConfig config, InstantSource clock) {
+  private Links(LinkConfig config, InstantSource clock) throws IOException {
     self = config.self();
-    addresses = config.peers();
-    vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(1)
-                .setWorkerPoolSize(1)
-                .setInternalBlockingPoolSize(1)
-                .setBlockedThreadCheckInterval(5)
-                .setBlockedThreadCheckIntervalUnit(TimeUnit.SECONDS)
-                // By default the hosts file is read only once, and a peer may move.
-                .setAddressResolverOptions(
-                    new AddressResolverOptions()
-                        .setHostsRefreshPeriod(1)
-                        .setHostsRefreshPeriodUnit(TimeUnit.SECONDS))
-                .setFileSystemOptions(
-                    new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
-    context = vertx.getOrCreateContext();
-    var options = new NetClientOptions().setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
-    // The handshake checks the peer's name, so a certificate need not list its addresses.
-    options.setHostnameVerificationAlgorithm("");
-    secure(options, config.tls());
-    client = vertx.createNetClient(options);
+    SSLContext security = config.tls() == null ? null : Tls.context(config.tls());
+    loop = new EventLoop();
+    sockets = new Sockets(loop, security);
+    sockets.setAddresses(config.peers());
     handshake = new Handshake(self, config.secret(), clock);
-    listener = new Listener(handshake, this::onLoop);
+    listener = new Listener(handshake, sockets);
+    for (Lane lane : Lane.values()) {
+      outbound.put(lane, new ConcurrentHashMap<>());
+    }
   }
 
   /** The clock is the one by which this node records and expires history. */
   public static Links open(LinkConfig config, InstantSource clock) throws IOException {
     var links = new Links(config, clock);
     try {
-      links.listen(config).toCompletionStage().toCompletableFuture().join();
-      return links;
-    } catch (CompletionException e) {
+      links.sockets.listen(config.listen(), links.listener::accept);
+    } catch (IOException e) {
+      links.loop.start();
       links.close();
-      Throwable cause = e.getCause() == null ? e : e.getCause();
-      throw new IOException(
-          "Cannot listen for peers on " + config.listen() + ": " + cause.getMessage(), cause);
+      throw e;
     }
+    links.schedule(SWEEP_MILLIS, links::sweep);
+    links.loop.start();
+    return links;
   }
 
   public String self() {
@@ -128,116 +97,75 @@ public final class Links implements AutoCloseable {
 
   /** Replaces the address book. Open connections stay. */
   public void setAddresses(Map<String, Address> peers) {
-    addresses = Map.copyOf(peers);
+    sockets.setAddresses(peers);
   }
 
   /** The result fails with a {@link LinkException}, possibly before this call returns. */
   public CompletableFuture<byte[]> request(String peer, Lane lane, byte[] body, Duration timeout) {
-    var response = new CompletableFuture<byte[]>();
+    var result = new CompletableFuture<byte[]>();
+    request(
+        peer,
+        lane,
+        body,
+        timeout,
+        new Reply() {
+          @Override
+          public void received(byte[] response) {
+            result.complete(response);
+          }
+
+          @Override
+          public void failed(LinkException failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
+
+  public void request(String peer, Lane lane, byte[] body, Duration timeout, Reply reply) {
     if (body.length > MAX_BODY_BYTES) {
-      response.completeExceptionally(new LinkException("The request is too large", false));
-      return response;
+      reply.failed(new LinkException("The request is too large", false));
+      return;
     }
     long id = requestIds.incrementAndGet();
     long deadline = System.nanoTime() + timeout.toNanos();
-    Buffer frame = new Frame(id, body).encode();
-    Runnable refuse =
-        () -> response.completeExceptionally(new LinkException("This node is stopping", false));
-    Runnable write = () -> route(peer, lane).request(id, frame, response, deadline);
-    if (closed || !onLoop(() -> (closed ? refuse : write).run())) {
-      refuse.run();
-    }
-    return response;
+    route(peer, lane).request(id, new Frame(id, body).encode(), reply, deadline);
   }
 
   /** Best effort: the message is dropped if the peer is unreachable or far behind. */
   public void send(String peer, Lane lane, byte[] body) {
-    Buffer frame = new Frame(Frame.ONE_WAY, body).encode();
-    onLoop(
-        () -> {
-          if (!closed) {
-            route(peer, lane).send(frame);
-          }
-        });
+    route(peer, lane).send(new Frame(Frame.ONE_WAY, body).encode());
+  }
+
+  /** Runs a task on the event loop, no sooner than after the delay, unless the links close. */
+  public void schedule(long delayMillis, Runnable task) {
+    loop.schedule(delayMillis, task);
   }
 
   @Override
   public void close() {
-    if (!closed) {
-      closed = true;
-      var failed = new CompletableFuture<Boolean>();
-      onLoop(
-          () -> {
-            List.copyOf(outbound.values()).forEach(route -> route.close("this node is stopping"));
-            failed.complete(true);
-          });
-      failed.completeOnTimeout(false, 5, TimeUnit.SECONDS).join();
-      vertx.close().toCompletionStage().toCompletableFuture().join();
-    }
-  }
-
-  private Future<?> listen(LinkConfig config) {
-    var options = new NetServerOptions().setTcpKeepAlive(true).setReuseAddress(true);
-    options.setClientAuth(ClientAuth.REQUIRED);
-    secure(options, config.tls());
-    Promise<Object> bound = Promise.promise();
-    context.runOnContext(
-        _ -> {
-          eventLoop = Thread.currentThread();
-          vertx.setPeriodic(SWEEP_MILLIS, _ -> sweep());
-          vertx
-              .createNetServer(options)
-              .connectHandler(listener::accept)
-              .listen(config.listen().port(), config.listen().host())
-              .onSuccess(bound::complete)
-              .onFailure(bound::fail);
-        });
-    return bound.future();
+    sockets.close();
+    loop.stop(() -> forEachRoute(route -> route.close(STOPPING)));
   }
 
   private void sweep() {
+    schedule(SWEEP_MILLIS, this::sweep);
     long sweep = ++sweeps;
     Consumer<String> heard = peer -> heardInSweep.put(peer, sweep);
     listener.sweep(heard);
-    List.copyOf(outbound.values()).forEach(route -> route.sweep(heard));
+    forEachRoute(route -> route.sweep(heard));
     heardInSweep.values().removeIf(last -> sweep - last >= HEARD_SWEEPS);
   }
 
+  private void forEachRoute(Consumer<Outbound> action) {
+    outbound.values().forEach(routes -> routes.values().forEach(action));
+  }
+
   private Outbound route(String peer, Lane lane) {
-    return outbound.computeIfAbsent(
-        new Destination(peer, lane), _ -> new Outbound(peer, lane, handshake, () -> dial(peer)));
-  }
-
-  private Future<NetSocket> dial(String peer) {
-    Address address = addresses.get(peer);
-    return address == null
-        ? Future.failedFuture("this node knows no address for it")
-        : client.connect(address.port(), address.host());
-  }
-
-  private boolean onLoop(Runnable task) {
-    if (Thread.currentThread().equals(eventLoop)) {
-      task.run();
-      return true;
-    }
-    try {
-      context.runOnContext(_ -> task.run());
-      return true;
-    } catch (RejectedExecutionException _) {
-      return false;
-    }
-  }
-
-  private static void secure(TCPSSLOptions options, LinkConfig.@Nullable Tls tls) {
-    if (tls != null) {
-      options
-          .setSsl(true)
-          .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
-          .setKeyCertOptions(
-              new PemKeyCertOptions()
-                  .setCertPath(tls.certificate().toString())
-                  .setKeyPath(tls.key().toString()))
-          .setTrustOptions(new PemTrustOptions().addCertPath(tls.authority().toString()));
-    }
+    Map<String, Outbound> routes = Objects.requireNonNull(outbound.get(lane));
+    Outbound known = routes.get(peer);
+    return known != null
+        ? known
+        : routes.computeIfAbsent(peer, _ -> new Outbound(peer, lane, handshake, sockets));
   }
 }

@@ -1,14 +1,13 @@
 package dev.unpick.replication.link;
 
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.net.NetSocket;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,38 +26,41 @@ final class Listener {
   private record Origin(String peer, Lane lane) {}
 
   private final Handshake handshake;
-  private final Executor eventLoop;
+  private final Sockets sockets;
   private final Map<Lane, Links.Service> services = new ConcurrentHashMap<>();
   private final Set<Inbound> strangers = new HashSet<>();
   private final Map<Origin, Inbound> admitted = new HashMap<>();
   private boolean warnedThisSweep;
 
-  Listener(Handshake handshake, Executor eventLoop) {
+  Listener(Handshake handshake, Sockets sockets) {
     this.handshake = handshake;
-    this.eventLoop = eventLoop;
+    this.sockets = sockets;
   }
 
   void serve(Lane lane, Links.Service service) {
     services.put(lane, service);
   }
 
-  void accept(NetSocket socket) {
-    if (strangers.size() >= MAX_STRANGERS) {
-      socket.close();
-      return;
+  void accept(SocketChannel socket) {
+    try {
+      if (strangers.size() >= MAX_STRANGERS) {
+        socket.close();
+        return;
+      }
+      var inbound = new Inbound(socket);
+      strangers.add(inbound);
+      handshake.listen(inbound.connection, inbound::admit);
+    } catch (IOException _) {
+      // It has gone already.
     }
-    var inbound = new Inbound(socket);
-    strangers.add(inbound);
-    handshake.listen(inbound.connection, inbound::admit);
   }
 
   void sweep(Consumer<String> heard) {
-    admitted.forEach(
-        (origin, inbound) -> {
-          if (inbound.connection.takeHeard()) {
-            heard.accept(origin.peer());
-          }
-        });
+    admitted.forEach((origin, inbound) -> {
+      if (inbound.connection.takeHeard()) {
+        heard.accept(origin.peer());
+      }
+    });
     warnedThisSweep = false;
     for (Inbound stranger : List.copyOf(strangers)) {
       if (++stranger.sweeps > HANDSHAKE_SWEEPS) {
@@ -73,9 +75,9 @@ final class Listener {
     @Nullable Origin origin;
     int sweeps;
 
-    Inbound(NetSocket socket) {
-      address = String.valueOf(socket.remoteAddress());
-      connection = new Connection(socket, this::closed);
+    Inbound(SocketChannel socket) throws IOException {
+      address = socket.socket().getInetAddress().getHostAddress() + ":" + socket.socket().getPort();
+      connection = sockets.adopt(socket, this::closed);
     }
 
     void admit(String peer, Lane lane) {
@@ -109,15 +111,11 @@ final class Listener {
     }
 
     void respond(long id, byte[] response) {
-      Buffer encoded = new Frame(id, response).encode();
-      eventLoop.execute(
-          () -> {
-            if (connection.unwrittenBytes() > MAX_UNREAD_BYTES) {
-              connection.close("it does not read its responses");
-            } else {
-              connection.write(encoded);
-            }
-          });
+      if (connection.unwrittenBytes() > MAX_UNREAD_BYTES) {
+        connection.closeSoon("it does not read its responses");
+      } else {
+        connection.write(new Frame(id, response).encode());
+      }
     }
 
     void closed(String reason) {

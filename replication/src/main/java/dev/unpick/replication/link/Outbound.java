@@ -1,21 +1,20 @@
 package dev.unpick.replication.link;
 
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.net.NetSocket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The way to one peer on one lane. It dials on demand. Only the event loop touches it. */
+/**
+ * The way to one peer on one lane. It dials on demand. Any thread may send, and all else is the
+ * event loop's. Nobody is called back under its lock.
+ */
 final class Outbound {
   private static final Logger LOG = LoggerFactory.getLogger(Outbound.class);
 
@@ -28,14 +27,14 @@ final class Outbound {
   private static final int PING_AFTER_SWEEPS = 2;
   private static final int CLOSE_AFTER_SWEEPS = 12;
 
-  private record Pending(CompletableFuture<byte[]> response, long deadlineNanos) {}
+  private record Pending(Links.Reply reply, long deadlineNanos) {}
 
   private final String peer;
   private final Lane lane;
   private final Handshake handshake;
-  private final Supplier<Future<NetSocket>> dialer;
-  private final Map<Long, Pending> pending = new LinkedHashMap<>();
-  private final List<Buffer> backlog = new ArrayList<>();
+  private final Sockets sockets;
+  private final Map<Long, Pending> pending = new HashMap<>();
+  private final List<ByteBuffer> backlog = new ArrayList<>();
   private long backlogBytes;
   private @Nullable Connection connection;
   private boolean dialing;
@@ -45,33 +44,51 @@ final class Outbound {
   private long redialAtNanos = System.nanoTime();
   private String lastFailure = "";
 
-  Outbound(String peer, Lane lane, Handshake handshake, Supplier<Future<NetSocket>> dialer) {
+  Outbound(String peer, Lane lane, Handshake handshake, Sockets sockets) {
     this.peer = peer;
     this.lane = lane;
     this.handshake = handshake;
-    this.dialer = dialer;
+    this.sockets = sockets;
   }
 
-  void request(long id, Buffer frame, CompletableFuture<byte[]> response, long deadlineNanos) {
-    String refusal = refusal();
-    if (refusal == null) {
-      pending.put(id, new Pending(response, deadlineNanos));
-      write(frame);
-    } else {
-      response.completeExceptionally(new LinkException(peer + ": " + refusal, false));
+  void request(long id, ByteBuffer frame, Links.Reply reply, long deadlineNanos) {
+    String refusal;
+    synchronized (this) {
+      refusal = refusal();
+      if (refusal == null) {
+        pending.put(id, new Pending(reply, deadlineNanos));
+        write(frame);
+        return;
+      }
     }
+    reply.failed(new LinkException(peer + ": " + refusal, false));
   }
 
-  void send(Buffer frame) {
+  synchronized void send(ByteBuffer frame) {
     if (refusal() == null) {
       write(frame);
     }
   }
 
   void sweep(Consumer<String> heard) {
-    expireRequests();
+    takeExpired().forEach(this::timeOut);
+    if (hasGoneSilent(heard)) {
+      close("it has gone silent");
+    }
+  }
+
+  void close(String reason) {
+    Connection open = connection;
+    if (open == null) {
+      fail(reason);
+    } else {
+      open.close(reason);
+    }
+  }
+
+  private synchronized boolean hasGoneSilent(Consumer<String> heard) {
     if (connection == null) {
-      return;
+      return false;
     }
     if (connection.takeHeard()) {
       if (proved) {
@@ -79,25 +96,18 @@ final class Outbound {
       }
       owedAnswer = false;
       silentSweeps = 0;
-    } else if (owedAnswer || !proved || !pending.isEmpty()) {
-      silentSweeps++;
-      if (silentSweeps == PING_AFTER_SWEEPS && proved) {
-        connection.write(new Frame(Frame.PING, new byte[0]).encode());
-      } else if (silentSweeps >= CLOSE_AFTER_SWEEPS) {
-        connection.close("it has gone silent");
-      }
+    } else if ((owedAnswer || !proved || !pending.isEmpty())
+        && ++silentSweeps == PING_AFTER_SWEEPS
+        && proved) {
+      connection.write(new Frame(Frame.PING, new byte[0]).encode());
     }
-  }
-
-  void close(String reason) {
-    if (connection == null) {
-      fail(reason);
-    } else {
-      connection.close(reason);
-    }
+    return silentSweeps >= CLOSE_AFTER_SWEEPS;
   }
 
   private @Nullable String refusal() {
+    if (sockets.isClosed()) {
+      return Links.STOPPING;
+    }
     if (connection == null && !dialing && System.nanoTime() - redialAtNanos < 0) {
       return lastFailure;
     }
@@ -105,39 +115,39 @@ final class Outbound {
     return waiting > MAX_BACKLOG_BYTES ? "too much is waiting to be sent" : null;
   }
 
-  private void write(Buffer frame) {
+  private void write(ByteBuffer frame) {
     owedAnswer = true;
     if (connection != null && proved) {
       connection.write(frame);
       return;
     }
     backlog.add(frame);
-    backlogBytes += frame.length();
+    backlogBytes += frame.remaining();
     if (connection == null && !dialing) {
       dialing = true;
-      dialer.get().onSuccess(this::greet).onFailure(e -> fail(String.valueOf(e.getMessage())));
+      sockets.dial(peer, this::greet, this::fail);
     }
   }
 
-  private void greet(NetSocket socket) {
-    var opened = new Connection(socket, this::fail);
+  private synchronized void greet(Connection opened) {
     connection = opened;
     dialing = false;
-    handshake.dial(
-        opened,
-        peer,
-        lane,
-        () -> {
-          proved = true;
-          lastFailure = "";
-          opened.trust(this::receive);
-          List<Buffer> frames = takeBacklog();
-          frames.forEach(opened::write);
-        });
+    handshake.dial(opened, peer, lane, () -> trust(opened));
+  }
+
+  private synchronized void trust(Connection opened) {
+    proved = true;
+    lastFailure = "";
+    opened.trust(this::receive);
+    backlog.forEach(opened::write);
+    clearBacklog();
   }
 
   private void receive(Frame frame) {
-    Pending request = pending.remove(frame.id());
+    Pending request;
+    synchronized (this) {
+      request = pending.remove(frame.id());
+    }
     if (request == null) {
       return;
     }
@@ -145,47 +155,47 @@ final class Outbound {
     if (System.nanoTime() - request.deadlineNanos() > 0) {
       timeOut(request);
     } else {
-      request.response().complete(frame.body());
+      request.reply().received(frame.body());
     }
   }
 
-  private void expireRequests() {
+  private synchronized List<Pending> takeExpired() {
+    if (pending.isEmpty()) {
+      return List.of();
+    }
     long now = System.nanoTime();
-    List<Long> expired = new ArrayList<>();
-    pending.forEach(
-        (id, request) -> {
-          if (now - request.deadlineNanos() > 0) {
-            expired.add(id);
-          }
-        });
-    expired.stream().map(pending::remove).toList().forEach(this::timeOut);
+    List<Pending> expired = new ArrayList<>();
+    pending.values().removeIf(it -> now - it.deadlineNanos() > 0 && expired.add(it));
+    return expired;
   }
 
   private void timeOut(Pending request) {
-    request.response().completeExceptionally(new LinkException(peer + ": no answer in time", true));
+    request.reply().failed(new LinkException(peer + ": no answer in time", true));
   }
 
   private void fail(String reason) {
-    if (!reason.equals(lastFailure) && lane == Lane.RAFT) {
-      LOG.info("No link to {}: {}", peer, reason);
+    LinkException failure;
+    List<Pending> lost;
+    synchronized (this) {
+      if (!reason.equals(lastFailure) && lane == Lane.RAFT) {
+        LOG.info("No link to {}: {}", peer, reason);
+      }
+      failure = new LinkException(peer + ": " + reason, proved);
+      lost = List.copyOf(pending.values());
+      pending.clear();
+      clearBacklog();
+      connection = null;
+      dialing = false;
+      proved = false;
+      silentSweeps = 0;
+      lastFailure = reason;
+      redialAtNanos = System.nanoTime() + REDIAL_NANOS;
     }
-    var failure = new LinkException(peer + ": " + reason, proved);
-    List<Pending> lost = List.copyOf(pending.values());
-    pending.clear();
-    takeBacklog();
-    connection = null;
-    dialing = false;
-    proved = false;
-    silentSweeps = 0;
-    lastFailure = reason;
-    redialAtNanos = System.nanoTime() + REDIAL_NANOS;
-    lost.forEach(request -> request.response().completeExceptionally(failure));
+    lost.forEach(request -> request.reply().failed(failure));
   }
 
-  private List<Buffer> takeBacklog() {
-    List<Buffer> frames = List.copyOf(backlog);
+  private void clearBacklog() {
     backlog.clear();
     backlogBytes = 0;
-    return frames;
   }
 }

@@ -4,6 +4,7 @@ import dev.unpick.replication.LogListener;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Replication;
 import dev.unpick.replication.link.Lane;
+import dev.unpick.replication.link.LinkException;
 import dev.unpick.replication.link.Links;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,10 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +35,7 @@ public final class RaftReplication implements Replication {
   private final @Nullable Path marks;
   private final Host host = new ThisProcess();
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("raft-timer").daemon().factory());
+  private volatile boolean closed;
 
   /**
    * Starts serving Raft's lanes. The caller still owns the links.
@@ -64,9 +60,7 @@ public final class RaftReplication implements Replication {
             groups.values().forEach(group -> group.peerLost(peer));
           }
         });
-    var _ =
-        timer.scheduleWithFixedDelay(
-            this::tick, RaftGroup.TICK_MILLIS, RaftGroup.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    links.schedule(RaftGroup.TICK_MILLIS, this::tick);
   }
 
   @Override
@@ -85,11 +79,14 @@ public final class RaftReplication implements Replication {
 
   @Override
   public void close() {
-    timer.shutdownNow();
+    closed = true;
     groups.values().forEach(RaftGroup::close);
   }
 
   private void tick() {
+    if (!closed) {
+      links.schedule(RaftGroup.TICK_MILLIS, this::tick);
+    }
     groups.values().removeIf(RaftGroup::isClosed);
     groups.values().forEach(RaftGroup::tick);
   }
@@ -125,15 +122,22 @@ public final class RaftReplication implements Replication {
             case Message.AskStatus _ -> STATUS_TIMEOUT;
             default -> TIMEOUT;
           };
-      var _ =
-          links
-              .request(peer, lane, Wire.encode(group, request), timeout)
-              .whenComplete(
-                  (bytes, error) ->
-                      answer.accept(
-                          error == null
-                              ? Wire.decode(bytes).message()
-                              : new Message.Refusal(String.valueOf(error.getMessage()))));
+      links.request(
+          peer,
+          lane,
+          Wire.encode(group, request),
+          timeout,
+          new Links.Reply() {
+            @Override
+            public void received(byte[] response) {
+              answer.accept(Wire.decode(response).message());
+            }
+
+            @Override
+            public void failed(LinkException failure) {
+              answer.accept(new Message.Refusal(String.valueOf(failure.getMessage())));
+            }
+          });
     }
 
     @Override
@@ -143,11 +147,7 @@ public final class RaftReplication implements Replication {
 
     @Override
     public void schedule(long delayMillis, Runnable task) {
-      try {
-        var _ = timer.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
-      } catch (RejectedExecutionException _) {
-        // Every group is closing.
-      }
+      links.schedule(delayMillis, task);
     }
 
     @Override

@@ -115,7 +115,7 @@ class LinksTest {
       CompletableFuture<byte[]> response = ask(client, "server", HELLO);
       try (Socket socket = earlier.accept()) {
         byte[] greeting = "unpick-link-1 00ff 1 1".getBytes(UTF_8);
-        socket.getOutputStream().write(new Frame(Frame.HANDSHAKE, greeting).encode().getBytes());
+        socket.getOutputStream().write(new Frame(Frame.HANDSHAKE, greeting).encode().array());
 
         assertThatThrownBy(response::join).hasMessageContaining("takes one full stop");
         assertThat(socket.getInputStream().readAllBytes()).isEmpty();

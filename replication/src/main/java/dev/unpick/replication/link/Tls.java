@@ -1,0 +1,120 @@
+package dev.unpick.replication.link;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.Queue;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLEngineResult.Status;
+import javax.net.ssl.SSLException;
+
+/**
+ * Mutual TLS on one connection. One thread may seal while another opens. The links' own handshake
+ * checks the peer's name, so a certificate need not list its addresses.
+ */
+final class Tls {
+  private static final String PROTOCOL = "TLSv1.3";
+  private static final int READ_BYTES = 64 << 10;
+  private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+  private final SSLEngine engine;
+  private final ByteBuffer arrived = ByteBuffer.allocate(READ_BYTES);
+
+  Tls(SSLContext context, boolean dialed) throws SSLException {
+    engine = context.createSSLEngine();
+    engine.setEnabledProtocols(new String[] {PROTOCOL});
+    engine.setUseClientMode(dialed);
+    engine.setNeedClientAuth(true);
+    engine.beginHandshake();
+  }
+
+  static SSLContext context(LinkConfig.Tls files) throws IOException {
+    var own =
+        new PemKeyCertOptions()
+            .setCertPath(files.certificate().toString())
+            .setKeyPath(files.key().toString());
+    var trusted = new PemTrustOptions().addCertPath(files.authority().toString());
+    // It reads the files, as it does for the API, so that both take the same forms of key.
+    Vertx vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(1)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    try {
+      SSLContext context = SSLContext.getInstance(PROTOCOL);
+
+      context.init(
+          own.getKeyManagerFactory(vertx).getKeyManagers(),
+          trusted.getTrustManagerFactory(vertx).getTrustManagers(),
+          null);
+      return context;
+    } catch (Exception e) {
+      throw new IOException(
+          "Cannot use %s, %s and %s for TLS: %s"
+              .formatted(files.certificate(), files.key(), files.authority(), e.getMessage()),
+          e);
+    } finally {
+      vertx.close().await();
+    }
+  }
+
+  /**
+   * Moves what the handshake has to say, and after it the frames, into a buffer while they fit.
+   *
+   * @return how many bytes of the frames it took
+   */
+  int seal(Queue<ByteBuffer> frames, ByteBuffer sealed) throws SSLException {
+    int taken = 0;
+    while (runTasks() == HandshakeStatus.NEED_WRAP || !frames.isEmpty()) {
+      ByteBuffer frame = frames.isEmpty() ? NOTHING : frames.element();
+      SSLEngineResult result = engine.wrap(frame, sealed);
+      taken += result.bytesConsumed();
+      if (!frame.hasRemaining()) {
+        frames.poll();
+      }
+      if (result.bytesProduced() == 0) {
+        break;
+      }
+    }
+    return taken;
+  }
+
+  /** Reads and opens whole records. The buffer must be larger than one read. */
+  int open(SocketChannel channel, ByteBuffer plain, Runnable flush) throws IOException {
+    int count = channel.read(arrived);
+    arrived.flip();
+    try {
+      for (boolean more = true; more && arrived.hasRemaining(); ) {
+        SSLEngineResult result = engine.unwrap(arrived, plain);
+        if (result.getStatus() == Status.CLOSED) {
+          return -1;
+        }
+        more = result.getStatus() == Status.OK && result.bytesConsumed() > 0;
+        if (result.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
+          flush.run();
+        }
+      }
+    } catch (SSLException e) {
+      // The alert tells the peer why.
+      flush.run();
+      throw e;
+    }
+    arrived.compact();
+    return count;
+  }
+
+  private HandshakeStatus runTasks() {
+    for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
+      task.run();
+    }
+    return engine.getHandshakeStatus();
+  }
+}
