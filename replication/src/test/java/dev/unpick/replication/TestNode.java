@@ -34,7 +34,7 @@ final class TestNode implements LogListener, AutoCloseable {
     name = config.self();
     entries.addAll(initial);
     links = Links.open(config, InstantSource.system());
-    replication = new RaftReplication(links, marks);
+    replication = new RaftReplication(links, marks, folder.resolveSibling(name + "-shared-log"));
     try {
       log = replication.open("test", folder, members, this);
     } catch (IOException e) {

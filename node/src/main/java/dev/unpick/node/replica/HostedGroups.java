@@ -87,7 +87,7 @@ final class HostedGroups implements Groups {
     services =
         new Services(
             config,
-            new RaftReplication(links, config.marks()),
+            new RaftReplication(links, config.marks(), config.data().resolve("shared-log")),
             machines,
             clock,
             new DiskSpace(Files.getFileStore(config.data()), links.self()),
@@ -139,13 +139,12 @@ final class HostedGroups implements Groups {
   public CompletableFuture<List<ReplicaStatus>> status(int group) {
     return admin
         .surveyPatiently(group)
-        .thenApply(
-            all -> {
-              all.stream()
-                  .filter(status -> status.state() == State.LEADER)
-                  .forEach(status -> leaders.confirm(group, status.node()));
-              return all;
-            });
+        .thenApply(all -> {
+          all.stream()
+              .filter(status -> status.state() == State.LEADER)
+              .forEach(status -> leaders.confirm(group, status.node()));
+          return all;
+        });
   }
 
   @Override
@@ -270,11 +269,10 @@ final class HostedGroups implements Groups {
         .thenAcceptAsync(
             all ->
                 Balancer.bestSuccessor(own, all)
-                    .ifPresent(
-                        successor -> {
-                          replica.handOver(successor);
-                          Waiting.until(() -> successor.equals(replica.leader()), HANDOVER_LIMIT);
-                        }),
+                    .ifPresent(successor -> {
+                      replica.handOver(successor);
+                      Waiting.until(() -> successor.equals(replica.leader()), HANDOVER_LIMIT);
+                    }),
             WORKERS);
   }
 

@@ -28,6 +28,8 @@ public final class ReplicaDisk implements Closeable {
   private final Mark mark;
   private final VoteFile votes;
   private final SegmentLog log;
+  private final SharedLog shared;
+  private final SharedTail tail;
   private boolean provenCurrent;
   private List<Outlined> found = new ArrayList<>();
 
@@ -37,7 +39,9 @@ public final class ReplicaDisk implements Closeable {
    * @param snapshot the last entry that the latest snapshot covers
    * @throws CorruptionException if entries are missing between the two
    */
-  public ReplicaDisk(Path directory, @Nullable Path marks, Position snapshot) throws IOException {
+  public ReplicaDisk(Path directory, @Nullable Path marks, SharedLog shared, Position snapshot)
+      throws IOException {
+    this.shared = shared;
     Durable.createDirectories(directory);
     mark = new Mark(marks, directory);
     Mark.Promises promised = mark.read();
@@ -45,7 +49,9 @@ public final class ReplicaDisk implements Closeable {
     // Replicas append the same bytes, and should not all start a new file for the same entry.
     long segmentBytes = ThreadLocalRandom.current().nextLong(SEGMENT_BYTES * 7 / 8, SEGMENT_BYTES);
     log = new SegmentLog(directory.resolve("log"), segmentBytes, this::note);
+    tail = new SharedTail(shared, log, directory);
     try {
+      tail.recover(this::note);
       fit(snapshot, promised);
     } catch (IOException | RuntimeException e) {
       close();
@@ -71,7 +77,8 @@ public final class ReplicaDisk implements Closeable {
 
   /** Null if the log does not hold that index. */
   public @Nullable LogRecord read(long index) throws IOException {
-    byte[] record = log.read(index);
+    byte[] recent = tail.read(index);
+    byte[] record = recent == null ? log.read(index) : recent;
     return record == null ? null : decode(record);
   }
 
@@ -86,15 +93,36 @@ public final class ReplicaDisk implements Closeable {
   }
 
   public void append(List<byte[]> records, Position last) throws IOException {
-    if (log.lastIndex() + records.size() != last.index()) {
-      throw new IOException(
-          records.size() + " entries after " + log.lastIndex() + " do not end at " + last);
-    }
-    log.append(records);
+    checkEnd(records, last);
+    tail.moveToOwnLog(records);
     mark.noteLast(last);
   }
 
+  /** Null unless these entries may go to the shared log, in place of {@link #append}. */
+  public SharedLog.@Nullable Append toShare(List<byte[]> records, long bytes) {
+    return tail.toShare(records, bytes);
+  }
+
+  /** The shared log has synced what {@link #toShare} returned. */
+  public void shared(List<byte[]> records, Position last) throws IOException {
+    checkEnd(records, last);
+    tail.add(records);
+    mark.noteLast(last);
+  }
+
+  /** Whether {@link #tidy} has anything to do. */
+  public boolean isUntidy() {
+    return !tail.hasJoined() || !tail.isEmpty();
+  }
+
+  /** Lets the shared log forget this replica's entries so far, and take its next ones. */
+  public void tidy() throws IOException {
+    tail.moveToOwnLog(List.of());
+    tail.join();
+  }
+
   public void dropAfter(Position last) throws IOException {
+    tail.leave();
     // The mark goes back first, or a crash in between would look like a lost entry.
     mark.noteLast(last);
     log.dropAfter(last.index());
@@ -102,18 +130,30 @@ public final class ReplicaDisk implements Closeable {
 
   /** Drops every entry, for a snapshot that is on disk. */
   public void restartAfter(Position snapshot) throws IOException {
+    tail.leave();
     mark.noteLast(snapshot);
     log.restartAt(snapshot.index() + 1);
   }
 
   public void dropBefore(long index) throws IOException {
+    tail.leave();
     log.dropBefore(index);
   }
 
   @Override
   public void close() throws IOException {
-    try (mark) {
-      log.close();
+    try (mark;
+        log) {
+      if (!shared.isClosed()) {
+        tail.leave();
+      }
+    }
+  }
+
+  private void checkEnd(List<byte[]> records, Position last) throws IOException {
+    if (tail.lastIndex() + records.size() != last.index()) {
+      throw new IOException(
+          records.size() + " entries after " + tail.lastIndex() + " do not end at " + last);
     }
   }
 

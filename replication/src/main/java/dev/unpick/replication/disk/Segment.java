@@ -93,7 +93,10 @@ final class Segment implements Closeable {
 
   /** Returns once the records are on disk. */
   void append(List<byte[]> payloads) throws IOException {
-    int size = payloads.stream().mapToInt(payload -> HEADER_BYTES + payload.length).sum();
+    int size = 0;
+    for (byte[] payload : payloads) {
+      size += HEADER_BYTES + payload.length;
+    }
     long start = bytes();
     int zeros = start + size > fileBytes && size < SMALL_APPEND_BYTES ? zerosAhead() : 0;
     ByteBuffer buffer = ByteBuffer.allocate(size + zeros);
@@ -108,7 +111,9 @@ final class Segment implements Closeable {
     }
     writer.force(false);
     fileBytes = Math.max(fileBytes, start + buffer.capacity());
-    payloads.forEach(payload -> add(payload.length));
+    for (byte[] payload : payloads) {
+      add(payload.length);
+    }
   }
 
   /**

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One socket, seen as a stream of frames. Any thread may write, and does so itself as far as the
  * socket has room, which saves waking the event loop. All else is the event loop's.
  */
-final class Connection {
+final class Connection implements Cork.Flushable {
   /** Until a peer has proved itself, it cannot make this node allocate more than this. */
   private static final int MAX_HANDSHAKE_BYTES = 1024;
 
@@ -101,7 +101,8 @@ final class Connection {
   }
 
   /** Any thread may. */
-  synchronized void flush() {
+  @Override
+  public synchronized void flush() {
     if (closed || !key.isValid()) {
       return;
     }
@@ -192,7 +193,7 @@ final class Connection {
       }
     } catch (IOException e) {
       close(String.valueOf(e.getMessage()));
-    } catch (RuntimeException | OutOfMemoryError e) {
+    } catch (RuntimeException e) {
       // The rest of what was read is lost, so the next bytes would not be a header.
       close("a frame could not be handled: " + e);
     }
@@ -222,7 +223,11 @@ final class Connection {
     if (length < 0 || length > maxBodyBytes) {
       close("a frame of " + length + " bytes is over the limit of " + maxBodyBytes);
     } else {
-      body = new byte[length];
+      try {
+        body = new byte[length];
+      } catch (OutOfMemoryError _) {
+        close("there is no memory for a frame of " + length + " bytes");
+      }
     }
   }
 

@@ -3,11 +3,16 @@ package dev.unpick.replication.link;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Holds back a thread's frames during a task, so that each connection gets one write for all. */
+/** Holds back what a thread writes during a task, so that each socket or file gets one write. */
 public final class Cork {
   private static final ThreadLocal<Cork> OF_THREAD = ThreadLocal.withInitial(Cork::new);
 
-  private final List<Connection> held = new ArrayList<>();
+  /** Keeps what it is given until it is flushed. */
+  public interface Flushable {
+    void flush();
+  }
+
+  private final List<Flushable> held = new ArrayList<>();
   private int depth;
 
   private Cork() {}
@@ -26,11 +31,11 @@ public final class Cork {
     }
   }
 
-  /** Returns false if this thread has to flush the connection itself. */
-  static boolean holds(Connection connection) {
+  /** Returns false if the caller has to flush it at once. */
+  public static boolean holds(Flushable target) {
     Cork cork = OF_THREAD.get();
-    if (cork.depth > 0 && !cork.held.contains(connection)) {
-      cork.held.add(connection);
+    if (cork.depth > 0 && !cork.held.contains(target)) {
+      cork.held.add(target);
     }
     return cork.depth > 0;
   }

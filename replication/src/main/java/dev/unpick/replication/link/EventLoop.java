@@ -138,7 +138,7 @@ final class EventLoop {
   private static void guard(Runnable task) {
     try {
       Cork.around(task);
-    } catch (RuntimeException | OutOfMemoryError e) {
+    } catch (RuntimeException e) {
       LOG.error("A task of the links failed", e);
     }
   }

@@ -26,8 +26,15 @@ interface Host {
   /** A number from zero up to, but not including, the bound. */
   int random(int bound);
 
-  /** Whether the thread that received entries has nothing better to do than to sync them. */
+  /**
+   * Whether the thread that made or received entries has nothing better to do than to sync them.
+   */
   boolean maySyncInline();
+
+  /** Whether there are other replicas to share a sync with. */
+  boolean sharesSyncs();
+
+  GroupCommit groupCommit();
 
   /**
    * At each multiple of this index, the entries far behind are forgotten even without a snapshot.

@@ -35,6 +35,17 @@ final class Model {
     public Object getId() {
       return name;
     }
+
+    // A record's own go through method handles, which the quick compiler does not see through.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Node node && name.equals(node.name);
+    }
+
+    @Override
+    public int hashCode() {
+      return name.hashCode();
+    }
   }
 
   private Model() {}

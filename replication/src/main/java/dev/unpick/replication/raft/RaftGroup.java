@@ -34,7 +34,12 @@ final class RaftGroup implements ReplicatedLog {
   /** A vote that arrives later than this after it was asked for does not count. */
   static final int VOTE_LIFETIME_MILLIS = 2000;
 
+  /** A leader with more than this in an entry has better things to do than to wait for its disk. */
+  private static final int LIGHT_ENTRY_BYTES = 32 << 10;
+
   private static final String STOPPED = "The replica has stopped";
+
+  private static final Message GONE = new Message.Refusal(STOPPED);
 
   private final String name;
   private final Host host;
@@ -68,11 +73,11 @@ final class RaftGroup implements ReplicatedLog {
     this.host = host;
     this.listener = listener;
     Members first = Members.of(firstMembers);
-    StoredReplica found = StoredReplica.read(directory, host.marks(), first, listener);
+    StoredReplica found = StoredReplica.read(directory, host, first, listener);
     Seal seal = found.seal();
     disk = found.disk();
     lock = new GroupLock(name, host, this::settle, this::fail);
-    writes = new WriteQueue(disk, lock, found.last());
+    writes = new WriteQueue(disk, lock, host, found.last());
     applier =
         new Applier(
             lock,
@@ -106,11 +111,10 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   void start() {
-    lock.step(
-        () -> {
-          elections.suspect();
-          prover.tick();
-        });
+    lock.step(() -> {
+      elections.suspect();
+      prover.tick();
+    });
   }
 
   boolean isClosed() {
@@ -118,18 +122,18 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   void tick() {
-    lock.step(
-        () -> {
-          prover.tick();
-          elections.tick();
-          snapshotter.tick();
-          applier.start(true);
-          if (followers != null) {
-            followers.tick();
-          }
-          handover.tick();
-          membership.tick();
-        });
+    lock.step(() -> {
+      prover.tick();
+      elections.tick();
+      snapshotter.tick();
+      writes.tick();
+      applier.start(true);
+      if (followers != null) {
+        followers.tick();
+      }
+      handover.tick();
+      membership.tick();
+    });
   }
 
   void peerLost(String peer) {
@@ -138,40 +142,34 @@ final class RaftGroup implements ReplicatedLog {
 
   /** Responds once, on any thread. */
   void handle(String peer, Message request, Consumer<Message> respond) {
-    CompletableFuture<Message> response =
-        promises.make(it -> it.complete(new Message.Refusal(STOPPED)));
-    var _ = response.thenAccept(respond);
-    lock.step(
-        () -> {
-          switch (request) {
-            case Message.Append append -> whenDurable(response, append(peer, append));
-            case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
-            case Message.AskStatus(boolean confirm) -> answerStatus(confirm, response);
-            case Message.ReadFile read -> snapshotter.serve(read, response::complete);
-            case Message.ChangeMembers(List<String> wanted) ->
-                lock.then(
-                    () -> {
-                      var _ =
-                          changeMembers(wanted)
-                              .handle(
-                                  (_, error) ->
-                                      response.complete(
-                                          error == null
-                                              ? new Message.Done()
-                                              : new Message.Refusal(
-                                                  String.valueOf(error.getMessage()))));
-                    });
-            case Message.TakeOver order -> {
-              elections.takeOver(order);
-              whenDurable(response, new Message.Done());
-            }
-            case Message.CheckSnapshot() -> {
-              snapshotter.verify();
-              whenDurable(response, new Message.Done());
-            }
-            default -> whenDurable(response, new Message.Refusal("That is not a request"));
-          }
-        });
+    Promises.Owed<Message> response = promises.owe(respond, GONE);
+    lock.step(() -> {
+      switch (request) {
+        case Message.Append append -> whenDurable(response, append(peer, append));
+        case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
+        case Message.AskStatus(boolean confirm) -> answerStatus(confirm, response);
+        case Message.ReadFile read -> snapshotter.serve(read, response::complete);
+        case Message.ChangeMembers(List<String> wanted) ->
+            lock.then(() -> {
+              var _ =
+                  changeMembers(wanted)
+                      .whenComplete((_, error) ->
+                          response.complete(
+                              error == null
+                                  ? new Message.Done()
+                                  : new Message.Refusal(String.valueOf(error.getMessage()))));
+            });
+        case Message.TakeOver order -> {
+          elections.takeOver(order);
+          whenDurable(response, new Message.Done());
+        }
+        case Message.CheckSnapshot() -> {
+          snapshotter.verify();
+          whenDurable(response, new Message.Done());
+        }
+        default -> whenDurable(response, new Message.Refusal("That is not a request"));
+      }
+    });
   }
 
   @Override
@@ -181,7 +179,7 @@ final class RaftGroup implements ReplicatedLog {
       return;
     }
     var payload = new Payload(new LogRecord.Data(term, ByteBuffer.wrap(entry)).encode(), slot);
-    if (!lock.step(() -> replicate(term, payload, slot))) {
+    if (!lock.step(() -> replicate(term, payload, slot, entry.length))) {
       slot.fail(STOPPED);
     }
   }
@@ -189,14 +187,13 @@ final class RaftGroup implements ReplicatedLog {
   @Override
   public CompletableFuture<Boolean> confirmLeadership(long term) {
     CompletableFuture<Boolean> confirmed = promises.make(it -> it.complete(false));
-    lock.step(
-        () -> {
-          if (followers != null && followers.term() == term) {
-            followers.confirm(confirmed);
-          } else {
-            lock.then(() -> confirmed.complete(false));
-          }
-        });
+    lock.step(() -> {
+      if (followers != null && followers.term() == term) {
+        followers.confirm(confirmed);
+      } else {
+        lock.then(() -> confirmed.complete(false));
+      }
+    });
     return confirmed;
   }
 
@@ -235,12 +232,11 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public void standAgain(long term) {
-    lock.step(
-        () -> {
-          if (consensus.leads() && consensus.term() == term) {
-            elections.stand();
-          }
-        });
+    lock.step(() -> {
+      if (consensus.leads() && consensus.term() == term) {
+        elections.stand();
+      }
+    });
   }
 
   @Override
@@ -258,11 +254,10 @@ final class RaftGroup implements ReplicatedLog {
       throw new IllegalArgumentException(host.self() + " would not be a member of " + name);
     }
     LOG.warn("{}: resuming without {}, on an operator's word", name, gone);
-    lock.step(
-        () -> {
-          membership.shrinkIfNoMajority(gone);
-          prover.excuse(gone);
-        });
+    lock.step(() -> {
+      membership.shrinkIfNoMajority(gone);
+      prover.excuse(gone);
+    });
   }
 
   @Override
@@ -302,11 +297,11 @@ final class RaftGroup implements ReplicatedLog {
     return answer;
   }
 
-  private void whenDurable(CompletableFuture<Message> response, Message answer) {
+  private void whenDurable(Promises.Owed<Message> response, Message answer) {
     writes.whenDurable(() -> lock.then(() -> response.complete(answer)));
   }
 
-  private void answerStatus(boolean confirm, CompletableFuture<Message> response) {
+  private void answerStatus(boolean confirm, Promises.Owed<Message> response) {
     LogStatus now = describe();
     var confirmed = new CompletableFuture<Boolean>();
     var _ = confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes)));
@@ -317,21 +312,21 @@ final class RaftGroup implements ReplicatedLog {
     }
   }
 
-  private void replicate(long term, Payload payload, Proposals.Slot slot) {
+  private void replicate(long term, Payload payload, Proposals.Slot slot, int bytes) {
     if (servingTerm != term || term == 0) {
       lock.then(() -> slot.fail("This replica does not lead in that term"));
       return;
     }
+    mayBlock = bytes <= LIGHT_ENTRY_BYTES && host.maySyncInline();
     var _ =
         consensus
             .node()
             .replicate(payload)
-            .whenComplete(
-                (_, error) -> {
-                  if (error != null) {
-                    lock.then(() -> slot.fail("This replica no longer leads"));
-                  }
-                });
+            .whenComplete((_, error) -> {
+              if (error != null) {
+                lock.then(() -> slot.fail("This replica no longer leads"));
+              }
+            });
   }
 
   private void committed(LogEntry entry) {

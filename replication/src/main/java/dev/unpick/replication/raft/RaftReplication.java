@@ -3,6 +3,7 @@ package dev.unpick.replication.raft;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Replication;
+import dev.unpick.replication.disk.SharedLog;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.LinkException;
 import dev.unpick.replication.link.Links;
@@ -33,6 +34,7 @@ public final class RaftReplication implements Replication {
 
   private final Links links;
   private final @Nullable Path marks;
+  private final GroupCommit groupCommit;
   private final Host host = new ThisProcess();
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
   private volatile boolean closed;
@@ -42,8 +44,10 @@ public final class RaftReplication implements Replication {
    *
    * @param marks a directory in memory-backed storage, outside every replica's folder. With none,
    *     each restart has to be treated as a disk that may have been rolled back.
+   * @param sharedLog a directory that stays and moves with the replicas' folders
    */
-  public RaftReplication(Links links, @Nullable Path marks) {
+  public RaftReplication(Links links, @Nullable Path marks, Path sharedLog) {
+    groupCommit = new GroupCommit(new SharedLog(sharedLog), WORKERS);
     this.links = links;
     this.marks = marks;
     links.serve(Lane.SNAPSHOTS, this::handle);
@@ -81,6 +85,7 @@ public final class RaftReplication implements Replication {
   public void close() {
     closed = true;
     groups.values().forEach(RaftGroup::close);
+    groupCommit.log().close();
   }
 
   private void tick() {
@@ -155,10 +160,20 @@ public final class RaftReplication implements Replication {
       return ThreadLocalRandom.current().nextInt(bound);
     }
 
-    /** The event loop of a process whose one replica follows has no other work. */
+    /** With one replica, nobody else waits for that thread. */
     @Override
     public boolean maySyncInline() {
       return groups.size() == 1;
+    }
+
+    @Override
+    public boolean sharesSyncs() {
+      return groups.size() > 1;
+    }
+
+    @Override
+    public GroupCommit groupCommit() {
+      return groupCommit;
     }
 
     @Override

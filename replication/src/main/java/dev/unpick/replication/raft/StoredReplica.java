@@ -17,8 +17,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a replica finds in its folder: {@code vote}, {@code log/}, {@code snapshots/}, and {@code
- * fetching/} for what has arrived of a leader's snapshot.
+ * What a replica finds in its folder: {@code vote}, {@code log/}, {@code snapshots/}, {@code
+ * fetching/} for what has arrived of a leader's snapshot, and {@code shared-log-token}.
  *
  * @param seal null if there is no snapshot
  * @param entries those after the snapshot, with their data left on disk
@@ -27,12 +27,12 @@ record StoredReplica(
     ReplicaDisk disk, Snapshots snapshots, @Nullable Seal seal, List<LogEntry> entries) {
 
   /** Gives the listener its snapshot. */
-  static StoredReplica read(
-      Path directory, @Nullable Path marks, Members first, LogListener listener)
+  static StoredReplica read(Path directory, Host host, Members first, LogListener listener)
       throws IOException {
     Durable.createDirectories(directory);
     var snapshots = new Snapshots(directory.resolve("snapshots"));
-    var disk = new ReplicaDisk(directory, marks, snapshots.covered());
+    var disk =
+        new ReplicaDisk(directory, host.marks(), host.groupCommit().log(), snapshots.covered());
     try {
       snapshots.deleteLeftovers();
       List<ReplicaDisk.Outlined> outline = disk.takeOutline();

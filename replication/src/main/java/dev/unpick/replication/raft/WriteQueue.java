@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.unpick.replication.Position;
 import dev.unpick.replication.disk.ReplicaDisk;
+import dev.unpick.replication.disk.SharedLog;
 import dev.unpick.replication.disk.VoteFile;
 import io.microraft.model.log.LogEntry;
 import java.io.IOException;
@@ -24,6 +25,9 @@ final class WriteQueue {
 
   private static final long MAX_INLINE_BYTES = 256 << 10;
   private static final long MAX_INLINE_NANOS = 5_000_000;
+
+  /** About how long an entry stays in the shared log alone. */
+  private static final int TIDY_TICKS = 20;
 
   private static final class Batch {
     final List<GroupLock.Step> writes = new ArrayList<>();
@@ -56,14 +60,17 @@ final class WriteQueue {
 
   private final ReplicaDisk disk;
   private final GroupLock lock;
+  private final Host host;
   private final Deque<Cached> cached = new ArrayDeque<>();
   private long cachedBytes;
   private @Nullable Batch open;
   private @Nullable Batch running;
   private Position durableLast;
   private boolean wasQuick;
+  private int ticksUntilTidy;
 
-  WriteQueue(ReplicaDisk disk, GroupLock lock, Position last) {
+  WriteQueue(ReplicaDisk disk, GroupLock lock, Host host, Position last) {
+    this.host = host;
     this.disk = disk;
     this.lock = lock;
     durableLast = last;
@@ -81,6 +88,14 @@ final class WriteQueue {
   /** If so, entries that a follower still lacks may soon have to be read from disk. */
   boolean isCacheHalfFull() {
     return cachedBytes > MAX_CACHED_BYTES / 2;
+  }
+
+  void tick() {
+    if (host.sharesSyncs() && disk.isUntidy() && --ticksUntilTidy <= 0) {
+      // At random, so that a majority is not busy with it at once.
+      ticksUntilTidy = TIDY_TICKS / 2 + host.random(TIDY_TICKS);
+      add(disk::tidy);
+    }
   }
 
   void save(VoteFile.Vote vote) {
@@ -161,11 +176,27 @@ final class WriteQueue {
     }
     open = null;
     running = batch;
-    boolean onlyAppends = batch.writes.size() == 1 && batch.appends != null;
-    if (mayBlock && wasQuick && onlyAppends && batch.bytes <= MAX_INLINE_BYTES) {
+    Appends only = batch.writes.size() == 1 ? batch.appends : null;
+    SharedLog.Append shared =
+        only == null || !host.sharesSyncs() ? null : disk.toShare(only.records, batch.bytes);
+    if (only != null && shared != null) {
+      lock.then(
+          () -> host.groupCommit().submit(shared, written -> afterSharing(batch, only, written)));
+    } else if (mayBlock && wasQuick && only != null && batch.bytes <= MAX_INLINE_BYTES) {
       lock.then(() -> lock.runTask(() -> write(batch)));
     } else {
       lock.inBackground(() -> write(batch));
+    }
+  }
+
+  private void afterSharing(Batch batch, Appends appends, boolean written) {
+    if (written) {
+      lock.runTask(() -> {
+        disk.shared(appends.records, appends.last);
+        finish(batch, false);
+      });
+    } else {
+      lock.step(() -> lock.inBackground(() -> write(batch)));
     }
   }
 
@@ -174,18 +205,20 @@ final class WriteQueue {
     for (GroupLock.Step write : batch.writes) {
       write.run();
     }
-    boolean quick = System.nanoTime() - start < MAX_INLINE_NANOS;
-    lock.step(
-        () -> {
-          wasQuick = quick;
-          batch.durable = true;
-          batch.writes.clear();
-          batch.appends = null;
-          durableLast = Objects.requireNonNullElse(batch.last, durableLast);
-          running = null;
-          batch.waiters.forEach(Runnable::run);
-          batch.waiters.clear();
-        });
+    finish(batch, System.nanoTime() - start < MAX_INLINE_NANOS);
+  }
+
+  private void finish(Batch batch, boolean quick) {
+    lock.step(() -> {
+      wasQuick = quick;
+      batch.durable = true;
+      batch.writes.clear();
+      batch.appends = null;
+      durableLast = Objects.requireNonNullElse(batch.last, durableLast);
+      running = null;
+      batch.waiters.forEach(Runnable::run);
+      batch.waiters.clear();
+    });
   }
 
   private Batch add(GroupLock.Step write) {

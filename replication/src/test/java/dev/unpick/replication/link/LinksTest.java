@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LinksTest {
@@ -163,6 +165,26 @@ class LinksTest {
           .forEach(LinksTest::assertNotDelivered);
       assertThat(callers).isEmpty();
       assertThat(ask(member, "server", HELLO).join()).isEqualTo(HELLO);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void framesOfManyThreadsArriveWholeAlthoughTheSocketFillsUp(boolean encrypted) throws Exception {
+    LinkConfig.Tls tls = encrypted ? certificate("trusted") : null;
+    try (var _ = echo(tls);
+        Links client = client("secret", tls)) {
+      IntStream.range(0, 40)
+          .mapToObj(number ->
+              CompletableFuture.runAsync(
+                  () -> {
+                    byte[] body = new byte[number % 10 == 0 ? 3_000_000 : number * 1000];
+                    new Random(number).nextBytes(body);
+                    assertThat(ask(client, "server", body).join()).isEqualTo(body);
+                  },
+                  Thread::startVirtualThread))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
   }
 

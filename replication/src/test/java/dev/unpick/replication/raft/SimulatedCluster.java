@@ -10,6 +10,7 @@ import ch.qos.logback.core.AppenderBase;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.PeerSnapshot;
 import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.disk.SharedLog;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -76,19 +77,17 @@ final class SimulatedCluster implements AutoCloseable {
             folder(name),
             firstMembers,
             replica,
-            network.host(name, marks(name), logWindow));
+            network.host(name, marks(name), logWindow, replica.sharedLog));
     replicas.put(name, replica);
     network.start(name, replica.log);
   }
 
   void kill(String name) {
-    replicas.remove(name);
-    network.stop(name, true);
+    stop(name, true);
   }
 
   void cutPower(String name) throws IOException {
-    replicas.remove(name);
-    network.stop(name, false);
+    stop(name, false);
     FileUtils.deleteDirectory(marks(name).toFile());
   }
 
@@ -118,6 +117,13 @@ final class SimulatedCluster implements AutoCloseable {
   public void close() {
     LIBRARY.detachAppender(swallowed);
     replicas.values().forEach(replica -> replica.log.close());
+    replicas.values().forEach(replica -> replica.sharedLog.close());
+  }
+
+  /** With the shared log closed first, the replica cannot move its entries out of it. */
+  private void stop(String name, boolean noticed) {
+    replicas.remove(name).sharedLog.close();
+    network.stop(name, noticed);
   }
 
   private Path marks(String name) {
@@ -127,11 +133,16 @@ final class SimulatedCluster implements AutoCloseable {
   final class Replica implements LogListener {
     final String name;
     final List<String> state = new ArrayList<>();
+
+    /** It outlives the loss or rollback of the folder, which is the harder case. */
+    final SharedLog sharedLog;
+
     RaftGroup log;
     long term;
 
     Replica(String name) {
       this.name = name;
+      sharedLog = new SharedLog(root.resolve("shared-" + name), 2000);
     }
 
     CompletableFuture<Boolean> write() {

@@ -1,5 +1,6 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.disk.SharedLog;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ final class SimulatedNetwork {
   /** The longest that a node's background tasks wait. Its writes are lost if it stops meanwhile. */
   final Map<String, Integer> diskMillis = new HashMap<>();
 
+  boolean sharesSyncs;
   int lossPercent;
   int delayMillis = 2;
 
@@ -71,8 +73,10 @@ final class SimulatedNetwork {
     }
   }
 
-  Host host(String self, Path marks, int logWindow) {
+  Host host(String self, Path marks, int logWindow, SharedLog sharedLog) {
     return new Host() {
+      private final GroupCommit groupCommit = new GroupCommit(sharedLog, this::execute);
+
       @Override
       public String self() {
         return self;
@@ -135,6 +139,16 @@ final class SimulatedNetwork {
       @Override
       public boolean maySyncInline() {
         return false;
+      }
+
+      @Override
+      public boolean sharesSyncs() {
+        return sharesSyncs;
+      }
+
+      @Override
+      public GroupCommit groupCommit() {
+        return groupCommit;
       }
 
       @Override

@@ -49,7 +49,18 @@ class SimulationTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void noEntryIsLostOrChangedAndTheGroupRecovers(long seed) throws IOException {
+    simulate(seed, false);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void theSameHoldsWithASharedLog(long seed) throws IOException {
+    simulate(seed, true);
+  }
+
+  private void simulate(long seed, boolean sharesSyncs) throws IOException {
     try (var _ = begin(seed, seed % 3 == 0 ? 5 : 3)) {
+      network.sharesSyncs = sharesSyncs;
       for (int fault = 0; fault < FAULTS; fault++) {
         strike();
         for (int steps = random.nextInt(random.nextBoolean() ? 8 : 80); steps > 0; steps--) {
@@ -202,10 +213,9 @@ class SimulationTest {
       }
       case 7 -> network.diskMillis.put(name, random.nextInt(300));
       case 8, 9 ->
-          running.forEach(
-              each -> {
-                var _ = cluster.replicas.get(each).log.snapshot();
-              });
+          running.forEach(each -> {
+            var _ = cluster.replicas.get(each).log.snapshot();
+          });
       case 10 -> replica.log.transferLeadership(pick(running));
       case 11 -> replica.log.standAgain(replica.term);
       case 12, 13 -> harmDisk(name);

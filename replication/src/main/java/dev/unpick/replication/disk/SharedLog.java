@@ -1,0 +1,220 @@
+package dev.unpick.replication.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One write-ahead log for all the replicas of a process, so that their entries share a sync. It
+ * holds an entry only until its replica's {@link SharedTail} has moved it to that replica's own
+ * log, and is read only after a crash. Thread-safe.
+ *
+ * <pre>
+ * long index | long token | short length | the token's file, from this log's folder | the entry
+ * </pre>
+ */
+public final class SharedLog implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
+  private static final long SEGMENT_BYTES = 16 << 20;
+
+  /** A replica that cannot be opened keeps its entries here, and with them all later ones. */
+  private static final int MAX_STUCK_SEGMENTS = 16;
+
+  private static final int REFUSALS_BEFORE_RETRY = 1000;
+
+  /** One replica's log, for as long as that only grows. */
+  record Owner(String tokenFile, long token) {}
+
+  /** Entries in a row. Get one from {@link ReplicaDisk#toShare}. */
+  public static final class Append {
+    private final Owner owner;
+    private final long firstIndex;
+    private final List<byte[]> entries;
+
+    Append(Owner owner, long firstIndex, List<byte[]> entries) {
+      this.owner = owner;
+      this.firstIndex = firstIndex;
+      this.entries = entries;
+    }
+  }
+
+  private final Path directory;
+  private final long segmentBytes;
+
+  /** Where each owner's entries are that may be nowhere else. */
+  private final Map<Owner, List<Long>> held = new HashMap<>();
+
+  private @Nullable SegmentLog log;
+  private boolean indexed;
+  private long bytesSinceTrim;
+  private int stuckSegments;
+  private int refusalsLeft;
+  private volatile boolean closed;
+
+  /** Touches no file until one is needed. */
+  public SharedLog(Path directory) {
+    this(directory, SEGMENT_BYTES);
+  }
+
+  public SharedLog(Path directory, long segmentBytes) {
+    this.directory = directory.toAbsolutePath().normalize();
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** True once all are on disk. Otherwise each replica has to write to its own log. */
+  public synchronized boolean append(List<Append> appends) {
+    if (refusalsLeft > 0) {
+      refusalsLeft--;
+      return false;
+    }
+    try {
+      SegmentLog open = open();
+      if (bytesSinceTrim >= segmentBytes && !trim(open)) {
+        refusalsLeft = REFUSALS_BEFORE_RETRY;
+        return false;
+      }
+      write(open, appends);
+      return true;
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      if (!closed) {
+        LOG.warn("Replicas sync their own logs for a while, since {} failed", directory, e);
+      }
+      refusalsLeft = REFUSALS_BEFORE_RETRY;
+      closeFiles();
+      return false;
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    closeFiles();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  Owner owner(Path tokenFile, long token) {
+    return new Owner(
+        directory.relativize(tokenFile.toAbsolutePath().normalize()).toString(), token);
+  }
+
+  /** The owner's entries from an index on, as far as they have no gap. */
+  synchronized List<byte[]> recover(Owner owner, long firstIndex) throws IOException {
+    SegmentLog open = open();
+    List<byte[]> entries = new ArrayList<>();
+    for (long position : held.getOrDefault(owner, List.of())) {
+      byte[] record = open.read(position);
+      ByteBuffer in = record == null ? null : ByteBuffer.wrap(record);
+      if (in != null && in.getLong() == firstIndex + entries.size() && ownerOf(in).equals(owner)) {
+        entries.add(bytes(in, in.remaining()));
+      }
+    }
+    return entries;
+  }
+
+  /** All of the owner's entries so far are on disk in its own log. */
+  synchronized void release(Owner owner) {
+    held.remove(owner);
+  }
+
+  private void write(SegmentLog open, List<Append> appends) throws IOException {
+    List<byte[]> records = new ArrayList<>();
+    for (Append append : appends) {
+      byte[] file = append.owner.tokenFile().getBytes(UTF_8);
+      long index = append.firstIndex;
+      for (byte[] entry : append.entries) {
+        ByteBuffer out =
+            ByteBuffer.allocate(2 * Long.BYTES + Short.BYTES + file.length + entry.length);
+        out.putLong(index++).putLong(append.owner.token()).putShort((short) file.length);
+        records.add(out.put(file).put(entry).array());
+
+        bytesSinceTrim += out.capacity();
+      }
+    }
+    long position = open.lastIndex();
+    open.append(records);
+    for (Append append : appends) {
+      for (int left = append.entries.size(); left > 0; left--) {
+        hold(append.owner, ++position);
+      }
+    }
+  }
+
+  /** Drops the segments that nobody needs. False if too many are left. */
+  private boolean trim(SegmentLog open) throws IOException {
+    long needed = open.lastIndex() + 1;
+    for (Map.Entry<Owner, List<Long>> holder : Map.copyOf(held).entrySet()) {
+      Owner owner = holder.getKey();
+      Long token = SharedTail.readToken(directory.resolve(owner.tokenFile()).normalize());
+      if (token != null && token == owner.token()) {
+        needed = Math.min(needed, holder.getValue().getFirst());
+      } else {
+        held.remove(owner);
+      }
+    }
+    long first = open.firstIndex();
+    open.dropBefore(needed);
+    stuckSegments = open.firstIndex() > first ? 0 : stuckSegments + 1;
+    if (stuckSegments > MAX_STUCK_SEGMENTS) {
+      return false;
+    }
+    bytesSinceTrim = 0;
+    return true;
+  }
+
+  private SegmentLog open() throws IOException {
+    if (closed) {
+      throw new IOException(directory + " is closed");
+    }
+    if (log == null) {
+      List<Owner> found = new ArrayList<>();
+      log =
+          new SegmentLog(
+              directory,
+              segmentBytes,
+              record -> found.add(ownerOf(ByteBuffer.wrap(record).position(Long.BYTES))));
+      // After a failed write it is opened again, and already knows what is still needed.
+      for (long at = log.firstIndex(); !indexed && at <= log.lastIndex(); at++) {
+        hold(found.get(Math.toIntExact(found.size() - 1 - (log.lastIndex() - at))), at);
+      }
+      indexed = true;
+      bytesSinceTrim = segmentBytes;
+    }
+    return log;
+  }
+
+  private void hold(Owner owner, long position) {
+    held.computeIfAbsent(owner, _ -> new ArrayList<>()).add(position);
+  }
+
+  private void closeFiles() {
+    try (SegmentLog _ = log) {
+      log = null;
+    } catch (IOException e) {
+      LOG.warn("{} did not close cleanly", directory, e);
+    }
+  }
+
+  private static Owner ownerOf(ByteBuffer in) {
+    long token = in.getLong();
+    return new Owner(new String(bytes(in, in.getShort()), UTF_8), token);
+  }
+
+  private static byte[] bytes(ByteBuffer in, int length) {
+    byte[] bytes = new byte[length];
+    in.get(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.unpick.replication.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a replica's log, which is on disk only in the {@link SharedLog}. It is kept in memory
+ * too, and moves to the replica's own log in bulk. One thread at a time writes, and any may read.
+ *
+ * <p>Entries in the shared log count only while the replica's folder has the token that they carry.
+ * The token is deleted before the log is cut, and whenever it is opened. So whatever has happened
+ * to the folder, entries that follow on from its log and have its token are that log's own.
+ */
+final class SharedTail {
+  private static final int MAX_BYTES = 1 << 20;
+
+  /** More costs more to write twice than to sync by itself. */
+  private static final int MAX_APPEND_BYTES = 128 << 10;
+
+  private final SharedLog shared;
+  private final SegmentLog own;
+  private final Path directory;
+  private final Path tokenFile;
+
+  // Replicas append the same bytes, and should not all move them for the same entry.
+  private final int limitBytes = ThreadLocalRandom.current().nextInt(MAX_BYTES / 2, MAX_BYTES);
+  private final List<byte[]> entries = new ArrayList<>();
+  private long firstIndex;
+  private long bytes;
+  private volatile SharedLog.@Nullable Owner owner;
+
+  SharedTail(SharedLog shared, SegmentLog own, Path directory) {
+    this.shared = shared;
+    this.own = own;
+    this.directory = directory;
+    tokenFile = directory.resolve("shared-log-token");
+  }
+
+  /** Null if there is none. */
+  static @Nullable Long readToken(Path file) throws IOException {
+    try {
+      byte[] token = Files.readAllBytes(file);
+      return token.length == Long.BYTES ? ByteBuffer.wrap(token).getLong() : null;
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  /** Takes back what an earlier process left in the shared log. */
+  void recover(Consumer<byte[]> found) throws IOException {
+    Long token = readToken(tokenFile);
+    if (token != null) {
+      List<byte[]> left = shared.recover(shared.owner(tokenFile, token), own.lastIndex() + 1);
+      moveToOwnLog(left);
+      left.forEach(found);
+    }
+    deleteToken();
+  }
+
+  boolean hasJoined() {
+    return owner != null;
+  }
+
+  synchronized boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  synchronized long lastIndex() {
+    return entries.isEmpty() ? own.lastIndex() : firstIndex + entries.size() - 1;
+  }
+
+  /** Null if the entry is not here. It may be in the replica's own log by then. */
+  synchronized byte @Nullable [] read(long index) {
+    long slot = index - firstIndex;
+    return slot >= 0 && slot < entries.size() ? entries.get((int) slot) : null;
+  }
+
+  void join() throws IOException {
+    if (owner == null) {
+      long token = ThreadLocalRandom.current().nextLong();
+      Files.write(tokenFile, ByteBuffer.allocate(Long.BYTES).putLong(token).array());
+      Durable.sync(tokenFile);
+      Durable.sync(directory);
+      owner = shared.owner(tokenFile, token);
+    }
+  }
+
+  /** Null if the entries should go to the replica's own log. */
+  synchronized SharedLog.@Nullable Append toShare(List<byte[]> next, long nextBytes) {
+    SharedLog.Owner joined = owner;
+    return joined == null || nextBytes > MAX_APPEND_BYTES || bytes + nextBytes > limitBytes
+        ? null
+        : new SharedLog.Append(joined, lastIndex() + 1, next);
+  }
+
+  /** These are now on disk in the shared log. */
+  synchronized void add(List<byte[]> next) {
+    if (entries.isEmpty()) {
+      firstIndex = own.lastIndex() + 1;
+    }
+    for (byte[] entry : next) {
+      entries.add(entry);
+      bytes += entry.length;
+    }
+  }
+
+  /** Appends the tail, and then more entries, with one sync. */
+  void moveToOwnLog(List<byte[]> next) throws IOException {
+    List<byte[]> all = next;
+    if (!isEmpty()) {
+      all = new ArrayList<>(entries);
+      all.addAll(next);
+    }
+    if (!all.isEmpty()) {
+      own.append(all);
+    }
+    SharedLog.Owner joined = owner;
+    if (joined != null && !isEmpty()) {
+      clear();
+      shared.release(joined);
+    }
+  }
+
+  /** After this the replica's folder is whole by itself, and its log may be cut. */
+  void leave() throws IOException {
+    if (owner != null) {
+      moveToOwnLog(List.of());
+      deleteToken();
+      owner = null;
+    }
+  }
+
+  private synchronized void clear() {
+    entries.clear();
+    bytes = 0;
+  }
+
+  private void deleteToken() throws IOException {
+    if (Files.deleteIfExists(tokenFile)) {
+      Durable.sync(directory);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.unpick.replication.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.replication.LogRecord;
+import dev.unpick.replication.Position;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SharedLogTest {
+  private static final int SEGMENT_BYTES = 200;
+
+  private final List<ReplicaDisk> opened = new ArrayList<>();
+  @TempDir Path root;
+  private SharedLog shared;
+
+  @BeforeEach
+  void start() {
+    shared = new SharedLog(root.resolve("shared"), SEGMENT_BYTES);
+  }
+
+  @AfterEach
+  void crash() throws IOException {
+    shared.close();
+    for (ReplicaDisk disk : opened) {
+      disk.close();
+    }
+    opened.clear();
+    start();
+  }
+
+  @Test
+  void entriesThatSharedASyncOutliveTwoCrashes() throws IOException {
+    ReplicaDisk first = open("first");
+    ReplicaDisk second = open("second");
+    assertThat(shared.append(List.of(first.toShare(entry("a"), 1), second.toShare(entry("b"), 1))))
+        .isTrue();
+    first.shared(entry("a"), new Position(1, 1));
+    second.shared(entry("b"), new Position(1, 1));
+    assertThat(entriesOf(first)).containsExactly("a");
+    assertThat(root.resolve("first/log")).isEmptyDirectory();
+
+    for (int crashes = 0; crashes < 2; crashes++) {
+      crash();
+      assertThat(entriesOf(open("second"))).containsExactly("b");
+      ReplicaDisk again = open("first");
+      assertThat(entriesOf(again)).containsExactly("a");
+      assertThat(again.provenCurrent()).isTrue();
+    }
+  }
+
+  @Test
+  void aReplicaWhoseEntriesTheSharedLogHasLostIsNotProvenCurrent() throws IOException {
+    share(open("replica"), 1, "a");
+    crash();
+    FileUtils.deleteDirectory(root.resolve("shared").toFile());
+
+    assertThat(open("replica").provenCurrent()).isFalse();
+  }
+
+  @Test
+  void entriesThatWereCutOffNeverReturn() throws IOException {
+    ReplicaDisk disk = open("replica");
+    share(disk, 1, "kept");
+    share(disk, 2, "cut");
+    share(disk, 3, "cut too");
+    disk.dropAfter(new Position(1, 1));
+    disk.tidy();
+    share(disk, 2, "new");
+    crash();
+
+    assertThat(entriesOf(open("replica"))).containsExactly("kept", "new");
+  }
+
+  @Test
+  void aWipedFolderGetsNothingOfItsEarlierLife() throws IOException {
+    share(open("replica"), 1, "earlier");
+    crash();
+    FileUtils.deleteDirectory(root.resolve("replica").toFile());
+
+    assertThat(entriesOf(open("replica"))).isEmpty();
+  }
+
+  @Test
+  void aReplicaThatStopsInOrderLeavesAFolderThatIsWholeByItself() throws IOException {
+    ReplicaDisk disk = open("replica");
+    share(disk, 1, "a");
+    disk.close();
+    crash();
+    FileUtils.deleteDirectory(root.resolve("shared").toFile());
+
+    assertThat(entriesOf(open("replica"))).containsExactly("a");
+  }
+
+  @Test
+  void itKeepsWhatAnUnopenedReplicaNeeds_andTakesNoMoreOnceThatIsTooMuch() throws IOException {
+    share(open("late"), 1, "waits");
+    crash();
+    ReplicaDisk busy = open("busy");
+    int index = 1;
+    while (tryToShare(busy, index, "x".repeat(SEGMENT_BYTES))) {
+      busy.tidy();
+      assertThat(++index).isLessThan(50);
+    }
+
+    assertThat(entriesOf(open("late"))).containsExactly("waits");
+    for (int refusals = 0; !tryToShare(busy, index, "again"); refusals++) {
+      assertThat(refusals).isLessThan(2000);
+    }
+    assertThat(root.resolve("shared").toFile().list()).hasSizeLessThan(3);
+  }
+
+  @Test
+  void aFailedWriteIsLeftToEachReplicasOwnLog() throws IOException {
+    ReplicaDisk disk = open("replica");
+    Path obstacle = Files.createFile(root.resolve("shared"));
+    assertThat(tryToShare(disk, 1, "a")).isFalse();
+    disk.append(entry("a"), new Position(1, 1));
+    crash();
+    Files.delete(obstacle);
+
+    assertThat(entriesOf(open("replica"))).containsExactly("a");
+  }
+
+  private ReplicaDisk open(String name) throws IOException {
+    var disk = new ReplicaDisk(root.resolve(name), root.resolve("marks"), shared, Position.START);
+    opened.add(disk);
+    disk.trust();
+    disk.tidy();
+    return disk;
+  }
+
+  private void share(ReplicaDisk disk, long index, String text) throws IOException {
+    assertThat(tryToShare(disk, index, text)).isTrue();
+  }
+
+  private boolean tryToShare(ReplicaDisk disk, long index, String text) throws IOException {
+    boolean written = shared.append(List.of(disk.toShare(entry(text), text.length())));
+    if (written) {
+      disk.shared(entry(text), new Position(1, index));
+    }
+    return written;
+  }
+
+  private static List<byte[]> entry(String text) {
+    return List.of(new LogRecord.Data(1, ByteBuffer.wrap(text.getBytes(UTF_8))).encode());
+  }
+
+  private static List<String> entriesOf(ReplicaDisk disk) throws IOException {
+    List<String> texts = new ArrayList<>();
+    while (disk.read(texts.size() + 1) instanceof LogRecord.Data data) {
+      texts.add(UTF_8.decode(data.bytes()).toString());
+    }
+    return texts;
+  }
+}
