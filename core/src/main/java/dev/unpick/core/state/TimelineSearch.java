@@ -1,7 +1,5 @@
 package dev.unpick.core.state;
 
-import static dev.unpick.core.state.TimelinePage.countBelow;
-
 import dev.unpick.core.state.Timelines.Item;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -42,19 +40,16 @@ public abstract sealed class TimelineSearch<K, V> permits Timelines, CommittedTi
     if (page == null) {
       return null;
     }
-    for (int i = countBelow(page.items, from, !inclusive); i < page.items.size(); i++) {
-      if ((page.items.get(i).mask() & mask) != 0) {
-        return page.items.get(i);
-      }
-    }
-    for (int i = page.childFor(from); i < page.children.size(); i++) {
-      Item<Long> child = page.children.get(i);
-      Item<V> found =
-          (child.mask() & mask) == 0
-              ? null
-              : forward(list, page(list, child.value()), from, inclusive, mask);
-      if (found != null) {
-        return found;
+    int start = page.isLeaf() ? page.entries.countBelow(from, !inclusive) : page.childFor(from);
+    for (int i = start; i < page.size(); i++) {
+      if ((page.mask(i) & mask) != 0) {
+        Item<V> found =
+            page.isLeaf()
+                ? page.item(i)
+                : forward(list, page(list, page.child(i)), from, inclusive, mask);
+        if (found != null) {
+          return found;
+        }
       }
     }
     return null;

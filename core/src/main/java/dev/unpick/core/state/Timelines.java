@@ -1,13 +1,9 @@
 package dev.unpick.core.state;
 
-import static dev.unpick.core.state.TimelinePage.countBelow;
-
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -23,11 +19,11 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
   public static final Codec<Boolean> NO_VALUE = new Codec<>((_, _) -> {}, _ -> true);
 
   private final char tag;
+  private final Codec<V> values;
   private final BiConsumer<Encoder, K> key;
   private final Shelf<K, TimelinePage<V>> roots;
   private final Shelf<PageKey<K>, TimelinePage<V>> pages;
 
-  /** In a branch, an item stands for a page: its least position, all its masks, and its number. */
   public record Item<V>(Position position, long mask, V value) {}
 
   record PageKey<K>(K list, long page) {
@@ -46,6 +42,7 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
       Staging staging, int space, char tag, BiConsumer<Encoder, K> key, Codec<V> values) {
     Codec<TimelinePage<V>> codec = TimelinePage.codec(values);
     this.tag = tag;
+    this.values = values;
     this.key = key;
     roots = staging.shelf(space, tag, list -> Staging.untagged(key(tag, key, list, ROOT)), codec);
     pages = staging.shelf(space, page -> key(tag, key, page.list, page.page), codec);
@@ -77,17 +74,13 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
     if (page == null) {
       return null;
     }
-    for (int i = countBelow(page.items, before, false) - 1; i >= 0; i--) {
-      if ((page.items.get(i).mask & mask) != 0) {
-        return page.items.get(i);
-      }
-    }
-    for (int i = countBelow(page.children, before, false) - 1; i >= 0; i--) {
-      Item<Long> child = page.children.get(i);
-      Item<V> found =
-          (child.mask & mask) == 0 ? null : backward(list, page(list, child.value), before, mask);
-      if (found != null) {
-        return found;
+    for (int i = page.entries.countBelow(before, false) - 1; i >= 0; i--) {
+      if ((page.mask(i) & mask) != 0) {
+        Item<V> found =
+            page.isLeaf() ? page.item(i) : backward(list, page(list, page.child(i)), before, mask);
+        if (found != null) {
+          return found;
+        }
       }
     }
     return null;
@@ -105,12 +98,14 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
   }
 
   private void change(K list, Position position, @Nullable Item<V> item) {
-    TimelinePage<V> root = Objects.requireNonNullElseGet(root(list), TimelinePage::new);
+    TimelinePage<V> root = root(list);
+    root = root != null ? root : TimelinePage.emptyLeaf(values, 1);
     change(list, root, ROOT, root, position, item);
     if (root.isOverfull()) {
-      TimelinePage<V> whole = root.split(0);
-      TimelinePage<V> upper = whole.splitFor(position);
-      root.children = new ArrayList<>(List.of(adopt(list, root, whole), adopt(list, root, upper)));
+      TimelinePage<V> lower = root.pushDown();
+      TimelinePage<V> upper = lower.splitFor(position);
+      root.insertChild(0, adopt(list, root, lower), lower);
+      root.insertChild(1, adopt(list, root, upper), upper);
     }
   }
 
@@ -123,41 +118,29 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
       Position position,
       @Nullable Item<V> item) {
     if (page.isLeaf()) {
-      int index = countBelow(page.items, position, false);
-      if (index < page.items.size() && page.items.get(index).position.equals(position)) {
-        page.items.remove(index);
+      int index = page.entries.countBelow(position, false);
+      if (page.entries.isAt(index, position)) {
+        page.remove(index);
       }
       if (item != null) {
-        page.items.add(index, item);
+        page.insert(index, position, item.mask, item.value);
       }
     } else {
       int index = page.childFor(position);
-      Item<Long> before = page.children.get(index);
-      TimelinePage<V> child = page(list, before.value);
-      int size = child.entries().size();
-      change(list, root, before.value, child, position, item);
-      if (child.entries().isEmpty()) {
-        page.children.remove(index);
-      } else {
-        // A page from release 0.1.0 may be overfull already, and is split only when it grows.
-        boolean full = child.entries().size() > size && child.isOverfull();
-        if (full) {
-          page.children.add(index + 1, adopt(list, root, child.splitFor(position)));
-        }
-        boolean grew =
-            item != null
-                && !full
-                && child.entries().size() > size
-                && before.position.isBefore(position)
-                && (item.mask & ~before.mask) == 0;
-        Item<Long> after = grew ? before : child.summary(before.value);
-        if (!full && after.mask == before.mask && after.position.equals(before.position)) {
-          return;
-        }
-        page.children.set(index, after);
+      TimelinePage<V> child = page(list, page.child(index));
+      int size = child.size();
+      change(list, root, page.child(index), child, position, item);
+      if (child.size() == 0) {
+        page.remove(index);
+      } else if (child.size() > size && child.isOverfull()) {
+        TimelinePage<V> upper = child.splitFor(position);
+        page.insertChild(index + 1, adopt(list, root, upper), upper);
+        page.summarise(index, child);
+      } else if (!page.summarise(index, child)) {
+        return;
       }
     }
-    TimelinePage<V> kept = page.entries().isEmpty() ? null : page;
+    TimelinePage<V> kept = page.size() == 0 ? null : page;
     if (number == ROOT) {
       roots.put(list, kept);
     } else {
@@ -165,11 +148,11 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
     }
   }
 
-  private Item<Long> adopt(K list, TimelinePage<V> root, TimelinePage<V> page) {
+  private long adopt(K list, TimelinePage<V> root, TimelinePage<V> page) {
     long number = ++root.lastPage;
     roots.put(list, root);
     pages.put(new PageKey<>(list, number), page);
-    return page.summary(number);
+    return number;
   }
 
   @Override

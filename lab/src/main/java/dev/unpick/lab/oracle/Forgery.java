@@ -14,7 +14,7 @@ public final class Forgery {
   /** The change that takes all of an action's revisions out of the index. */
   public static Batch.Put forgetting(Store store, Position action) {
     RevisionPage page = RevisionPage.of(store, action);
-    page.items().removeIf(item -> item.position().equals(action));
+    page.remove(action, action.successor());
     return new Batch.Put(
         Spaces.REVISION_INDEX, Keys.of(page.until()), RevisionPage.CODEC.encode(page));
   }

@@ -55,7 +55,8 @@ final class RevisionWatch {
     var archive = new Archive(store);
     RevisionPage page = null;
     for (Position position : suspects) {
-      page = page != null && page.indexOf(position) >= 0 ? page : RevisionPage.of(store, position);
+      page =
+          page != null && !page.refs(position).isEmpty() ? page : RevisionPage.of(store, position);
       List<RevisionRef> refs = page.refs(position);
       if (!refs.equals(published.put(position, refs)) || pointsInto(refs, altered)) {
         Revised revised = archive.revised(position);

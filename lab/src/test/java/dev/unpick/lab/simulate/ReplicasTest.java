@@ -67,7 +67,7 @@ final class ReplicasTest {
   @Test
   void anItemThatLeavesTheIndexIsAViolation() {
     RevisionPage page = RevisionPage.of(store, quoted);
-    page.items().remove(page.indexOf(quoted));
+    page.remove(quoted, quoted.successor());
 
     assertLost(put(Spaces.REVISION_INDEX, Keys.of(page.until()), RevisionPage.CODEC.encode(page)));
   }
