@@ -26,6 +26,11 @@ public final class Terms {
     return new RowRef(table, "/" + RowRef.partitionKey(key));
   }
 
+  /** The partition key that a row, or a pretend one, is under. */
+  public static String keyOf(RowRef row) {
+    return isRange(row) ? row.key().substring(1) : RowRef.partitionKey(row.key());
+  }
+
   public static boolean isRange(RowRef row) {
     return row.key().startsWith("/");
   }

@@ -5,13 +5,16 @@ import dev.unpick.core.replay.Finding;
 import dev.unpick.core.replay.KeyReplay;
 import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
+import dev.unpick.core.replay.Visit;
 import dev.unpick.core.replay.Workbench;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the queue's first keys to jobs, and takes in what those have drafted. */
@@ -77,8 +80,9 @@ final class Drafter {
     private final List<Outcome> outcomes = new ArrayList<>();
     private @Nullable Workbench bench;
 
-    /** A key's findings are those of the job up to an index. */
-    private record Outcome(@Nullable Segment segment, int findingsEnd) {}
+    /** A key's findings are those of the job up to an index. Its visits are those that are left. */
+    private record Outcome(
+        @Nullable Segment segment, int findingsEnd, Map<Position, Visit> visits) {}
 
     DraftJob(Setting setting, List<RepairQueue.Taken> taken, int visits) {
       this.setting = setting;
@@ -91,13 +95,15 @@ final class Drafter {
       bench = new Workbench(setting, store);
       int spare = visits - taken.stream().mapToInt(each -> each.entries().size()).sum();
       for (RepairQueue.Taken each : taken) {
-        var replay = new KeyReplay(bench, each.lease().open(), each.visits());
+        TreeMap<Position, Visit> left = each.visits();
+        var replay = new KeyReplay(bench, each.lease().open(), left);
         boolean fresh = !bench.isSpent();
         spare += each.entries().size();
         spare -= replay.run(each.end(), spare);
         each.lease().pinned = fresh && bench.isSpent();
         Segment segment = replay.segment(each.lease().progress.stagedThrough());
-        outcomes.add(new Outcome(segment, bench.findings().size()));
+        outcomes.add(
+            new Outcome(segment, bench.findings().size(), left.isEmpty() ? Map.of() : left));
       }
     }
 
@@ -105,31 +111,32 @@ final class Drafter {
     public void merge(long now) {
       Workbench done = Objects.requireNonNull(bench);
       done.writer().finish((bytes, block) -> parts.history().revisions().put(epoch, block, bytes));
-      findings.executed(done.executions());
+      findings.take(done.visits(), done.executions());
       for (int index = 0, from = 0; index < taken.size(); index++) {
-        Outcome outcome = outcomes.get(index);
-        merge(
-            taken.get(index),
-            outcome.segment,
-            done.findings().subList(from, outcome.findingsEnd),
-            now);
-        from = outcome.findingsEnd;
+        merge(taken.get(index), outcomes.get(index), done.findings(), from, now);
+        from = outcomes.get(index).findingsEnd;
       }
     }
 
     private void merge(
-        RepairQueue.Taken work, @Nullable Segment segment, List<Finding> found, long now) {
+        RepairQueue.Taken work, Outcome outcome, List<Finding> found, int from, long now) {
       OpenKey key = work.lease().key;
+      Segment segment = outcome.segment;
       // From here on, a live action that meets a changed cell queues itself.
       long present = parts.clock().read();
       if (segment != null) {
         keys.add(key, segment);
         findings.tellLateReaders(segment, work.entries().getFirst().item().position(), setting);
       }
-      work.visits()
-          .forEach((position, left) -> queue.add(key, position, left.endingBy(present), true));
-      found.forEach(finding -> findings.take(key, finding, setting.through(), now));
-      work.entries().forEach(queue::release);
+      for (var left : outcome.visits.entrySet()) {
+        queue.add(key, left.getKey(), left.getValue().endingBy(present), true);
+      }
+      for (int index = from; index < outcome.findingsEnd; index++) {
+        findings.take(key, found.get(index), setting.through(), now);
+      }
+      for (int index = 0; index < work.entries().size(); index++) {
+        queue.release(work.entries().get(index));
+      }
       keys.takeBack(work.lease());
       queue.review(key);
       publisher.review(key);

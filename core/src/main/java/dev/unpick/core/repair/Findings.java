@@ -9,6 +9,7 @@ import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.replay.Visit;
+import dev.unpick.core.replay.Visits;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -54,14 +55,17 @@ final class Findings {
     this.scouting = scouting;
   }
 
-  void executed(long count) {
-    tallies.countExecutions(count);
+  /** Call it before a job's findings are taken. */
+  void take(Visits visits, long executions) {
+    tallies.countExecutions(executions);
+    visits.counts().forEach(tallies::count);
+    visits.forEachRedrafted(drafts::put);
+    visits.forEachJudged(scouting::visited);
   }
 
   /** The job saw the actions up to a clock value. */
   void take(OpenKey key, Finding finding, long through, long now) {
     switch (finding) {
-      case Finding.Visited visited -> scouting.visited(visited.position(), visited.complete());
       case Finding.Drafted draft -> drafted(key, draft, now);
       case Finding.TakenBack takenBack -> handFixes.take(takenBack);
       case Finding.RanOut ranOut -> follow(key, ranOut, through);
@@ -77,9 +81,6 @@ final class Findings {
   private void drafted(OpenKey key, Finding.Drafted draft, long now) {
     Action action = draft.action();
     Position position = action.position();
-    drafts.put(position, draft.listing(), draft.address());
-    tallies.count(action.handler(), draft.old(), -1);
-    tallies.count(action.handler(), draft.now(), 1);
     forecasts.redrafted(draft, now);
     if (serials.isOutdated(draft)) {
       queue.add(key, position, Visit.PLAIN, false);
@@ -99,6 +100,9 @@ final class Findings {
 
   /** What was not committed when the job began is still in memory. */
   private void follow(OpenKey key, Finding.RanOut ranOut, long through) {
+    if (key.ranThrough <= through) {
+      return;
+    }
     Cursor cursor = ranOut.cursor().endingBy(parts.clock().read());
     Position after = Position.max(ranOut.after(), Position.after(through));
     Position next = parts.history().next(cursor.term(), cursor.stops(), after);

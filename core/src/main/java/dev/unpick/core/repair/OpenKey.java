@@ -1,26 +1,25 @@
 package dev.unpick.core.repair;
 
+
 import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.ScanIndex;
 import dev.unpick.core.replay.Segment;
 import dev.unpick.core.state.PendingLog;
 import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the partition's thread knows of a key that an epoch has queued or drafted. */
 final class OpenKey {
   final String name;
 
-  /** The visits that no job has taken. Null while there are none. */
-  @Nullable TreeMap<Position, PendingLog.Entry<RepairQueue.Queued>> queue;
+  /** The visits that no job has taken, in position order. Null while there are none. */
+  @Nullable List<PendingLog.Entry<RepairQueue.Queued>> queue;
 
   /** Its place among the keys that can be drafted, if it is there. */
   @Nullable Position readyAt;
@@ -42,7 +41,18 @@ final class OpenKey {
 
   Position indexedThrough = Position.START;
 
-  final List<PendingLog.Entry<Segment>> segments = new ArrayList<>(1);
+  /** No live action of this key is above this clock value. */
+  long ranThrough;
+
+  /** Where its draft ended when it was last staged to the end. */
+  Position stagedWhole = Position.START;
+
+  /** As they are logged. */
+  final List<PendingLog.Entry<byte[]>> segments = new ArrayList<>(1);
+
+  /** Null while its draft is one small segment, and nobody has asked about its rows. */
+  @Nullable Map<RowRef, OpenKeys.Marked> marks;
+
   Segment.@Nullable Status status;
   Publication.Progress progress = Publication.Progress.NONE;
 
@@ -62,15 +72,15 @@ final class OpenKey {
   OpenKey(String name, long clock) {
     this.name = name;
     replacedAfter = clock;
+    ranThrough = clock;
   }
 
-  static Comparator<OpenKey> by(Function<OpenKey, @Nullable Position> place) {
-    return (one, other) -> {
-      int order =
-          Objects.requireNonNull(place.apply(one))
-              .compareTo(Objects.requireNonNull(place.apply(other)));
-      return order != 0 ? order : one.name.compareTo(other.name);
-    };
+  List<byte[]> loggedSegments() {
+    var logged = new ArrayList<byte[]>(segments.size());
+    for (int index = 0; index < segments.size(); index++) {
+      logged.add(segments.get(index).item());
+    }
+    return logged;
   }
 
   /** The index has gained an entry of this key, in a batch that jobs may not see yet. */

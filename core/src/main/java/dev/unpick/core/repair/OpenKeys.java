@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.history.Schema;
+import dev.unpick.core.history.Terms;
 import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.ScanIndex;
@@ -12,6 +13,7 @@ import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
@@ -39,13 +41,14 @@ final class OpenKeys {
 
   private static final int MOST_DROPPED = 2048;
   private static final int MAX_REPLACED = 4096;
+  private static final int SMALL_SEGMENT_BYTES = 2048;
 
   private final Staging staging;
   private final Clock clock;
-  private final PendingLog<Segment> log;
+  private final PendingLog<byte[]> log;
   private final Shelf<String, Publication.Progress> progress;
   private final Map<String, OpenKey> keys = new HashMap<>();
-  private final Map<RowRef, Marked> marks = new HashMap<>();
+
   private final ArrayDeque<OpenKey> switched = new ArrayDeque<>();
 
   /** Those whose drafts may be dropped, least recently used first. */
@@ -62,7 +65,7 @@ final class OpenKeys {
   static final class Lease {
     final OpenKey key;
     final Publication.Progress progress;
-    private final List<Segment> segments;
+    private final List<byte[]> segments;
     private final @Nullable List<ScanIndex.Replaced> replaced;
     private @Nullable KeyDraft draft;
 
@@ -74,10 +77,7 @@ final class OpenKeys {
       this.replaced = replaced;
       progress = key.progress;
       draft = key.draft;
-      segments =
-          draft != null || key.segments.isEmpty()
-              ? List.of()
-              : key.segments.stream().map(PendingLog.Entry::item).toList();
+      segments = draft != null || key.segments.isEmpty() ? List.of() : key.loggedSegments();
     }
 
     /** For the job's thread, once. */
@@ -97,8 +97,12 @@ final class OpenKeys {
     progress =
         staging.shelf(
             space, 'p', key -> new Encoder().text(key).toBytes(), Publication.Progress.CODEC);
-    log = new PendingLog<>(staging, space, 'K', Segment.CODEC);
-    log.recover(entry -> file(open(entry.item().key()), entry));
+    log = new PendingLog<>(staging, space, 'K', new Codec<>(Encoder::bytes, Decoder::bytes));
+    log.recover(
+        entry -> {
+          Segment segment = Segment.read(entry.item());
+          file(open(segment.key()), segment, entry);
+        });
     for (Shelf.Found<Publication.Progress> found : progress.all('p')) {
       open(new Decoder(Staging.untagged(found.key())).text()).progress = found.value();
     }
@@ -123,7 +127,23 @@ final class OpenKeys {
   }
 
   @Nullable Marked mark(RowRef row) {
-    return drafted == 0 ? null : marks.get(row);
+    OpenKey key = drafted == 0 ? null : keys.get(Terms.keyOf(row));
+    return key == null || key.status == null ? null : marksOf(key).get(row);
+  }
+
+  private static Map<RowRef, Marked> marksOf(OpenKey key) {
+    if (key.marks == null) {
+      key.marks = new HashMap<>();
+      key.segments.forEach(only -> mark(key, Segment.read(only.item())));
+    }
+    return key.marks;
+  }
+
+  private static void mark(OpenKey key, Segment segment) {
+    Map<RowRef, Marked> marks = marksOf(key);
+    for (Segment.RowMark row : segment.rows()) {
+      marks.put(row.row(), new Marked(key, row.wrong(), row.changed()));
+    }
   }
 
   /** The cells of a row whose published values at a read point may be wrong. */
@@ -190,17 +210,17 @@ final class OpenKeys {
   }
 
   void add(OpenKey key, Segment segment) {
-    staging.hold(segment.entries().length);
-    file(key, log.add(segment));
+    staging.hold(segment.bytes().length);
+    file(key, segment, log.add(segment.bytes()));
   }
 
-  private void file(OpenKey key, PendingLog.Entry<Segment> entry) {
+  private void file(OpenKey key, Segment segment, PendingLog.Entry<byte[]> entry) {
+    if (key.status != null || segment.bytes().length > SMALL_SEGMENT_BYTES) {
+      mark(key, segment);
+    }
     drafted += key.status == null ? 1 : 0;
     key.segments.add(entry);
-    key.status = entry.item().status();
-    for (Segment.RowMark row : entry.item().rows()) {
-      marks.put(row.row(), new Marked(key, row.wrong(), row.changed()));
-    }
+    key.status = segment.status();
   }
 
   /** Part of a key's draft has become history. */
@@ -208,20 +228,20 @@ final class OpenKeys {
     key.progress = step.progress();
     key.status = step.status();
     progress.put(key.name, step.progress());
-    step.rows().forEach(patch -> marks.remove(patch.row()));
+    step.rows().forEach(patch -> marksOf(key).remove(patch.row()));
   }
 
   /** All of a key's draft has become history. */
   void switched(OpenKey key) {
-    for (PendingLog.Entry<Segment> segment : key.segments) {
-      segment.item().rows().forEach(row -> marks.remove(row.row()));
-      log.release(segment);
+    for (int index = 0; index < key.segments.size(); index++) {
+      log.release(key.segments.get(index));
     }
     if (!key.progress.equals(Publication.Progress.NONE)) {
       progress.put(key.name, null);
     }
     drafted--;
     key.segments.clear();
+    key.marks = null;
     key.status = null;
     key.progress = Publication.Progress.NONE;
     key.overdue = false;
@@ -232,8 +252,12 @@ final class OpenKeys {
   /** A live action has been committed. A draft's scans must hear of the rows that it replaces. */
   void ran(Action action, Schema schema) {
     OpenKey key = keys.get(action.key());
-    for (Write write : key == null ? List.<Write>of() : action.run().writes()) {
-      if (key != null && write.isWholeRow() && schema.isScannable(write.row().table())) {
+    if (key == null) {
+      return;
+    }
+    key.ranThrough = action.position().clock();
+    for (Write write : action.run().writes()) {
+      if (write.isWholeRow() && schema.isScannable(write.row().table())) {
         if (key.replaced == null || key.replaced.size() == MAX_REPLACED) {
           key.scansAreStale |= key.replaced != null;
           key.replacedAfter = key.replaced == null ? key.replacedAfter : clock.read();

@@ -1,6 +1,5 @@
 package dev.unpick.core.repair;
 
-import dev.unpick.core.history.Terms;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.KeyView;
@@ -17,9 +16,9 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,7 @@ final class Publisher {
   private final Fence fence;
 
   /** The keys that no job has, by the position that the frontier must pass for their next step. */
-  private final TreeSet<OpenKey> due = new TreeSet<>(OpenKey.by(key -> key.dueAt));
+  private final PositionQueue<OpenKey> due = new PositionQueue<>();
 
   /**
    * The clock when the epoch began here. A counter that has switched is dear to read in the past,
@@ -86,9 +85,18 @@ final class Publisher {
   /** Call it whenever a key comes back from a job. */
   void review(OpenKey key) {
     if (key.status != null && key.dueAt == null) {
-      key.dueAt = Position.min(key.status.stageAt(), switchAt(key, key.status));
-      due.add(key);
+      Position ready = stagesWhole(key, key.status) ? key.status.last() : switchAt(key, key.status);
+      key.dueAt = Position.min(key.status.stageAt(), ready);
+      due.add(key.dueAt, key);
     }
+  }
+
+  /** Entries need not wait with a counter's rows, or all of them would be left for the end. */
+  private boolean stagesWhole(OpenKey key, Segment.Status status) {
+    return status.counters()
+        && !key.progress.switching()
+        && key.stagedWhole.isBefore(status.last())
+        && status.last().isBefore(began);
   }
 
   private Position switchAt(OpenKey key, Segment.Status status) {
@@ -103,12 +111,13 @@ final class Publisher {
     int items = ITEMS_PER_SLICE_STEP * parts.settings().sliceSteps();
     var leases = new ArrayList<OpenKeys.Lease>();
     var steps = new ArrayList<Publication.Progress>();
-    for (int expected = 0; expected < items && isDue(frontier); ) {
+    for (int expected = 0; expected < items && due.hasAnyBefore(frontier); ) {
       OpenKey key = due.removeFirst();
       key.dueAt = null;
       Segment.Status status = Objects.requireNonNull(key.status);
-      boolean stages = status.stageAt().isBefore(frontier);
       boolean passed = switchAt(key, status).isBefore(frontier);
+      boolean whole = !passed && stagesWhole(key, status) && status.last().isBefore(frontier);
+      boolean stages = whole || status.stageAt().isBefore(frontier);
       boolean switches = key.progress.switching() || (!stages && passed && key.queue == null);
       if (key.busy || !(stages || switches)) {
         // A key that has a job, or will have, is reviewed when that is merged.
@@ -120,6 +129,7 @@ final class Publisher {
       }
       steps.add(
           new Publication.Progress(key.progress.stagedThrough(), switches, key.progress.lastRow()));
+      key.stagedWhole = whole ? status.last() : key.stagedWhole;
       leases.add(keys.lend(key, through));
       key.progress = steps.getLast();
       queue.review(key);
@@ -130,10 +140,6 @@ final class Publisher {
         : new PublishJob(contexts.forJob(through), frontier, leases, steps, items);
   }
 
-  private boolean isDue(Position frontier) {
-    return !due.isEmpty() && Objects.requireNonNull(due.first().dueAt).isBefore(frontier);
-  }
-
   private final class PublishJob implements Jobs.Job {
     private final Setting setting;
     private final Position frontier;
@@ -141,6 +147,9 @@ final class Publisher {
     private final List<Publication.Progress> steps;
     private final int items;
     private final List<Publication> publications = new ArrayList<>();
+
+    /** Those of all its keys, in position order, which is how the index lies. */
+    private final List<Publication.Published> entries = new ArrayList<>();
 
     PublishJob(
         Setting setting,
@@ -164,18 +173,23 @@ final class Publisher {
         var view = new KeyView(bench, leases.get(index).open());
         if (!quota.isSpent()) {
           publications.add(Publication.of(view, steps.get(index), frontier, quota));
+          entries.addAll(publications.getLast().entries());
         }
       }
+      entries.sort(Comparator.comparing(Publication.Published::position));
     }
 
     @Override
     public void merge(long now) {
+      for (Publication.Published entry : entries) {
+        publish(entry, now);
+      }
       for (int index = 0; index < leases.size(); index++) {
         OpenKeys.Lease lease = leases.get(index);
         OpenKey key = lease.key;
         key.progress = lease.progress;
         if (index < publications.size()) {
-          publish(key, publications.get(index), now);
+          publish(key, publications.get(index));
         }
         keys.takeBack(lease);
         queue.review(key);
@@ -183,9 +197,10 @@ final class Publisher {
       }
     }
 
-    private void publish(OpenKey key, Publication step, long now) {
-      step.entries().forEach(entry -> publish(entry, now));
-      step.rows().forEach(patch -> publish(patch, step.status().last()));
+    private void publish(OpenKey key, Publication step) {
+      for (int index = 0; index < step.rows().size(); index++) {
+        publish(key, step.rows().get(index), step.status().last());
+      }
       if (step.switched()) {
         keys.switched(key);
       } else {
@@ -215,12 +230,10 @@ final class Publisher {
       }
     }
 
-    private void publish(Publication.RowPatch patch, Position last) {
+    private void publish(OpenKey key, Publication.RowPatch patch, Position last) {
       RowRef row = patch.row();
       if (patch.change() != null) {
-        Position since = Position.after(setting.through());
-        boolean current =
-            parts.history().next(Terms.row(row), Terms.writes(Cells.ALL), since) == null;
+        boolean current = key.ranThrough <= setting.through();
         Cells repaired = patch.change().applyTo(current ? patch.stored() : parts.rows().get(row));
         parts.rows().put(row, repaired);
         parts.staging().hold((int) repaired.chars());

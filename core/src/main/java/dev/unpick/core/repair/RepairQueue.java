@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The visits that are still to be made, by key. They are held in memory, and logged. */
@@ -31,10 +30,10 @@ final class RepairQueue {
   private final PendingLog<Queued> log;
   private final int ample;
 
-  /** Every position with a visit, those that jobs have taken included. */
-  private final TreeMap<Position, Pending> pending = new TreeMap<>();
+  /** Every visit, those that jobs have taken included. */
+  private final PositionQueue<Queued> pending = new PositionQueue<>();
 
-  private final TreeSet<OpenKey> ready = new TreeSet<>(OpenKey.by(key -> key.readyAt));
+  private final PositionQueue<OpenKey> ready = new PositionQueue<>();
 
   /** Those whose jobs would not yet find what they need in the store. */
   private final List<OpenKey> parked = new ArrayList<>();
@@ -44,21 +43,21 @@ final class RepairQueue {
 
   record Queued(String key, Position position, Visit visit) {}
 
-  private static final class Pending {
-    int visits;
-    Visit.@Nullable Offer offer;
-  }
-
   /**
    * The first visits of a key, for a job.
    *
    * @param end where the visits begin that it has not been given
    */
-  record Taken(
-      OpenKeys.Lease lease,
-      List<PendingLog.Entry<Queued>> entries,
-      TreeMap<Position, Visit> visits,
-      Position end) {}
+  record Taken(OpenKeys.Lease lease, List<PendingLog.Entry<Queued>> entries, Position end) {
+    /** For the job's thread. */
+    TreeMap<Position, Visit> visits() {
+      var visits = new TreeMap<Position, Visit>();
+      for (int index = 0; index < entries.size(); index++) {
+        visits.put(entries.get(index).item().position, entries.get(index).item().visit);
+      }
+      return visits;
+    }
+  }
 
   RepairQueue(Staging staging, int space, OpenKeys keys, Settings settings) {
     this.staging = staging;
@@ -69,11 +68,12 @@ final class RepairQueue {
     log.recover(recovered::add);
     for (PendingLog.Entry<Queued> entry : recovered) {
       OpenKey key = keys.open(entry.item().key);
-      if (key.queue != null && key.queue.containsKey(entry.item().position)) {
+      int index = indexOf(key, entry.item().position);
+      if (index >= 0) {
         log.release(entry);
         add(key, entry.item().position, entry.item().visit, false);
       } else {
-        file(key, entry);
+        file(key, index, entry);
       }
     }
   }
@@ -84,25 +84,50 @@ final class RepairQueue {
 
   /** A visit that a job hands back is older than any that has been queued meanwhile. */
   void add(OpenKey key, Position position, Visit visit, boolean older) {
-    var queued = key.queue == null ? null : key.queue.get(position);
+    int index = indexOf(key, position);
+    var queued = index < 0 ? null : Objects.requireNonNull(key.queue).get(index);
     Visit other = queued == null ? null : queued.item().visit;
     Visit merged = other == null ? visit : older ? visit.plus(other) : other.plus(visit);
     // A loaded action saves a read only if the visit is made soon.
-    file(key, log.add(new Queued(key.name, position, isAmple(2) ? merged.unloaded() : merged)));
+    file(
+        key,
+        index,
+        log.add(new Queued(key.name, position, isAmple(2) ? merged.unloaded() : merged)));
     if (queued != null) {
       release(queued);
     }
   }
 
-  private void file(OpenKey key, PendingLog.Entry<Queued> entry) {
+  /** The index of a key's visit to a position, or the complement of where it would be. */
+  private static int indexOf(OpenKey key, Position position) {
+    int low = 0;
+    for (int high = key.queue == null ? -1 : key.queue.size() - 1; low <= high; ) {
+      // Most come in rising order.
+      int middle =
+          low == 0 && high == Objects.requireNonNull(key.queue).size() - 1
+              ? high
+              : (low + high) >>> 1;
+      int order = Objects.requireNonNull(key.queue).get(middle).item().position.compareTo(position);
+      if (order == 0) {
+        return middle;
+      }
+      low = order < 0 ? middle + 1 : low;
+      high = order < 0 ? high : middle - 1;
+    }
+    return ~low;
+  }
+
+  private void file(OpenKey key, int index, PendingLog.Entry<Queued> entry) {
     Queued queued = entry.item();
     if (key.queue == null) {
-      key.queue = new TreeMap<>();
+      key.queue = new ArrayList<>(2);
     }
-    key.queue.put(queued.position, entry);
-    Pending here = pending.computeIfAbsent(queued.position, _ -> new Pending());
-    here.visits++;
-    here.offer = queued.visit.offer() == null ? here.offer : queued.visit.offer();
+    if (index < 0) {
+      key.queue.add(~index, entry);
+    } else {
+      key.queue.set(index, entry);
+    }
+    pending.add(queued.position, queued);
     weight += queued.visit.weight();
     if (key.readyAt == null || queued.position.isBefore(key.readyAt)) {
       review(key);
@@ -112,18 +137,20 @@ final class RepairQueue {
   void release(PendingLog.Entry<Queued> entry) {
     log.release(entry);
     weight -= entry.item().visit.weight();
-    pending.computeIfPresent(entry.item().position, (_, here) -> --here.visits == 0 ? null : here);
+    pending.remove(entry.item().position, entry.item());
   }
 
   /** Call it whenever a key goes to a job or comes back. */
   void review(OpenKey key) {
     if (key.readyAt != null) {
-      ready.remove(key);
+      ready.remove(key.readyAt, key);
     }
     key.readyAt =
-        key.queue == null || key.busy || key.progress.switching() ? null : key.queue.firstKey();
+        key.queue == null || key.busy || key.progress.switching()
+            ? null
+            : key.queue.getFirst().item().position;
     if (key.readyAt != null) {
-      ready.add(key);
+      ready.add(key.readyAt, key);
     }
   }
 
@@ -134,7 +161,7 @@ final class RepairQueue {
       parked.forEach(this::review);
       parked.clear();
     }
-    while (!ready.isEmpty()) {
+    while (ready.size() > 0) {
       OpenKey key = ready.first();
       Position at = Objects.requireNonNull(key.readyAt);
       if (at.clock() > through) {
@@ -145,7 +172,7 @@ final class RepairQueue {
           && (key.indexedIn <= staging.committedBatch() || key.indexedThrough.isBefore(at))) {
         return key;
       }
-      ready.remove(key);
+      ready.removeFirst();
       key.readyAt = null;
       parked.add(key);
     }
@@ -155,41 +182,48 @@ final class RepairQueue {
   /** Takes a key's first visits before a position. They stay pending until they are released. */
   Taken take(OpenKey key, Position end, Quota quota, long through) {
     var queue = Objects.requireNonNull(key.queue);
-    var entries = new ArrayList<PendingLog.Entry<Queued>>();
-    var visits = new TreeMap<Position, Visit>();
-    while (!queue.isEmpty() && queue.firstKey().isBefore(end) && !quota.isSpent()) {
-      entries.add(queue.pollFirstEntry().getValue());
-      Queued queued = entries.getLast().item();
-      visits.put(queued.position, queued.visit);
-      quota.spend(queued.visit.weight());
+    int count = 0;
+    while (count < queue.size()
+        && queue.get(count).item().position.isBefore(end)
+        && !quota.isSpent()) {
+      quota.spend(queue.get(count++).item().visit.weight());
     }
-    key.queue = queue.isEmpty() ? null : queue;
+    var entries = queue;
+    Position given = end;
+    if (count == queue.size()) {
+      key.queue = null;
+    } else {
+      given = Position.min(end, queue.get(count).item().position);
+      entries = new ArrayList<>(queue.subList(0, count));
+      queue.subList(0, count).clear();
+    }
     OpenKeys.Lease lease = keys.lend(key, through);
     review(key);
-    return new Taken(
-        lease, entries, visits, queue.isEmpty() ? end : Position.min(end, queue.firstKey()));
+    return new Taken(lease, entries, given);
   }
 
   /** The end if nothing is pending. */
   Position lowMark() {
-    return pending.isEmpty() ? Position.END : pending.firstKey();
+    return pending.nth(0);
   }
 
-  /** The position with this many before it, or the end. */
+  /** A bound with about this many visits before it, and at least one; or the end. */
   Position nth(int count) {
-    return pending.size() <= count
-        ? Position.END
-        : pending.keySet().stream().skip(count).findFirst().orElseThrow();
+    Position bound = pending.nth(count);
+    return pending.size() == 0 || pending.hasAnyBefore(bound) ? bound : bound.successor();
   }
 
   boolean holds(Position position) {
-    return pending.containsKey(position);
+    return !pending.at(position).isEmpty();
   }
 
   /** The latest offer among the visits to a position. */
   Visit.@Nullable Offer offer(Position position) {
-    Pending here = pending.get(position);
-    return here == null ? null : here.offer;
+    Visit.Offer latest = null;
+    for (Queued queued : pending.at(position)) {
+      latest = queued.visit.offer() == null ? latest : queued.visit.offer();
+    }
+    return latest;
   }
 
   /** Whether it has a multiple of what keeps the workers busy. */

@@ -5,8 +5,6 @@ import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.DraftedRows;
 import dev.unpick.core.replay.KeyDraft;
-import dev.unpick.core.replay.Segment;
-import dev.unpick.core.state.PendingLog;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
@@ -58,8 +56,8 @@ final class Retrial implements Source {
     if (key.draft != null) {
       return key.draft;
     }
-    List<Segment> segments = key.segments.stream().map(PendingLog.Entry::item).toList();
-    long bytes = segments.stream().mapToLong(segment -> segment.entries().length).sum();
+    List<byte[]> segments = key.loggedSegments();
+    long bytes = segments.stream().mapToLong(segment -> segment.length).sum();
     return bytes > MAX_BYTES ? null : new KeyDraft(key.name, segments);
   }
 

@@ -1,15 +1,13 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.ControlCodec;
-import dev.unpick.core.replay.Finding;
+import dev.unpick.core.replay.Visits;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Tally;
-import dev.unpick.model.history.Status;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The running counts behind a {@link Tally}. */
 final class Tallies {
@@ -35,20 +33,15 @@ final class Tallies {
     wouldSucceed = tally.wouldSucceed();
   }
 
-  /** Adds a draft, with a sign of 1, or takes it out again, with -1. */
-  void count(String handler, Finding.@Nullable Counted draft, int sign) {
-    if (draft == null) {
-      return;
-    }
-    Status status = draft.status();
+  void count(String handler, Visits.Counts more) {
     Tally.Actions old = actions.getOrDefault(handler, NO_ACTIONS);
     actions.put(
         handler,
         new Tally.Actions(
-            old.undone() + (status == Status.UNDONE ? sign : 0),
-            old.reExecuted() + (status == Status.RE_EXECUTED ? sign : 0),
-            old.awaitingDecision() + (status == Status.AWAITING_DECISION ? sign : 0)));
-    wouldSucceed += draft.wouldSucceed() ? sign : 0;
+            old.undone() + more.undone,
+            old.reExecuted() + more.reExecuted,
+            old.awaitingDecision() + more.awaitingDecision));
+    wouldSucceed += more.wouldSucceed;
   }
 
   void count(Forecasts.Forecast forecast, int sign) {

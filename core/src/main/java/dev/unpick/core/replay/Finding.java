@@ -7,17 +7,14 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Reads;
-import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Status;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Something that a job has found, for the partition's thread to act on. */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface Finding {
   /**
-   * An action has another draft.
+   * An action has another draft, with new terms, outside effects or a previewed serial number.
    *
    * @param listing its {@link Listings} mask, or 0 if it is no longer listed
    * @param postings the terms that its first run did not have, each followed by its mask
@@ -27,23 +24,13 @@ public sealed interface Finding {
    */
   record Drafted(
       Action action,
-      long address,
       long listing,
-      @Nullable Counted old,
-      @Nullable Counted now,
       long[] postings,
       List<Reads.Remote> lookedUp,
       List<Run.Effect> published,
       List<Run.Effect> drafted,
       boolean hadEffects)
       implements Finding {}
-
-  /** What a revision counts as in a tally. */
-  record Counted(Status status, boolean wouldSucceed) {
-    public static @Nullable Counted of(@Nullable Revision revision) {
-      return revision == null ? null : new Counted(revision.status(), revision.wouldSucceed());
-    }
-  }
 
   /** An action whose published run made these adds is now cancelled, or is so no longer. */
   record TakenBack(Position position, List<Add> adds, boolean cancelled) implements Finding {}
@@ -65,7 +52,4 @@ public sealed interface Finding {
   /** The replay of an action takes a number that its first run did not. It waits for that. */
   record NeedsSerial(Action action, String sequence, String name, SerialGrant.Kind kind)
       implements Finding {}
-
-  /** One that had to ask for a cell is not complete. */
-  record Visited(Position position, boolean complete) implements Finding {}
 }

@@ -6,7 +6,6 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.store.RevisionEntry;
 import dev.unpick.model.store.RevisionRef;
 import java.util.ArrayList;
@@ -116,10 +115,10 @@ public final class KeyDraft {
     }
   }
 
-  public KeyDraft(String key, List<Segment> segments) {
+  public KeyDraft(String key, List<byte[]> segments) {
     this.key = key;
-    for (Segment segment : segments) {
-      for (var in = new Decoder(segment.entries()); in.hasMore(); ) {
+    for (byte[] segment : segments) {
+      for (var in = Segment.entries(segment); in.hasMore(); ) {
         put(in.position(), in.optional(Entry.CODEC.reader()));
       }
     }
@@ -127,7 +126,8 @@ public final class KeyDraft {
 
   /** How many things it holds, each of a few hundred bytes. */
   public int size() {
-    return entries.size() + rows.size() + scans.values().stream().mapToInt(ScanIndex::size).sum();
+    int indexed = scans.isEmpty() ? 0 : scans.values().stream().mapToInt(ScanIndex::size).sum();
+    return entries.size() + rows.size() + indexed;
   }
 
   @Nullable Row find(RowRef row) {

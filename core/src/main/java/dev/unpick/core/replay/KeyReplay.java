@@ -35,7 +35,7 @@ public final class KeyReplay {
   private final KeyDraft draft;
   private final NavigableMap<Position, Visit> queue;
   private final Spread spread;
-  private final Encoder changes = new Encoder();
+  private final Encoder changes;
 
   /** Afterwards the queue holds what is left, and the later stops that it has found. */
   public KeyReplay(Workbench bench, KeyDraft draft, NavigableMap<Position, Visit> queue) {
@@ -43,6 +43,7 @@ public final class KeyReplay {
     this.draft = draft;
     this.queue = queue;
     setting = bench.setting;
+    changes = bench.changes.clear();
     view = new KeyView(bench, draft);
     spread = new Spread(view, queue);
   }
@@ -64,11 +65,12 @@ public final class KeyReplay {
   public @Nullable Segment segment(Position stagedThrough) {
     return changes.size() == 0
         ? null
-        : new Segment(
+        : Segment.of(
             draft.key,
             draft.status(stagedThrough, setting.stageEntries()),
             spread.marks(),
-            changes.toBytes());
+            changes,
+            bench.scratch);
   }
 
   /** False if it was paused. The visit then stays queued. */
@@ -169,6 +171,9 @@ public final class KeyReplay {
               ? KeyDraft.Entry.NO_ADDRESS
               : bench.writer.add(out -> entry.write(out, action));
       report(stored, old, was, entry, address, postings, previews);
+      if (!before.calls().isEmpty() || !run.calls().isEmpty()) {
+        bench.spend(before.outputChars() + run.outputChars());
+      }
       spread.calls(action, before, run);
       List<Add> adds =
           takesBack(old == null ? null : was) == takesBack(revision)
@@ -194,7 +199,7 @@ public final class KeyReplay {
     bench.findings.addAll(notices);
     spread.cells(position, told, footprint.steps);
     spread.pass(visit.cursors(), position, source, run);
-    bench.findings.add(new Finding.Visited(position, waiting == null));
+    bench.visits.judged(position, waiting == null);
   }
 
   /** Whoever undoes an action by a decision has seen what it did, so that does not count. */
@@ -300,19 +305,25 @@ public final class KeyReplay {
         revision != null
             ? Listings.mask(stored.action(), revision, differ(published.effects(), run.effects()))
             : waits ? Listings.WAITING : 0;
-    bench.spend(run.outputChars() + published.outputChars());
-    bench.findings.add(
-        new Finding.Drafted(
-            stored.action(),
-            address,
-            listing | (previews && !waits ? Listings.PREVIEWS : 0),
-            Finding.Counted.of(was),
-            Finding.Counted.of(revision),
-            postings,
-            postings.length == 0 ? List.of() : run.reads().remotes(),
-            published.effects(),
-            run.effects(),
-            was != null && !was.run().effects().isEmpty()));
+    listing |= previews && !waits ? Listings.PREVIEWS : 0;
+    bench.visits.redrafted(stored.action(), was, revision, listing, address);
+    boolean hadEffects = was != null && !was.run().effects().isEmpty();
+    if (postings.length > 0
+        || previews
+        || hadEffects
+        || !published.effects().isEmpty()
+        || !run.effects().isEmpty()) {
+      bench.spend(run.outputChars() + published.outputChars());
+      bench.findings.add(
+          new Finding.Drafted(
+              stored.action(),
+              listing,
+              postings,
+              postings.length == 0 ? List.of() : run.reads().remotes(),
+              published.effects(),
+              run.effects(),
+              hadEffects));
+    }
   }
 
   private static boolean differ(List<Run.Effect> one, List<Run.Effect> other) {

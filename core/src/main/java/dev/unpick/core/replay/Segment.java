@@ -2,7 +2,6 @@ package dev.unpick.core.replay;
 
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.List;
@@ -12,11 +11,10 @@ import java.util.Objects;
  * What one job changed in the draft of one key. A key's segments, in order, give all of its draft.
  *
  * @param rows those whose steps changed
- * @param entries the changed entries, which only workers read
+ * @param bytes all of it as it is logged. The changed entries are last, and only workers read them
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Segment(String key, Status status, List<RowMark> rows, byte[] entries) {
-  public static final Codec<Segment> CODEC = new Codec<>(Segment::write, Segment::read);
+public record Segment(String key, Status status, List<RowMark> rows, byte[] bytes) {
 
   /**
    * When the key can be published.
@@ -36,26 +34,42 @@ public record Segment(String key, Status status, List<RowMark> rows, byte[] entr
    */
   public record RowMark(RowRef row, long wrong, long changed) {}
 
-  private static void write(Encoder out, Segment segment) {
-    Status status = segment.status;
-    out.text(segment.key)
+  static Segment of(String key, Status status, List<RowMark> rows, Encoder entries, Encoder out) {
+    out.clear()
+        .text(key)
         .position(status.first)
-        .position(status.last)
+        .signed(status.last.clock() - status.first.clock())
+        .number(status.last.partition())
+        .text(status.last.suffix())
         .optional(status.stageAt.equals(Position.END) ? null : status.stageAt, Encoder::position)
         .flag(status.counters)
-        .list(segment.rows, (o, mark) -> o.row(mark.row).mask(mark.wrong).mask(mark.changed))
-        .bytes(segment.entries);
+        .list(rows, (o, mark) -> o.row(mark.row).mask(mark.wrong).mask(mark.changed))
+        .append(entries);
+    return new Segment(key, status, rows, out.toBytes());
   }
 
-  private static Segment read(Decoder in) {
+  public static Segment read(byte[] bytes) {
+    return read(bytes, new Decoder(bytes));
+  }
+
+  /** Where a logged segment's entries begin. */
+  static Decoder entries(byte[] bytes) {
+    var in = new Decoder(bytes);
+    var _ = read(bytes, in);
+    return in;
+  }
+
+  private static Segment read(byte[] bytes, Decoder in) {
+    String key = in.text();
+    Position first = in.position();
     return new Segment(
-        in.text(),
+        key,
         new Status(
-            in.position(),
-            in.position(),
+            first,
+            new Position(first.clock() + in.signed(), in.count(), in.text()),
             Objects.requireNonNullElse(in.optional(Decoder::position), Position.END),
             in.flag()),
         in.list(i -> new RowMark(i.row(), i.mask(), i.mask())),
-        in.bytes());
+        bytes);
   }
 }

@@ -4,6 +4,7 @@ import dev.unpick.core.history.CommittedHistory;
 import dev.unpick.core.history.RevisionStore;
 import dev.unpick.core.state.Growth;
 import dev.unpick.model.Quota;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.RevisionBlocks;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
@@ -17,6 +18,12 @@ public final class Workbench {
   final CommittedHistory history;
   final BlockWriter writer;
   final List<Finding> findings = new ArrayList<>();
+  final Visits visits = new Visits();
+
+  // Buffers for one key at a time.
+  final Encoder changes = new Encoder();
+  final Encoder scratch = new Encoder();
+
   private final Quota output = Quota.ofBytes(Growth.LIMIT);
   private long countedBytes;
   private int stepsLeft;
@@ -50,6 +57,10 @@ public final class Workbench {
   /** What the partition's thread has to act on, in order. */
   public List<Finding> findings() {
     return findings;
+  }
+
+  public Visits visits() {
+    return visits;
   }
 
   public long executions() {

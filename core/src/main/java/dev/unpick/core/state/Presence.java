@@ -32,7 +32,7 @@ public final class Presence {
 
   /**
    * Every search of history asks here, so pages are held where finding one takes no hashing. Only
-   * the partition's thread writes it, and a page never changes, so workers may read it.
+   * the partition's thread writes it, and a page only gains bits, so workers may read it.
    */
   private final @Nullable Page[] held = new Page[HELD_PAGES];
 
@@ -81,9 +81,8 @@ public final class Presence {
 
   public void add(long page, long hash) {
     if (!mayHold(page, hash)) {
-      long[] words = words(page).clone();
+      long[] words = words(page);
       words[word(hash)] |= bits(hash);
-      held[slot(page)] = new Page(page, words);
       pages.put(page, words);
     }
   }
@@ -91,7 +90,7 @@ public final class Presence {
   private long[] words(long page) {
     Page known = held[slot(page)];
     if (known == null || known.number != page) {
-      known = new Page(page, Objects.requireNonNullElse(pages.get(page), EMPTY));
+      known = new Page(page, Objects.requireNonNullElseGet(pages.get(page), EMPTY::clone));
       held[slot(page)] = known;
     }
     return known.words;

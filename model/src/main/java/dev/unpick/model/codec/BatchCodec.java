@@ -5,12 +5,18 @@ import dev.unpick.model.store.Batch;
 /** A {@link Batch} as the payload of a log entry. */
 public final class BatchCodec {
   private static final int FORMAT = 1;
+  private static final int PUT_BYTES = 10;
 
   public static final Codec<Batch> BATCH = new Codec<>(BatchCodec::write, BatchCodec::read);
 
   private BatchCodec() {}
 
   private static void write(Encoder out, Batch batch) {
+    long bytes = 0;
+    for (Batch.Put put : batch.puts()) {
+      bytes += PUT_BYTES + put.key().length + (put.value() == null ? 0 : put.value().length);
+    }
+    out.reserve((int) Math.min(bytes, Integer.MAX_VALUE / 2));
     out.number(FORMAT)
         .number(batch.id())
         .number(batch.follows())

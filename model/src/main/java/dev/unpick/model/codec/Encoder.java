@@ -39,7 +39,8 @@ public final class Encoder {
     return Arrays.copyOf(bytes, size);
   }
 
-  private void reserve(int more) {
+  /** Makes room at once, where growing step by step would copy much. */
+  public void reserve(int more) {
     if (size + more > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, size + more));
     }
@@ -94,6 +95,14 @@ public final class Encoder {
     number(value.length).reserve(value.length);
     System.arraycopy(value, 0, bytes, size, value.length);
     size += value.length;
+    return this;
+  }
+
+  /** What another has written, with no length before it. */
+  public Encoder append(Encoder other) {
+    reserve(other.size);
+    System.arraycopy(other.bytes, 0, bytes, size, other.size);
+    size += other.size;
     return this;
   }
 
