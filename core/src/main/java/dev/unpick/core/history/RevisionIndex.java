@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the published revisions of each action are: the leader's side of the pages. */
 final class RevisionIndex {
-  /** Each takes about a kilobyte. A repair publishes all over a stretch of history at once. */
-  private static final int CACHED_PAGES = 2048;
+  private static final int CACHED_PAGES = 512;
 
   private final Staging staging;
   private final Shelf<Position, RevisionPage> stored;
