@@ -552,6 +552,16 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/RowPage"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/backlogs:
+    get:
+      operationId: backlogs
+      summary: What waits for a receiver, a partition or a person, and what has for too long
+      x-roles: [operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backlogs"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/feed:
     post:
       operationId: feed
@@ -920,6 +930,7 @@ components:
     PrincipalShare: {x-record: dev.unpick.model.view.PrincipalShare}
     Activity: {x-record: dev.unpick.model.view.Activity}
     Row: {x-record: dev.unpick.model.api.Query$KeyedRow}
+    Backlogs: {x-record: dev.unpick.model.view.Backlogs}
     ClusterStatus: {x-record: dev.unpick.client.wire.ClusterStatus}
     NodeStatus: {x-record: dev.unpick.node.http.StatusRoutes$NodeStatus}
     Replicas: {x-record: dev.unpick.node.http.AdminRoutes$Replicas}

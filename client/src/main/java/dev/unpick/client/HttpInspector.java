@@ -9,6 +9,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Activity;
 import dev.unpick.model.view.AffectedAction;
+import dev.unpick.model.view.Backlogs;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.Decision;
@@ -149,6 +150,11 @@ public final class HttpInspector implements Inspector {
         .with("service", service)
         .with("table", table)
         .page(paging, Query.KeyedRow.class);
+  }
+
+  @Override
+  public Backlogs backlogs() {
+    return new Get("backlogs").as(Backlogs.class);
   }
 
   @Override

@@ -1,5 +1,6 @@
 // The health of nodes and partitions.
 
+import { get } from "./api.js";
 import { card, h, region, table } from "./dom.js";
 import { badge, count, plural } from "./format.js";
 import { liveTraffic, millis } from "./live.js";
@@ -85,10 +86,15 @@ export function clusterPage(page) {
     groups.show(status.groups, down);
     nodes.show(status);
   });
+  const waiting = region("div.stack", (troubles) =>
+    troubles.map((trouble) => h("p.banner.warn", {}, trouble)),
+  );
+  page.every(5000, async () => waiting.show((await get("backlogs")).troubles));
   name.show("");
   return [
     name,
     health,
+    waiting,
     traffic,
     h("div.pair", {}, card("Partitions", groups), card("Nodes", nodes)),
   ];

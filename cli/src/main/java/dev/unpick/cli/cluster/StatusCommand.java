@@ -7,6 +7,7 @@ import dev.unpick.cli.access.Connection;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Backlogs;
 import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.Terminal;
@@ -22,7 +23,8 @@ import picocli.CommandLine.Command;
     name = "status",
     description =
         "Show the nodes, the leaders, and what holds any repair up. Exits 3 if a node is down, a"
-            + " group has no leader, or a replica is unwell or misplaced.")
+            + " group has no leader, a replica is unwell or misplaced, or work has waited for too"
+            + " long.")
 public final class StatusCommand extends ConnectedCommand {
   private static final int REPAIRS_EXAMINED = 100;
   private static final int HEALTHY_NODES_LISTED = 20;
@@ -35,7 +37,8 @@ public final class StatusCommand extends ConnectedCommand {
       boolean healthy,
       List<ClusterStatus.Node> nodes,
       List<ClusterStatus.Group> groups,
-      @Nullable List<RepairView> openRepairs)
+      @Nullable List<RepairView> openRepairs,
+      Backlogs backlogs)
       implements Judged {
     @Override
     public int exitCode() {
@@ -68,14 +71,24 @@ public final class StatusCommand extends ConnectedCommand {
         status.groups().get(Catalog.COORDINATOR).leader() == null
             ? null
             : openRepairs(terminal, connection);
+    Backlogs backlogs = connection.inspector().backlogs();
+    if (backlogs.partitions().stream().anyMatch(it -> it.decisions().count() > 0)) {
+      terminal.say("Decisions are open: see `unpick decision list`.");
+    }
+    backlogs.troubles().forEach(terminal::say);
+    if (status.allLed() && !backlogs.unavailable().isEmpty()) {
+      terminal.say("What waits in " + Words.some(backlogs.unavailable()) + " is not known.");
+    }
     return new Health(
         status.cluster(),
         up == status.nodes().size()
             && status.allLed()
+            && backlogs.troubles().isEmpty()
             && status.groups().stream().allMatch(group -> group.troubles().isEmpty()),
         status.nodes(),
         status.groups(),
-        open);
+        open,
+        backlogs);
   }
 
   /** A healthy group has no leader for a moment whenever it hands over. That needs no person. */

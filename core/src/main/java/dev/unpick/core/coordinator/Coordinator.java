@@ -16,6 +16,7 @@ import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
@@ -86,6 +87,8 @@ public final class Coordinator implements Machine {
                     .list(orders.findOrThrow(list.repair()), list.action(), list.paging());
             case Control control -> execute(control, now);
             case AuditCommand audit -> trail.submit(audit, now);
+            case Query.ShowRepairWaits query ->
+                new Waits(catalog, docket, courses).answer(query, now);
             case Command.Vouch vouch -> vouch.answer(docket.revocations().current()::isBlocked);
             default -> Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
           };

@@ -30,6 +30,7 @@ final class Course {
   private Frontier computed = new Frontier(Position.START, Map.of());
   private Position issued = Position.START;
   private boolean overLimit;
+  private long movedAt;
 
   /**
    * A plan has caught up once it is drafted past the moment when every partition had its rulings.
@@ -53,8 +54,12 @@ final class Course {
 
   /** Returns whether the repair is done. */
   boolean advance(long now) {
+    Position before = computed.position();
     computed = Frontier.of(reports, repair, isApplying());
     Position position = computed.position();
+    if (movedAt == 0 || !position.equals(before) || state() == RepairView.State.PLANNED) {
+      movedAt = now;
+    }
     if (!isApplying()) {
       if (!position.equals(Position.START) && plannedRulings != repair.rulings.size()) {
         plannedRulings = repair.rulings.size();
@@ -91,6 +96,11 @@ final class Course {
       sum += report != null && progress != null && progress.applying() ? report.fences() : 0;
     }
     return sum;
+  }
+
+  /** When the frontier last moved, or had no need to. It is 0 before the first step. */
+  long movedAt() {
+    return movedAt;
   }
 
   boolean hasCaughtUp() {

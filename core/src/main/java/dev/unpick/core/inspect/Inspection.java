@@ -15,6 +15,7 @@ import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Activity;
 import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.Backlogs;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.Decision;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link Inspector} that asks the partitions. It holds no state, and its calls block. */
@@ -228,6 +230,12 @@ public final class Inspection implements Inspector {
         paging,
         (partition, part) ->
             partitions.ask(partition, new Query.ListRows(table, part), Query.Rows.class));
+  }
+
+  @Override
+  public Backlogs backlogs() {
+    return BacklogReport.of(
+        partitions, IntStream.rangeClosed(0, partitions.catalog.partitionCount()).boxed().toList());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.Settings;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.state.QueueSample;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
@@ -353,6 +354,15 @@ public final class Outbox {
   public @Nullable EffectView awaiting(EffectId id) {
     Entry entry = book.find(id);
     return entry == null || entry.stage != Stage.PARKED ? null : questions.view(entry);
+  }
+
+  /** Adds those that are on their way, and returns the error of the one that has failed longest. */
+  public String sample(QueueSample waiting, QueueSample failing, long now) {
+    return new Sampler(book, lanes, clock).sample(waiting, failing, now);
+  }
+
+  public void sampleAwaitingDecision(QueueSample decisions) {
+    new Sampler(book, lanes, clock).sampleParked(decisions);
   }
 
   public long awaitingDecisionCount() {

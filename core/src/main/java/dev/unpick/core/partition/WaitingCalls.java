@@ -72,6 +72,10 @@ public final class WaitingCalls {
     return List.copyOf(lanes.keySet());
   }
 
+  public int count() {
+    return count;
+  }
+
   public long lastNumber() {
     return lastNumber;
   }

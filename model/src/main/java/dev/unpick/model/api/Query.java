@@ -8,6 +8,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.Backlogs;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.EffectFilter;
@@ -19,6 +20,7 @@ import dev.unpick.model.view.TimeRange;
 import dev.unpick.model.view.Version;
 import dev.unpick.model.view.Why;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +130,12 @@ public sealed interface Query extends Command {
   /** Each round looks at other moments. Answered with a {@link Sample}. */
   record SampleRequests(String nameContains, TimeRange range, int round) implements Query {}
 
+  /** Answered with {@link Queues}. */
+  record ShowQueues() implements Query {}
+
+  /** The one query for the coordinator. Answered with {@link RepairWaits}. */
+  record ShowRepairWaits(List<Long> repairs) implements Query {}
+
   /** An answer to a query. */
   sealed interface Answer extends Reply {}
 
@@ -148,6 +156,21 @@ public sealed interface Query extends Command {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Changes(byte[] rows, @Nullable FeedPlace next, boolean more) implements Answer {}
+
+  record Queues(
+      Waiting outbox, long failingSeconds, String failure, Waiting inbox, Waiting decisions)
+      implements Answer {}
+
+  /**
+   * Items that wait.
+   *
+   * @param seconds the longest wait among those that no repair made
+   * @param repair the earliest that made one of the others, or 0
+   */
+  record Waiting(long count, long seconds, long repair) {}
+
+  /** The unfinished repairs, and how long ago each that was asked about ended or had an order. */
+  record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds) implements Answer {}
 
   record Said(List<String> answers) implements Answer {}
 

@@ -65,6 +65,9 @@ public interface Inspector {
   /** A table's rows, by partition and then by key. Each page is read at its own moment. */
   Page<Query.KeyedRow> exportRows(String service, String table, Paging paging);
 
+  /** What waits for a receiver, a partition or a person, and what has for too long. */
+  Backlogs backlogs();
+
   /** A service's changed rows, by writes and repairs alike. Without a cursor, all rows first. */
   FeedPage feed(String service, @Nullable String cursor);
 

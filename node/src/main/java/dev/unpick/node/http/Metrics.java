@@ -6,6 +6,7 @@ import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.view.Backlogs;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
 import io.micrometer.core.instrument.Counter;
@@ -45,6 +46,7 @@ final class Metrics {
           gauge("unapplied.entries", "Log entries that it holds and has not applied"),
               it -> it.lastIndex() - it.appliedIndex(),
           gauge("queued.commands", "Commands that wait for it"), ReplicaStatus::queuedCommands);
+  private final BacklogGauges backlogGauges = new BacklogGauges(registry);
   private final Recorder writeMicros = new Recorder(2);
   private long secondStarted = System.nanoTime();
   private volatile ClusterStatus.Traffic lastSecond = new ClusterStatus.Traffic(0, 0, 0);
@@ -116,7 +118,9 @@ final class Metrics {
     return lastSecond;
   }
 
-  synchronized String scrape(List<ReplicaStatus> replicas, IntFunction<String> groupName) {
+  synchronized String scrape(
+      List<ReplicaStatus> replicas, Backlogs backlogs, IntFunction<String> groupName) {
+    backlogGauges.update(backlogs);
     replicaGauges.forEach(
         (gauge, value) ->
             gauge.register(

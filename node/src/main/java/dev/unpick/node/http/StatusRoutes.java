@@ -2,8 +2,13 @@ package dev.unpick.node.http;
 
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.Topology;
+import dev.unpick.core.inspect.BacklogReport;
+import dev.unpick.core.inspect.Leaders;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.view.Backlogs;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.GroupSpec;
@@ -28,12 +33,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Health checks, metrics, and the status of this node and of the whole cluster. */
 final class StatusRoutes {
+  private static final int SCRAPE_PATIENCE_SECONDS = 2;
+  private static final Reply TOO_SLOW = Reply.refuse(Problem.UNAVAILABLE, "It is too slow");
 
   private final String self;
   private final Supplier<Cluster> cluster;
@@ -113,11 +121,36 @@ final class StatusRoutes {
   }
 
   private @Nullable Object scrape(Exchange exchange) {
+    List<ReplicaStatus> replicas = groups.localStatus();
     exchange
         .response()
         .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")
-        .end(metrics.scrape(groups.localStatus(), catalog::groupName));
+        .end(metrics.scrape(replicas, backlogs(replicas), catalog::groupName));
     return null;
+  }
+
+  /** Of the groups that this node leads. A scrape must still answer while one of them hangs. */
+  private Backlogs backlogs(List<ReplicaStatus> replicas) {
+    Leaders leaders =
+        asks ->
+            asks.stream()
+                .map(
+                    ask ->
+                        groups
+                            .execute(ask.group(), List.of(ask.command()))
+                            .thenApply(List::getFirst)
+                            .completeOnTimeout(TOO_SLOW, SCRAPE_PATIENCE_SECONDS, TimeUnit.SECONDS))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+    return BacklogReport.of(
+        catalog,
+        leaders,
+        replicas.stream()
+            .filter(replica -> replica.state() == ReplicaStatus.State.LEADER)
+            .map(ReplicaStatus::group)
+            .toList());
   }
 
   private NodeStatus own(boolean withPeers) {

@@ -103,6 +103,7 @@ public final class InspectRoutes {
         "/v1/actions/:id/why",
         INSPECT,
         (cluster, in) -> cluster.why(in.action(), in.number("repair")));
+    get("/v1/backlogs", INSPECT, (cluster, _) -> cluster.backlogs());
     get("/v1/cells/why", INSPECT, (cluster, in) -> cluster.why(in.cell(), in.number("repair")));
   }
 

@@ -1,0 +1,59 @@
+package dev.unpick.core.coordinator;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.view.Backlogs.OfRepair;
+import dev.unpick.model.view.Backlogs.Wait;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Says what each unfinished repair waits for, and for how long it has.
+ *
+ * @param courses by epoch
+ */
+record Waits(Catalog catalog, Docket docket, Map<Long, Course> courses) {
+  private static final int HOLDERS_NAMED = 4;
+
+  Query.RepairWaits answer(Query.ShowRepairWaits query, long now) {
+    var waits = new ArrayList<OfRepair>();
+    for (Repair repair : docket.open()) {
+      Course course = courses.get(repair.epoch);
+      if (course != null) {
+        String holders =
+            course.holders(now).entrySet().stream()
+                .limit(HOLDERS_NAMED)
+                .map(holder -> catalog.groupName(holder.getKey()) + " " + holder.getValue())
+                .collect(joining("; "));
+        waits.add(new OfRepair(repair.id, Wait.PROGRESS, seconds(course.movedAt(), now), holders));
+      }
+      if (!docket.isApproved(repair)) {
+        waits.add(new OfRepair(repair.id, Wait.APPROVAL, age(repair, now), ""));
+      }
+    }
+    for (long id : docket.books().withheld) {
+      Repair repair = docket.find(id);
+      if (repair != null && !repair.stopped) {
+        waits.add(new OfRepair(id, Wait.LIMIT, age(repair, now), ""));
+      }
+    }
+    var ages = new TreeMap<Long, Long>();
+    for (long id : query.repairs()) {
+      Repair repair = docket.find(id);
+      ages.put(id, repair == null || docket.isOpen(repair) ? 0 : age(repair, now));
+    }
+    return new Query.RepairWaits(waits, ages);
+  }
+
+  private static long age(Repair repair, long now) {
+    return seconds(Math.max(repair.doneMicros, repair.orders.getLast().atMicros()), now);
+  }
+
+  private static long seconds(long since, long now) {
+    return since == 0 ? 0 : TimeUnit.MICROSECONDS.toSeconds(Math.max(0, now - since));
+  }
+}

@@ -1,0 +1,62 @@
+package dev.unpick.core.query;
+
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.WaitingCalls;
+import dev.unpick.core.state.QueueSample;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.view.Backlogs;
+import java.util.Objects;
+
+/** Measures what waits in a partition, when asked. Nothing is kept up for it meanwhile. */
+final class Queues {
+  /** Each costs a record's read. */
+  private static final int DECISIONS_EXAMINED = 16;
+
+  private Queues() {}
+
+  static Query.Queues measure(Evidence evidence) {
+    var outbox = new QueueSample(evidence.now);
+    var failing = new QueueSample(evidence.now);
+    String failure = evidence.outbox.sample(outbox, failing, evidence.now);
+    var decisions = new QueueSample(evidence.now);
+    evidence.outbox.sampleAwaitingDecision(decisions);
+    sampleDecisions(evidence, decisions);
+    return new Query.Queues(
+        outbox.result(),
+        failing.result().seconds(),
+        failure,
+        inbox(evidence.parts.waiting(), evidence.now),
+        decisions.result());
+  }
+
+  private static Query.Waiting inbox(WaitingCalls calls, long now) {
+    var sample = new QueueSample(now);
+    sample.count(calls.count());
+    for (Delivery.Lane lane : calls.lanes()) {
+      if (Objects.requireNonNull(calls.first(lane)).delivery().origin()
+          instanceof Origin.Called call) {
+        sample.since(call.parent().clock());
+      }
+    }
+    return sample.result();
+  }
+
+  private static void sampleDecisions(Evidence evidence, QueueSample sample) {
+    Parts parts = evidence.parts;
+    Position at = Position.START;
+    for (int seen = 0;
+        seen < Backlogs.MOST_COUNTED && (at = parts.listings().nextUndecided(at)) != null;
+        seen++) {
+      sample.count(1);
+      Revised action =
+          seen < DECISIONS_EXAMINED && !evidence.budget.isSpent() ? parts.history().get(at) : null;
+      if (action != null) {
+        sample.madeBy(action.standing().repair(), at);
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.unpick.model.view;
+
+import java.util.List;
+
+/**
+ * The work that waits in a cluster, for a receiver, a partition or a person.
+ *
+ * @param troubles a line for each thing that has waited for longer than it should
+ * @param unavailable the groups that did not answer, and are left out
+ */
+public record Backlogs(
+    List<OfPartition> partitions,
+    List<OfRepair> repairs,
+    List<String> troubles,
+    List<String> unavailable) {
+
+  /** Counting stops here, so that asking stays cheap. */
+  public static final int MOST_COUNTED = 10_000;
+
+  /**
+   * Some waiting items.
+   *
+   * @param seconds the longest wait among the first of them. One that a repair made is counted from
+   *     that repair's end or last order
+   */
+  public record Queue(long count, long seconds) {}
+
+  /**
+   * One partition's.
+   *
+   * @param outbox outside effects that are due, in flight, or between attempts
+   * @param failingSeconds for how long attempts at one of them have been failing
+   * @param failure that one's kind and last error, or empty
+   * @param inbox calls that have arrived and have not run
+   */
+  public record OfPartition(
+      String name,
+      Queue outbox,
+      long failingSeconds,
+      String failure,
+      Queue inbox,
+      Queue decisions) {}
+
+  /**
+   * A repair that is not finished. An open plan can be listed twice.
+   *
+   * @param detail the partitions that hold it up, or empty
+   */
+  public record OfRepair(long id, Wait waitsFor, long seconds, String detail) {}
+
+  /** What a repair waits for, and so since when. */
+  public enum Wait {
+    /** Its frontier to move. */
+    PROGRESS,
+    /** An operator to apply or discard it. */
+    APPROVAL,
+    /** An operator to raise its limit on outside effects, or to stop it. */
+    LIMIT
+  }
+}
