@@ -29,6 +29,11 @@ could pass. Workers already left such entries out. Now the partition's thread do
 to trails is gone. Refusing to answer until the switch was the other option, but a large key stays half published for long.
 No checker judges a check's answer itself. `ReceiptTest` has the case, and `ReportsAreExact` again sees its consequence.
 
+That fix had a fault of its own, which one seed in 45,000 found. It left out every entry of the epoch from the draft's first position on.
+But a key can switch twice in one repair, and its first switch also corrects the before-image of the next write, which may lie within
+the second draft. Hiding that entry brought the revoked value back, so a stale receipt passed and its action was never listed.
+Entries are now told apart by their addresses, which only rise, and not by their positions.
+
 ## Fresh seeds
 
 The 150 seeds of the build passed throughout. Each of these failed one or two seeds of 75,000:
@@ -49,6 +54,9 @@ Seed 7308147 failed `OnlyTheClosureChanges`, by the checker's mistake. A live ca
 back, and the same repair then cancelled that call. The history before the repair has no such row, and the one after it has no such
 write, so the checker held the cell to be untouched. Its writer was in the closure, and the oracle agrees with the result.
 The cells that such a write touches now count as affected, and no others do (`ComparisonTest`). Fault runs use the same checker.
+
+`RevokedAgentsAreBlocked` failed one seed in 1,000, also by its own mistake. It demanded that writes after an unblocking lie beyond the
+end that this gives to revocations, even where the block came from a discarded plan and there was no revocation to end.
 
 `WorkIsLinear` fails about one seed in 5,000, and that is not mended. Seven were run at up to 32 times the length. In five, the
 log bytes for each unit of the closure step up and level off. In two, the store reads keep growing, from 1.6 to 8.4 and from 3.5 to 24 a unit

@@ -287,8 +287,8 @@ public final class Epoch {
 
   /** Null unless history may be ahead of the row. */
   @Nullable Unswitched unswitched(RowRef row) {
-    Position first = applying.get() ? keys.unswitchedFrom(row) : null;
-    return first == null ? null : new Unswitched(parts.history(), number, first);
+    var ahead = keys.unswitched(row);
+    return ahead == null ? null : new Unswitched(parts.history(), number, ahead.leastAddress());
   }
 
   Taint inspect(Run run, Function<Reads.Remote, List<Frame.Suspicion>> told) {

@@ -155,12 +155,10 @@ final class OpenKeys {
     return point.clock() >= clock.read() ? mark.wrong : mark.changed;
   }
 
-  /** Where the draft begins that has yet to change a row, or null if there is none. */
-  @Nullable Position unswitchedFrom(RowRef row) {
+  /** How far the draft has got that has yet to change a row, or null if there is none. */
+  Publication.@Nullable Progress unswitched(RowRef row) {
     Marked mark = mark(row);
-    return mark == null || mark.key.progress.hasSwitched(row)
-        ? null
-        : Objects.requireNonNull(mark.key.status).first();
+    return mark == null || mark.key.progress.hasSwitched(row) ? null : mark.key.progress;
   }
 
   /** Whether the store has all of a key's history. */

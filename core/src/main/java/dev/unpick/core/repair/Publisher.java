@@ -127,8 +127,7 @@ final class Publisher {
         }
         continue;
       }
-      steps.add(
-          new Publication.Progress(key.progress.stagedThrough(), switches, key.progress.lastRow()));
+      steps.add(key.progress.withSwitching(switches));
       key.stagedWhole = whole ? status.last() : key.stagedWhole;
       leases.add(keys.lend(key, through));
       key.progress = steps.getLast();

@@ -13,14 +13,18 @@ import org.jspecify.annotations.Nullable;
  * The history of a row that has yet to switch. Its key's entries are published before it, and a
  * past value that was worked out from those and the live row would belong to neither history.
  *
- * @param first where the key's draft begins. The epoch may have published an earlier one whole
+ * @param leastAddress of those entries. The epoch may have published an earlier draft whole, whose
+ *     corrected before-images can lie at any later position
  */
-record Unswitched(HistoryView history, long epoch, Position first) implements PastValues.Basis {
+record Unswitched(HistoryView history, long epoch, long leastAddress) implements PastValues.Basis {
   @Override
   public @Nullable Revised published(Position position) {
     StoredAction stored = history.stored(position, null);
     List<RevisionRef> refs = stored.refs();
-    boolean ahead = !refs.isEmpty() && refs.getLast().epoch() == epoch && !position.isBefore(first);
+    boolean ahead =
+        !refs.isEmpty()
+            && refs.getLast().epoch() == epoch
+            && refs.getLast().address() >= leastAddress;
     return (ahead ? stored.before(refs.getLast()) : stored).revised();
   }
 }

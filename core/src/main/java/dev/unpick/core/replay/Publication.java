@@ -41,17 +41,26 @@ public record Publication(
   /**
    * How much of a key's draft is history.
    *
+   * @param leastAddress of its entries that are history. Those of the key's earlier drafts are less
    * @param switching the draft is complete, and nothing may touch its cells until it has switched
    * @param lastRow in the order of tables and keys
    */
-  public record Progress(Position stagedThrough, boolean switching, @Nullable RowRef lastRow) {
-    public static final Progress NONE = new Progress(Position.START, false, null);
+  public record Progress(
+      Position stagedThrough, long leastAddress, boolean switching, @Nullable RowRef lastRow) {
+    public static final Progress NONE = new Progress(Position.START, Long.MAX_VALUE, false, null);
 
     public static final Codec<Progress> CODEC =
         new Codec<>(
             (out, p) ->
-                out.position(p.stagedThrough).flag(p.switching).optional(p.lastRow, Encoder::row),
-            in -> new Progress(in.position(), in.flag(), in.optional(Decoder::row)));
+                out.position(p.stagedThrough)
+                    .number(p.leastAddress)
+                    .flag(p.switching)
+                    .optional(p.lastRow, Encoder::row),
+            in -> new Progress(in.position(), in.number(), in.flag(), in.optional(Decoder::row)));
+
+    public Progress withSwitching(boolean switches) {
+      return new Progress(stagedThrough, leastAddress, switches, lastRow);
+    }
 
     public boolean hasSwitched(RowRef row) {
       return lastRow != null && ROW_ORDER.compare(row, lastRow) <= 0;
@@ -93,6 +102,7 @@ public record Publication(
   public static Publication of(KeyView view, Progress from, Position frontier, Quota quota) {
     var entries = new ArrayList<Published>();
     Position through = from.stagedThrough;
+    long leastAddress = from.leastAddress;
     boolean complete = from.switching;
     for (var next : view.draft.entries.tailMap(through, false).entrySet()) {
       if (quota.isSpent() || !(from.switching || next.getKey().isBefore(frontier))) {
@@ -101,6 +111,7 @@ public record Publication(
       }
       through = next.getKey();
       RevisionRef ref = next.getValue().ref(view.setting.epoch());
+      leastAddress = ref == null ? leastAddress : Math.min(leastAddress, ref.address());
       quota.spend(ref == null ? 0 : publish(view, through, next.getValue(), ref, entries));
     }
     var rows = new ArrayList<RowPatch>();
@@ -121,7 +132,7 @@ public record Publication(
     return new Publication(
         entries,
         rows,
-        new Progress(through, from.switching, lastRow),
+        new Progress(through, leastAddress, from.switching, lastRow),
         view.draft.status(through, view.setting.stageEntries()),
         complete);
   }

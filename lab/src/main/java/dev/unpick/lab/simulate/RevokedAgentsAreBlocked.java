@@ -12,6 +12,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -22,6 +23,9 @@ final class RevokedAgentsAreBlocked implements Checker {
   private final Repairs repairs;
   private final Replicas replicas;
   private final Map<String, Long> unblockedAfter = new TreeMap<>();
+
+  /** By principal, the repairs whose revocations are in force and have no end yet. */
+  private final Map<String, Set<Long>> endlessRevocations = new TreeMap<>();
 
   RevokedAgentsAreBlocked(Repairs repairs, Replicas replicas) {
     this.replicas = replicas;
@@ -47,9 +51,7 @@ final class RevokedAgentsAreBlocked implements Checker {
 
   @Override
   public void repairDone(RepairView repair) {
-    if (repair.rulings().getFirst() instanceof Ruling.Unblock order && order.lastClock() != 0) {
-      checkEnd(order);
-    }
+    repair.rulings().forEach(ruling -> follow(repair.id(), ruling));
     if (!repair.orders().getFirst().command().equals("revoke")) {
       return;
     }
@@ -78,8 +80,28 @@ final class RevokedAgentsAreBlocked implements Checker {
     }
   }
 
-  private boolean isBlocked(String principal) {
+  private void follow(long repair, Ruling ruling) {
+    if (ruling instanceof Ruling.OnPrincipal named) {
+      Set<Long> endless =
+          endlessRevocations.computeIfAbsent(named.principal(), _ -> new HashSet<>());
+      switch (named) {
+        case Ruling.Revoke revocation when revocation.lastClock() == null -> endless.add(repair);
+        case Ruling.Retract retraction -> endless.remove(retraction.repair());
+        case Ruling.Reinstate _ -> endless.clear();
+        case Ruling.Unblock order when order.lastClock() != 0 -> {
+          checkEnd(order);
+          // A plan that was discarded blocks, but leaves no revocation to fall inside.
+          if (!endless.isEmpty()) {
+            unblockedAfter.merge(order.principal(), order.lastClock(), Math::max);
+          }
+          endless.clear();
+        }
+        default -> {}
+      }
+    }
+  }
 
+  private boolean isBlocked(String principal) {
     return repairs.all().stream()
         .filter(repair -> repair.blockedAt != Repairs.NEVER)
         .filter(repair -> names(repair.view, Caller.of(principal)))
@@ -114,7 +136,6 @@ final class RevokedAgentsAreBlocked implements Checker {
             () -> order + " brings back " + action);
       }
     }
-    unblockedAfter.merge(order.principal(), order.lastClock(), Math::max);
   }
 
   /** Whether a repair revokes a caller, or anybody who delegated to it. */
