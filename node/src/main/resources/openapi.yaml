@@ -236,6 +236,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/patches:
+    post:
+      operationId: patch
+      summary: Plan to replay a faulty version's actions with the mended one
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Patch"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/repairs:
     get:
       operationId: listRepairs
@@ -912,6 +927,7 @@ components:
     Reinstate: {x-record: dev.unpick.client.wire.Orders$Reinstate}
     Unblock: {x-record: dev.unpick.client.wire.Orders$Unblock}
     Amend: {x-record: dev.unpick.model.view.AmendmentOrder}
+    Patch: {x-record: dev.unpick.client.wire.Orders$Patch}
     RepairListing: {x-record: dev.unpick.client.wire.Orders$Listing}
     Apply: {x-record: dev.unpick.client.wire.Orders$Apply}
     Discard: {x-record: dev.unpick.client.wire.Orders$Discard}

@@ -20,6 +20,7 @@ import dev.unpick.cli.data.SchemaCommand;
 import dev.unpick.cli.data.WhyCommand;
 import dev.unpick.cli.mirror.MirrorCommand;
 import dev.unpick.cli.repair.DecisionCommand;
+import dev.unpick.cli.repair.PatchCommand;
 import dev.unpick.cli.repair.ReinstateCommand;
 import dev.unpick.cli.repair.RepairCommand;
 import dev.unpick.cli.repair.RevokeCommand;
@@ -56,6 +57,7 @@ import picocli.CommandLine.TypeConversionException;
       NodeCommand.class,
       RevokeCommand.class,
       AmendCommand.class,
+      PatchCommand.class,
       RepairCommand.class,
       DecisionCommand.class,
       UnblockCommand.class,

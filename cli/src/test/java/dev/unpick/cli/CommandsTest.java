@@ -178,6 +178,8 @@ class CommandsTest {
         .contains("decided to replace it: From the list");
     assertThat(ok("get", "cafe.menu", "flan", "--as=critic").out()).contains("has no row");
     ok("edit", "cafe.menu", "pie", "price=410", "--as=chef");
+    assertThat(run("patch", "cafe.order", "--from=1", "--to=2", "--reason=Test").err())
+        .contains("active version of cafe.order is 1");
   }
 
   @Test

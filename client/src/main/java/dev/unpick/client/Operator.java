@@ -40,6 +40,11 @@ public final class Operator {
     return post("/v1/amendments", order);
   }
 
+  /** Plans the replay of a handler's actions with mended code. It blocks nobody. */
+  public CompletableFuture<RepairView> patch(Orders.Patch order) {
+    return post("/v1/patches", order);
+  }
+
   /** The limit is the most outside effects that may be sent or compensated; null for any number. */
   public CompletableFuture<RepairView> apply(
       long repair, String reason, @Nullable Long outsideLimit) {

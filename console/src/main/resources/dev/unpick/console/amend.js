@@ -1,6 +1,6 @@
 // Undoing chosen actions, or changing their input.
 
-import { newKey, parse, post, session } from "./api.js";
+import { keyedPost, parse, session } from "./api.js";
 import { card, empty, field, form, h } from "./dom.js";
 import { link } from "./format.js";
 
@@ -38,16 +38,14 @@ export function amendPage() {
   const load = async ({ target }) => (lines.value = await target.files[0].text());
   const plan = h("input", { name: "plan", type: "number", min: 1 });
   const reason = h("input", { name: "reason", required: true, maxlength: 1000 });
-  const keys = new Map();
+  const send = keyedPost("amendments");
   const draft = async () => {
     const order = {
       amendments: lines.value.split("\n").flatMap(amendment),
       reason: reason.value,
       plan: plan.valueAsNumber || undefined,
     };
-    const text = JSON.stringify(order);
-    keys.set(text, keys.get(text) ?? newKey());
-    const { id } = await post("amendments", order, keys.get(text));
+    const { id } = await send(order);
     sessionStorage.removeItem(DRAFT);
     location.hash = link("repair", { id });
   };

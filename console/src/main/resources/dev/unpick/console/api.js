@@ -70,3 +70,13 @@ export function post(path, body, key) {
   const headers = { "Content-Type": "application/json", "Idempotency-Key": key };
   return send(path, { method: "POST", headers, body: JSON.stringify(body) });
 }
+
+/** Posts for one form. An order that is sent again unchanged has the same key. */
+export function keyedPost(path) {
+  const keys = new Map();
+  return (order) => {
+    const text = JSON.stringify(order);
+    keys.set(text, keys.get(text) ?? newKey());
+    return post(path, order, keys.get(text));
+  };
+}

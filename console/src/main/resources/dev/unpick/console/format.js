@@ -51,6 +51,8 @@ export function repairTitle(repair) {
   if (named("Revoke").length > 0) return `Revoke ${named("Revoke").join(", ")}`;
   if (named("Reinstate").length > 0) return `Reinstate ${named("Reinstate").join(", ")}`;
   if (named("Unblock").length > 0) return `Unblock ${named("Unblock").join(", ")}`;
+  const patch = repair.rulings.find((each) => each["@type"] === "Patch");
+  if (patch) return `Patch ${patch.service}.${patch.handler} from version ${patch.from} to ${patch.to}`;
   const amended = sum(repair.rulings, (each) => (each["@type"] === "Amend" ? each.actions : 0));
   if (amended > 0) return `Amend ${plural(amended, "action")}`;
   return isAutomatic(repair) ? "Follow-up to outside effects" : "Decisions";

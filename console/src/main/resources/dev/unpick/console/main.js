@@ -8,6 +8,7 @@ import { clusterPage } from "./cluster.js";
 import { decisionsPage } from "./decisions.js";
 import { card, empty, field, form, h, problem, put } from "./dom.js";
 import { zone } from "./format.js";
+import { patchPage } from "./patch.js";
 import { repairPage } from "./repair.js";
 import { repairsPage } from "./repairs.js";
 import { rowsPage } from "./rows.js";
@@ -20,6 +21,7 @@ const PAGES = new Map([
   ["repairs", [repairsPage, "repairs"]],
   ["repair", [repairPage, "repairs"]],
   ["amend", [amendPage, "repairs"]],
+  ["patch", [patchPage, "repairs"]],
   ["why", [whyPage, "repairs"]],
   ["decisions", [decisionsPage, "decisions"]],
   ["rows", [rowsPage, "rows"]],

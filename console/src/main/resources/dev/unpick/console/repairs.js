@@ -34,7 +34,10 @@ export function repairsPage() {
     h("a", { href: link("agents") }, "find the agent"),
     ".",
   ];
-  const others = [h("a", { href: link("amend") }, "Amend chosen actions")];
+  const others = [
+    h("a", { href: link("amend") }, "Amend chosen actions"),
+    h("a", { href: link("patch") }, "Patch a handler"),
+  ];
   return [
     h("div.spread", {}, h("h1", {}, "Repairs"), h("div.buttons", {}, others)),
     h("section.card", {}, pager(load, draw, none)),

@@ -168,6 +168,15 @@ class ConsoleTest {
       browser.type("reason", "the new price");
       browser.click("Draft a plan");
       browser.sees("Amend 1 action", "The plan is ready", "amount 99.00→1.20");
+
+      browser.click("Repairs");
+      browser.click("Patch a handler");
+      browser.type("handler", "sales.quote");
+      browser.type("from", "1");
+      browser.type("to", "1");
+      browser.type("reason", "a tax rate");
+      browser.click("Draft a plan");
+      browser.sees("Patch sales.quote from version 1 to 1", "planned");
       assertThat(browser.complaints()).isEmpty();
     }
   }

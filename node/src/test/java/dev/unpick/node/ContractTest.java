@@ -240,6 +240,11 @@ class ContractTest {
         "amend",
         "",
         "{'amendments':[{'action':'%s','undo':true}],'reason':'r'}".formatted(quote));
+    call(
+        operator,
+        "patch",
+        "",
+        "{'service':'sales','handler':'quote','from':1,'to':1,'reason':'r'}");
     call(operator, "noteToken", "", "{'token':'%s','reason':'r'}".formatted(rogue));
     call(operator, "move", "1", "{'reason':'r'}");
 

@@ -121,16 +121,27 @@ public final class RepairText {
           "revoke "
               + revoke.principal()
               + (revoke.only() == null ? "" : " " + revoke.only())
-              + (revoke.sinceMicros() > 0 ? " since " + Words.exactTime(revoke.sinceMicros()) : "")
-              + (revoke.untilMicros() < Long.MAX_VALUE
-                  ? " until " + Words.exactTime(revoke.untilMicros())
-                  : "");
+              + range(revoke.sinceMicros(), revoke.untilMicros());
+      case Ruling.Patch patch ->
+          "patch %s.%s from version %d to %d%s"
+              .formatted(
+                  patch.service(),
+                  patch.handler(),
+                  patch.from(),
+                  patch.to(),
+                  range(patch.sinceMicros(), patch.untilMicros()));
+      case Ruling.Unpatch stop -> "take back repair " + stop.repair();
       case Ruling.Reinstate reinstate -> "reinstate " + reinstate.principal();
       case Ruling.Unblock unblock -> "unblock " + unblock.principal();
       case Ruling.Amend amend -> "amend " + Words.count(amend.actions(), "action");
       case Ruling.Retract stop -> "take back repair " + stop.repair();
       case Ruling.Verdict verdict -> "decide " + verdict.action();
     };
+  }
+
+  private static String range(long since, long until) {
+    return (since > 0 ? " since " + Words.exactTime(since) : "")
+        + (until < Long.MAX_VALUE ? " until " + Words.exactTime(until) : "");
   }
 
   private static List<String> orders(RepairSummary summary) {

@@ -18,6 +18,9 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.PatchOrder;
+import dev.unpick.model.view.TimeRange;
+import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
@@ -195,6 +198,12 @@ public final class TestCluster {
     Control.Author author = author();
     var order = new AmendmentOrder(List.of(amendments), author.reason(), null, null);
     return apply(cluster.inspector(Viewer.operator(author.principal())).amend(author, order));
+  }
+
+  /** Replays all that one version of a handler did with the one that is deployed. */
+  public RepairView patch(Endpoint<?> handler, int from, int to) {
+    var order = new PatchOrder(handler.service(), handler.name(), from, to, TimeRange.ALL);
+    return apply(cluster.inspector(Viewer.operator("operator")).patch(author(), order));
   }
 
   /** Applies verdicts, such as {@link Decision#keep}, in a follow-up repair. */

@@ -29,6 +29,17 @@ public final class RangeOptions {
             : ChronoUnit.MICROS.between(Instant.EPOCH, until));
   }
 
+  public Orders.Patch patch(QualifiedName handler, int from, int to, String reason) {
+    return new Orders.Patch(
+        handler.service(),
+        handler.name(),
+        from,
+        to,
+        Objects.toString(since, null),
+        Objects.toString(until, null),
+        reason);
+  }
+
   public Orders.Target target(String principal) {
     return new Orders.Target(
         principal, Objects.toString(since, null), Objects.toString(until, null));

@@ -2,6 +2,10 @@ package dev.unpick.client.wire;
 
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,19 @@ public final class Orders {
 
   public record Unblock(String principal, String reason) {}
 
+  /**
+   * Replays what version {@code from} of a handler did with the active version, {@code to}. Times
+   * are as for a {@link Target}.
+   */
+  public record Patch(
+      String service,
+      String handler,
+      int from,
+      int to,
+      @Nullable String since,
+      @Nullable String until,
+      String reason) {}
+
   /** The limit is the most outside effects that may be sent or compensated; null for any number. */
   public record Apply(String reason, @Nullable Long outsideLimit) {}
 
@@ -59,4 +76,18 @@ public final class Orders {
   public record Listing(List<RepairView> repairs) {}
 
   public record Audit(List<AuditEntry> entries) {}
+
+  /** An order's time, in microseconds since 1970. */
+  public static long micros(String name, @Nullable String time, long otherwise) {
+    try {
+      return time == null
+          ? otherwise
+          : ChronoUnit.MICROS.between(Instant.EPOCH, OffsetDateTime.parse(time));
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "%s must be a time with its offset, such as 2027-01-05T02:00:00Z, not \"%.60s\""
+              .formatted(name, time),
+          e);
+    }
+  }
 }

@@ -76,6 +76,7 @@ public record Directive(
    * @param principals those whose revocations it changes; null for everybody
    * @param inForce their revocations after this repair
    * @param changed the revocations that it adds or ends
+   * @param patches those that it makes or ends. Null for none
    */
   public record Brief(
       long repair,
@@ -84,7 +85,8 @@ public record Directive(
       @Nullable List<String> principals,
       List<Ruling.Revoke> inForce,
       List<Ruling.Revoke> changed,
-      List<Ruling.Verdict> verdicts) {
+      List<Ruling.Verdict> verdicts,
+      @Nullable List<Ruling> patches) {
     public int first() {
       return from == null ? 0 : from;
     }

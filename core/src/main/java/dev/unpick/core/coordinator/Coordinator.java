@@ -113,6 +113,12 @@ public final class Coordinator implements Machine {
           case Control.Reopen c -> List.of(orders.once(c, c.author(), () -> orders.reopen(c, now)));
           case Control.Decide c -> List.of(orders.once(c, c.author(), () -> orders.decide(c, now)));
           case Control.Amend c -> List.of(orders.once(c, c.author(), () -> orders.amend(c, now)));
+          case Control.Patch c ->
+              List.of(
+                  orders.once(
+                      c,
+                      c.author(),
+                      () -> docket.create(List.of(c.patch()), "patch", c.author(), now)));
           case Control.Show c -> List.of(orders.findOrThrow(c.repair()));
           case Control.ListRepairs c ->
               Stream.iterate(

@@ -199,7 +199,8 @@ final class Course {
                   .boxed()
                   .flatMap(index -> verdicts.at(repair, index).stream())
                   .filter(verdict -> verdict.action().partition() == partition)
-                  .toList());
+                  .toList(),
+              List.copyOf(repair.rulingsOf(Ruling.OnHandler.class)));
       briefs.put(partition, last);
     }
     return last;

@@ -102,7 +102,9 @@ final class Docket {
     revocations.append(blocked);
     repair.blockVersion = blocked.isEmpty() ? 0 : revocations.version();
     if (RevocationDelta.of(repair, revocations.current()).changed().stream()
-        .anyMatch(revocation -> revocation.earliestMicros() < books.horizon)) {
+            .anyMatch(revocation -> revocation.earliestMicros() < books.horizon)
+        || repair.rulingsOf(Ruling.OnHandler.class).stream()
+            .anyMatch(each -> each.patch().sinceMicros() < books.horizon)) {
       repair.expiredBeforeMicros = books.horizon;
     }
     books.open.add(repair.id);

@@ -96,6 +96,9 @@ final class Reversals {
         .distinct()
         .forEach(rulings::add);
     repair.overruled.stream().filter(Ruling.Revoke.class::isInstance).forEach(rulings::add);
+    repair
+        .rulingsOf(Ruling.Patch.class)
+        .forEach(patch -> rulings.add(new Ruling.Unpatch(repair.id, patch)));
     Map<ActionId, Ruling.Verdict> earlier = lastByAction(repair.overruled.stream());
     for (Ruling.Verdict reopening : reopenings(repair)) {
       rulings.add(earlier.getOrDefault(reopening.action(), reopening));

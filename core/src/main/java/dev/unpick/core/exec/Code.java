@@ -12,15 +12,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the code for an action: that of the release which was active at its position, whatever has
- * been deployed since. It never changes, and any thread may use it.
+ * been deployed since, unless it has been patched. It never changes, and any thread may use it.
  */
 public final class Code {
   private final Releases releases;
+  private final Patches patches;
   private final Catalog catalog;
   private final int partition;
   private final Executor executor;
 
   public Code(Releases releases, Catalog catalog, int partition, Executor executor) {
+    this(releases, Patches.NONE, catalog, partition, executor);
+  }
+
+  private Code(
+      Releases releases, Patches patches, Catalog catalog, int partition, Executor executor) {
+    this.patches = patches;
     this.releases = releases;
     this.catalog = catalog;
     this.partition = partition;
@@ -29,6 +36,32 @@ public final class Code {
 
   public Releases releases() {
     return releases;
+  }
+
+  public Code with(Patches others) {
+    return others.equals(patches) ? this : new Code(releases, others, catalog, partition, executor);
+  }
+
+  public Patches patches() {
+    return patches;
+  }
+
+  /**
+   * The patches that name an action, oldest first. Its recorded runs may then be of other code than
+   * a replay's.
+   */
+  public List<Patches.Entry> patchesOf(Action action, Ruling.@Nullable Verdict verdict) {
+    if (patches.entries().isEmpty()) {
+      return List.of();
+    }
+    long decided = codeClock(verdict);
+    return patches.naming(
+        action, decided == 0 ? 0 : releases.from(decided).getFirst().versionOf(action.handler()));
+  }
+
+  /** The clock value whose code a decision lets an action run, or 0. */
+  private static long codeClock(Ruling.@Nullable Verdict verdict) {
+    return verdict != null && verdict.choice() == Ruling.Choice.REPLACE ? verdict.seen() : 0;
   }
 
   /** A call that exists only in a replay, with the version that was active at its position. */
@@ -76,10 +109,14 @@ public final class Code {
           ? new Program.Missing("The loaded code lacks what it edits. " + broken.reason())
           : edit;
     }
-    boolean later =
-        verdict != null && verdict.choice() == Ruling.Choice.REPLACE && verdict.seen() != 0;
-    List<Activation> since =
-        releases.from(verdict != null && later ? verdict.seen() : action.position().clock());
+    long decided = codeClock(verdict);
+    for (Patches.Entry entry : patchesOf(action, verdict).reversed()) {
+      if (entry.endedBy() == 0 && decided <= entry.patch().lastClock()) {
+        return mended(entry.patch(), input);
+      }
+    }
+    boolean later = decided != 0;
+    List<Activation> since = releases.from(later ? decided : action.position().clock());
     Activation own = since.getFirst();
     int version = later ? own.versionOf(handler) : action.version();
     boolean numbered = !later && action.position().clock() <= releases.numberedThrough();
@@ -105,6 +142,19 @@ public final class Code {
       }
     }
     return program;
+  }
+
+  private Program mended(Ruling.Patch patch, String input) {
+    Activation activation =
+        releases.activations().reversed().stream()
+            .filter(each -> each.fingerprint() == patch.release())
+            .findFirst()
+            .orElse(null);
+    // Only a leader that has been replaced has missed the activation.
+    Catalog release = activation == null ? null : copyOf(activation);
+    return release == null
+        ? notKept(patch.release())
+        : executor.load(release, patch.handler(), patch.to(), input);
   }
 
   /** A caller may be of an older release, so a lower version runs an input that only it fits. */
@@ -152,8 +202,12 @@ public final class Code {
   }
 
   private static Program notKept(Activation activation) {
+    return notKept(activation.fingerprint());
+  }
+
+  private static Program notKept(long release) {
     return new Program.Missing(
         "Its code is release %s, of which this node has no copy"
-            .formatted(Catalog.releaseName(activation.fingerprint())));
+            .formatted(Catalog.releaseName(release)));
   }
 }

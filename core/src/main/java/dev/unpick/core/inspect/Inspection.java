@@ -29,6 +29,7 @@ import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.model.view.TimeRange;
@@ -173,6 +174,11 @@ public final class Inspection implements Inspector {
   /** The caller checks that the author is an operator. */
   public RepairView amend(Control.Author author, AmendmentOrder order) {
     return Amending.carryOut(partitions, author, order);
+  }
+
+  /** The caller checks that the author is an operator. */
+  public RepairView patch(Control.Author author, PatchOrder order) {
+    return Patching.carryOut(partitions, author, order);
   }
 
   @Override

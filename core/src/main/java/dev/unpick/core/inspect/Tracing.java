@@ -87,6 +87,11 @@ final class Tracing {
                   switch (ruling) {
                     case Ruling.Revoke revoke -> sink.accept("revoked " + revoke.principal());
                     case Ruling.Reinstate back -> sink.accept("reinstated " + back.principal());
+                    case Ruling.Patch patch ->
+                        sink.accept(
+                            "patched version %d of %s.%s"
+                                .formatted(patch.from(), patch.service(), patch.handler()));
+                    case Ruling.Unpatch stop -> sink.accept("stopped repair " + stop.repair());
                     case Ruling.Retract stop -> sink.accept("stopped repair " + stop.repair());
                     case Ruling.Unblock _, Ruling.Amend _, Ruling.Verdict _ -> {}
                   }

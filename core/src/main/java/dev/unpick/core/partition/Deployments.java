@@ -2,6 +2,7 @@ package dev.unpick.core.partition;
 
 import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Executor;
+import dev.unpick.core.exec.Patches;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
@@ -21,6 +22,7 @@ public final class Deployments {
   private final Executor executor;
   private final Clock clock;
   private final Register<Releases> releases;
+  private final Register<Patches> patches;
   private final boolean knowsEveryPartition;
   private Code code;
   private boolean pending;
@@ -34,7 +36,8 @@ public final class Deployments {
     if (releases.get().activations().isEmpty()) {
       releases.set(releases.get().plus(loadedAt(clock.read())));
     }
-    code = new Code(releases.get(), catalog, partition, executor);
+    patches = staging.register(Spaces.META, 'p', Codec.json(Patches.class), Patches.NONE);
+    code = new Code(releases.get(), catalog, partition, executor).with(patches.get());
     Activation active = releases.get().active();
     pending = !active.equals(loadedAt(active.clock()));
 
@@ -58,6 +61,14 @@ public final class Deployments {
     return code;
   }
 
+  /** A repair under these is done. */
+  public void keep(Patches inForce) {
+    if (!inForce.equals(patches.get())) {
+      patches.set(inForce);
+      code = code.with(inForce);
+    }
+  }
+
   /** Whether this leader was started with another release than the active one. */
   public boolean isPending() {
     return pending;
@@ -67,7 +78,7 @@ public final class Deployments {
   public void activate(long now) {
     if (pending) {
       releases.set(releases.get().plus(loadedAt(clock.tick(now))));
-      code = new Code(releases.get(), catalog, partition, executor);
+      code = new Code(releases.get(), catalog, partition, executor).with(patches.get());
       pending = false;
     }
   }

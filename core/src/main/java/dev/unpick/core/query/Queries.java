@@ -45,6 +45,8 @@ public final class Queries {
       case Query.ShowDecisions show ->
           decisions(evidence, show.selection(), open -> open.show(show.ids()));
       case Query.CheckAmendments check -> new AmendmentCheck(evidence).check(check);
+      case Query.ShowCode _ ->
+          new Query.ActiveCode(parts.code().releases().active(), parts.deployments().isPending());
       case Query.Trace trace -> new Trails(evidence, trace.repair()).follow(trace.clue());
       case Query.ListRows list -> new Provenance(evidence).rows(list);
       case Query.ReadChanges read -> changes.read(read.from(), now);

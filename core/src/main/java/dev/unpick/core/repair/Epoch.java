@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.exec.Patches;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
@@ -50,6 +51,7 @@ public final class Epoch {
   private final HandFixes handFixes;
   private final Requeue previews;
   private final Requeue beforeNewFields;
+  private final PatchScan patchScan;
   private final Notices notices;
   private final Fence fence;
   private final Amendments amendments;
@@ -68,7 +70,7 @@ public final class Epoch {
     applying = staging.register(space, 'y', FLAG, false);
     frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
     jobs = new Jobs(staging.store(), parts.workers());
-    rulings = new Rulings(staging, space, parts.service().name(), parts.revocations());
+    rulings = new Rulings(parts, space);
     tallies = new Tallies(staging, space);
     messenger = new Messenger(parts, space, number);
     drafts = new Drafts(parts, number);
@@ -87,6 +89,7 @@ public final class Epoch {
         new Requeue(
             drafts, queue, Cells.ALL, staging.register(space, '5', Codec.POSITION, Position.END));
     heedNewFields(staging.register(space, '6', Codec.NUMBER, 0L));
+    patchScan = new PatchScan(parts, space, rulings, queue);
     handFixes = new HandFixes(parts, space, keys, queue);
     notices = new Notices(parts, space, messenger, tallies, drafts, queue, sweeps);
     fence = new Fence(parts, space, keys, frontier);
@@ -121,6 +124,10 @@ public final class Epoch {
   /** 0 until the coordinator's brief arrives. */
   public long repair() {
     return rulings.repair();
+  }
+
+  Patches patches() {
+    return rulings.patches();
   }
 
   public Drafts drafts() {
@@ -159,12 +166,17 @@ public final class Epoch {
 
   private Position visitedBefore() {
     Position requeued = Position.min(previews.lowMark(), beforeNewFields.lowMark());
-    return Position.min(queue.lowMark(), Position.min(sweeps.lowMark(), requeued));
+    Position sought = Position.min(sweeps.lowMark(), patchScan.lowMark());
+    return Position.min(queue.lowMark(), Position.min(sought, requeued));
   }
 
   void drive(Directive.Drive drive, long horizon, long now) {
     if (drive.brief() != null) {
+      boolean first = rulings.count() == 0;
       rulings.take(drive.brief(), horizon, sweeps::add);
+      if (first) {
+        patchScan.begin(horizon);
+      }
       news = true;
     }
     messenger.forget(drive.reported());
@@ -231,11 +243,12 @@ public final class Epoch {
     previews.queueSome(parts.settings().sliceSteps());
     beforeNewFields.queueSome(parts.settings().sliceSteps());
     boolean paired = handFixes.work(parts.settings().sliceSteps(), visitedBefore());
-    news |= paired;
+    boolean scanned = patchScan.work();
+    news |= paired || scanned;
     for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
       jobs.start(job);
     }
-    return (paired || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
+    return (paired || scanned || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
   }
 
   /** Messages go first: drafting without them would only have to be done again. */

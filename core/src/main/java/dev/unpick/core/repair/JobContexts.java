@@ -50,7 +50,7 @@ final class JobContexts {
         parts.catalog(),
         parts.schema(),
         parts.executor(),
-        parts.code(),
+        parts.code().with(rulings.patches()),
         parts.history(),
         rulings.snapshot(),
         remote,

@@ -78,6 +78,10 @@ public final class Repairs {
 
   /** Takes a directive that is newer than all before it. */
   public void follow(Directive directive, long now) {
+    Epoch done = open.get(directive.standing().lastDone());
+    if (done != null) {
+      parts.deployments().keep(done.patches());
+    }
     var driven = new HashSet<Long>();
     for (Directive.Drive drive : directive.drafts()) {
       driven.add(drive.epoch());

@@ -1,7 +1,10 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.exec.Patches;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.partition.Deployments;
+import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.RulingSet;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
@@ -34,17 +37,21 @@ final class Rulings {
 
   private final RevocationLog log;
   private final String service;
+  private final Deployments deployments;
+  private Patches patches;
   private RulingSet snapshot;
 
-  Rulings(Staging staging, int space, String service, RevocationLog log) {
-    this.service = service;
-    this.log = log;
+  Rulings(Parts parts, int space) {
+    Staging staging = parts.staging();
+    service = parts.service().name();
+    log = parts.revocations();
+    deployments = parts.deployments();
     brief =
         staging.register(
             space,
             'b',
             Codec.json(Directive.Brief.class),
-            new Directive.Brief(0, 0, 0, List.of(), List.of(), List.of(), List.of()));
+            new Directive.Brief(0, 0, 0, List.of(), List.of(), List.of(), List.of(), null));
     verdicts = staging.shelf(space, 'v', Keys::of, HistoryCodec.VERDICT);
     if (count() > 0) {
       verdicts.visit(
@@ -96,7 +103,8 @@ final class Rulings {
             next.principals(),
             next.inForce(),
             List.of(),
-            List.of()));
+            List.of(),
+            next.patches()));
     index();
   }
 
@@ -118,7 +126,21 @@ final class Rulings {
             inForce.entrySet().stream()
                 .map(each -> others.of(each.getKey()).with(each.getValue()))
                 .toList());
+    patches = deployments.code().patches().after(repair(), onHandlers());
     snapshot = new RulingSet(repair(), service, revocations, decided);
+  }
+
+  /** The repair's own, as far as they are about this service. */
+  List<Ruling.OnHandler> onHandlers() {
+    return Objects.requireNonNullElse(brief.get().patches(), List.<Ruling>of()).stream()
+        .map(Ruling.OnHandler.class::cast)
+        .filter(each -> each.patch().service().equals(service))
+        .toList();
+  }
+
+  /** Those in force once the repair is done. */
+  Patches patches() {
+    return patches;
   }
 
   RulingSet snapshot() {

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.exec.Patches;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Reproduction;
 import dev.unpick.core.exec.Source;
@@ -37,6 +38,7 @@ final class Judge {
   private final @Nullable String offered;
   private final Ruling.@Nullable Verdict verdict;
   private final DraftSource source;
+  private final List<Patches.Entry> patches;
   private Trigger trigger = new Trigger.Ruled();
   private Trigger.@Nullable Read blamed;
 
@@ -50,6 +52,14 @@ final class Judge {
     action = stored.action();
     published = stored.standing();
     verdict = setting.rulings().verdict(action.position(), published.verdict());
+    patches = setting.code().patchesOf(action, verdict);
+  }
+
+  /** Whether this very repair gives it other code. */
+  private boolean isRecoded() {
+    long repair = setting.rulings().repair();
+    return !patches.isEmpty()
+        && patches.stream().anyMatch(each -> each.madeBy() == repair || each.endedBy() == repair);
   }
 
   /**
@@ -64,7 +74,9 @@ final class Judge {
         replayed != null ? replayed.trigger() : Objects.requireNonNullElse(takenBack, trigger);
     Revision judged =
         takenBack != null || isHandFix(published) ? unlessFixedByHand(replayed) : replayed;
-    return judged == null ? null : RestoredRows.questioned(judged, stored, setting, source);
+    Revision outcome =
+        judged == null ? null : RestoredRows.questioned(judged, stored, setting, source);
+    return outcome != null && isRecoded() && Outcomes.areSame(outcome, published) ? null : outcome;
   }
 
   private static boolean isHandFix(@Nullable Revision revision) {
@@ -121,7 +133,7 @@ final class Judge {
     }
     if (hasSameOrders(published) && !published.run().isCancelled()) {
       Trigger change = source.firstChange(published.run().reads());
-      if (change == null && !hasItsCodeBack()) {
+      if (change == null && !hasItsCodeBack() && !isRecoded()) {
         return null;
       }
       trigger = Objects.requireNonNullElse(change, trigger);
@@ -137,7 +149,7 @@ final class Judge {
     }
     boolean replaced = isReplaced();
     String input = verdict != null && replaced ? verdict.input() : offered;
-    Revision kept = keptAsShown(input);
+    Revision kept = isRecoded() ? null : keptAsShown(input);
     return kept != null ? kept : replay(input, replaced);
   }
 
@@ -182,7 +194,9 @@ final class Judge {
     List<Reads.Remote> citations = citations();
     boolean knownChanged = trigger instanceof Trigger.Read && stored.revisions().isEmpty();
     // A request that only stayed refused has the reads under which it would succeed.
+    // Under a patch, the last run may be of other code.
     if (!knownChanged
+        && patches.isEmpty()
         && !action.failsUnseen(last)
         && (replaced ? last.isDone() : !last.isCancelled())
         && last.input().equals(input)) {
@@ -210,16 +224,19 @@ final class Judge {
           Reads.NONE);
     }
     Program program = load(input);
+
     if (program instanceof Program.Missing(String reason)) {
       return doubt(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
     }
-    if (program.isFact() && last.isDone() && !setting.rulings().replaces(action.position())) {
+    boolean ordered = setting.rulings().replaces(action.position()) || isRecoded();
+    if (program.isFact() && last.isDone() && !ordered) {
       return doubt(
           Doubt.Cause.FACT_CHANGED,
           "It records a fact, and what it saw has changed",
           input,
           Reads.NONE);
     }
+
     Run run = execute(program, input, source);
     if (program.isReadOnly()
         && action.origin() instanceof Origin.Request
@@ -232,7 +249,7 @@ final class Judge {
     if (action.failsUnseen(run)) {
       return doubt(Doubt.Cause.CALL_FAILED, run.answer(), input, run.reads());
     }
-    if (Reproduction.strays(setting.executor(), program, stored, source)) {
+    if (patches.isEmpty() && Reproduction.strays(setting.executor(), program, stored, source)) {
       return doubt(Doubt.Cause.NOW_THROWS, Reproduction.STRAYS, input, run.reads());
     }
     if (run.status() == Run.Status.REJECTED && last.isDone()) {

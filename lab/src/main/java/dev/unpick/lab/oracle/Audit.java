@@ -90,6 +90,7 @@ final class Audit {
 
   private boolean needsNoListing(Subject subject, Judgement right) {
     return (right.cause() == null || subject.action().run().status() == Run.Status.FAILED)
+        && !Boolean.TRUE.equals(right.wouldSucceed())
         && rulings.verdict(subject.id()) == null;
   }
 
@@ -147,6 +148,7 @@ final class Audit {
     return !Objects.equals(revision.offered(), before.offered())
         || !Objects.equals(revision.verdict(), previous == null ? null : previous.verdict())
         || !Objects.equals(revision.doubt(), previous == null ? null : previous.doubt())
+        || revision.wouldSucceed() != (previous != null && previous.wouldSucceed())
         || !Runs.sameResults(run, old)
         || !Runs.sameReads(run.reads(), old.reads())
         || !run.reads().citations().equals(old.reads().citations());

@@ -9,11 +9,13 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,21 @@ final class Deployed {
       found = activation.clock() < clock ? activation : found;
     }
     return found;
+  }
+
+  String serviceOf(Subject subject) {
+    return catalog.ofPartition(subject.partition()).name();
+  }
+
+  int versionAt(Subject subject, long clock) {
+    return at(subject.partition(), clock).versionOf(subject.action().handler());
+  }
+
+  Choice mended(Subject subject, Ruling.Patch patch) {
+    var release = new Activation(0, patch.release(), catalog.partitionCount(), Map.of());
+    return new Choice(
+        service(subject.partition(), release).handler(patch.handler(), patch.to()),
+        presence(release, subject));
   }
 
   /** Whether an action records the version that it should. */

@@ -11,6 +11,7 @@ import dev.unpick.model.history.Doubt.Cause;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Ruling.Choice;
@@ -18,6 +19,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that say what becomes of one action, given the world just before it. */
@@ -39,7 +41,7 @@ final class Judge {
   /** Call it once for each action, in the order of its partition. */
   Judgement judge(Subject subject) {
     boolean suspected = handFixes.isSuspected(subject);
-    Judgement replayed = replay(subject);
+    Judgement replayed = replay(isRecodedSince(subject) ? withoutChange(subject) : subject);
     Ruling.Verdict verdict = rulings.verdict(subject.id());
     if (suspected
         && replayed.cause() == null
@@ -48,6 +50,33 @@ final class Judge {
       return doubt(subject, Cause.FIXED_BY_HAND, replayed.run().input());
     }
     return replayed.cause() == null ? withQuestionAboutRows(subject, replayed) : replayed;
+  }
+
+  private Patches.Naming patches(Subject subject) {
+    return rulings.patches.naming(subject, deployed, codeClock(rulings.verdict(subject.id())));
+  }
+
+  /**
+   * Whether a repair has given it other code, and found nothing to change in its latest revision.
+   */
+  private boolean isRecodedSince(Subject subject) {
+    Revision latest = subject.recorded().latest();
+    return latest != null && patches(subject).lastOrder() > rulings.order(latest.repair());
+  }
+
+  /** As if that repair had repeated the revision. */
+  private static Subject withoutChange(Subject subject) {
+    Revised recorded = subject.recorded();
+    return new Subject(
+        subject.partition(),
+        recorded.plus(Objects.requireNonNull(recorded.latest())),
+        subject.offered());
+  }
+
+  /** Whether the last repair to revise it, or a later one, gave it other code. */
+  private boolean isRecoded(Subject subject) {
+    Revision latest = subject.recorded().latest();
+    return patches(subject).lastOrder() >= (latest == null ? 1 : rulings.order(latest.repair()));
   }
 
   /** History does not say when a field was added, so this only checks that a row has come back. */
@@ -88,6 +117,7 @@ final class Judge {
     if (previous.doubt() != null
         && !previous.restoresIncompleteRow()
         && !handFixes.wasDroppedEarlier(subject)
+        && !isRecoded(subject)
         && isKept(subject, previous, input)) {
       return new Judgement(
           withRows(keep(subject, last, input)), previous.doubt().cause(), true, false, false);
@@ -95,7 +125,8 @@ final class Judge {
     boolean citationsHold = replaced || world.stillShows(first.reads().citations());
     // A refusal may have been upheld only because the input had not been replaced.
     boolean failedCall = isCall(subject) && last.status() == Run.Status.FAILED;
-    if (citationsHold
+    if (patches(subject).lastOrder() == 0
+        && citationsHold
         && (last.isDone() || !replaced)
         && (!failedCall || subject.recorded().revisions().isEmpty())
         && stands(subject, last, input)) {
@@ -139,7 +170,7 @@ final class Judge {
 
   private Judgement stayRefused(Subject subject) {
     Run first = subject.action().run();
-    if (world.stillShows(subject.partition(), first.reads())) {
+    if (patches(subject).lastOrder() == 0 && world.stillShows(subject.partition(), first.reads())) {
       return new Judgement(first, null, false, false, false);
     }
     Boolean wouldSucceed =
@@ -160,6 +191,7 @@ final class Judge {
     if (!citationsHold) {
       return Cause.CITED_READ_CHANGED;
     }
+
     Revision latest = subject.recorded().latest();
     Doubt claimed = latest == null ? null : latest.doubt();
     Deployed.Choice code = code(subject, input);
@@ -174,7 +206,9 @@ final class Judge {
     }
     Handler<?> handler = code.handler();
     boolean isFact = handler != null && handler.isFact();
-    return isFact && last.isDone() && !isNewlyReplaced(subject) ? Cause.FACT_CHANGED : null;
+    return isFact && last.isDone() && !isNewlyReplaced(subject) && !isRecoded(subject)
+        ? Cause.FACT_CHANGED
+        : null;
   }
 
   private static boolean needsLeave(int depth) {
@@ -289,7 +323,15 @@ final class Judge {
   }
 
   private Deployed.Choice code(Subject subject, String input) {
-    return deployed.choose(subject, codeClock(rulings.verdict(subject.id())), input);
+    Ruling.Patch patch = patches(subject).inForce();
+    Deployed.Choice choice =
+        patch != null
+            ? deployed.mended(subject, patch)
+            : deployed.choose(subject, codeClock(rulings.verdict(subject.id())), input);
+    // Which copies there were is known only for a repair that left a revision.
+    return isRecodedSince(subject) && choice.handler() != null
+        ? new Deployed.Choice(choice.handler(), Presence.EITHER)
+        : choice;
   }
 
   private Run execute(Subject subject, String input) {
@@ -297,7 +339,9 @@ final class Judge {
   }
 
   private Run execute(Subject subject, String input, @Nullable Run standing) {
-    boolean byNumber = deployed.goesByNumber(subject, codeClock(rulings.verdict(subject.id())));
+    boolean byNumber =
+        patches(subject).inForce() == null
+            && deployed.goesByNumber(subject, codeClock(rulings.verdict(subject.id())));
     return new Execution(world, subject, byNumber)
         .run(code(subject, input).handler(), input, standing);
   }

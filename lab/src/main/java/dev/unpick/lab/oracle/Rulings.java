@@ -30,6 +30,7 @@ final class Rulings {
   private final List<Revocation> revocations = new ArrayList<>();
   private final Map<ActionId, Ruling.Verdict> verdicts = new HashMap<>();
   private final Map<Long, Long> orders = new HashMap<>();
+  final Patches patches = new Patches();
   private long last;
   private final Catalog catalog;
 
@@ -61,6 +62,7 @@ final class Rulings {
                     Long.MAX_VALUE,
                     Objects.requireNonNullElse(revoke.lastClock(), Long.MAX_VALUE)));
         case Ruling.Amend _ -> {} // Its verdicts follow.
+        case Ruling.OnHandler patch -> patches.add(repair, patch);
         case Ruling.Unblock unblock -> unblock(unblock);
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
         case Ruling.Retract(String principal, long made) ->

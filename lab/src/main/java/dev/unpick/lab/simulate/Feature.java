@@ -54,7 +54,9 @@ enum Feature {
   /** Actions are undone or given other input, in plans that take several orders. */
   AMENDMENTS(30),
   /** Clients upsert rows, and run read-only handlers. */
-  UPSERTS_AND_QUERIES(35);
+  UPSERTS_AND_QUERIES(35),
+  /** Handlers are patched with the code of later deployments. */
+  PATCHES(20);
 
   private final int percent;
 
@@ -73,6 +75,9 @@ enum Feature {
       // A chain is serial, so over slow links it would only take long.
       drawn.remove(SLOW_LINKS);
       drawn.add(ENDLESS_TRAFFIC);
+    }
+    if (drawn.contains(PATCHES)) {
+      drawn.add(DEPLOYMENTS);
     }
     return drawn;
   }

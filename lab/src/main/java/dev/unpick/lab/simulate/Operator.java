@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,10 @@ final class Operator {
   }
 
   void giveAnyOrder() {
+    if (features.contains(Feature.PATCHES) && dice.percent(65)) {
+      patch();
+      return;
+    }
     if (features.contains(Feature.AMENDMENTS) && dice.percent(50)) {
       amend(null, dice.between(0, 3), plan -> follow(plan, false));
       return;
@@ -240,6 +245,46 @@ final class Operator {
             later(dice.around(20_000), () -> amend(repair.id(), more - 1, then));
           }
         });
+  }
+
+  /**
+   * Patches some of a service's handlers with its active release, if all its partitions have that.
+   */
+  private void patch() {
+    Deployment service = dice.pick(List.copyOf(cluster.catalog().services()));
+    var active = new ArrayList<Releases.Activation>();
+    for (Group partition : cluster.partitions()) {
+      byte[] releases = partition.store().get(Spaces.META, new byte[] {Releases.TAG});
+      if (releases != null
+          && cluster.catalog().ofPartition(partition.number()).name().equals(service.name())) {
+        active.add(Releases.CODEC.decode(releases).active());
+      }
+    }
+    if (active.size() < service.partitions()
+        || active.stream().map(Releases.Activation::fingerprint).distinct().count() > 1) {
+      return;
+    }
+    long activated = active.stream().mapToLong(Releases.Activation::clock).max().orElseThrow();
+    for (var handler : new TreeMap<>(active.getFirst().versions()).entrySet()) {
+      if (dice.percent(handler.getKey().startsWith("job") ? 70 : 5)) {
+        long since = dice.percent(60) ? 0 : activated - dice.around(100_000);
+        long until =
+            dice.percent(80)
+                ? Long.MAX_VALUE
+                : Math.max(since + 1, activated - dice.around(20_000));
+        var patch =
+            new Ruling.Patch(
+                service.name(),
+                handler.getKey(),
+                dice.oneOf(1, 1, 1, 2),
+                handler.getValue(),
+                active.getFirst().fingerprint(),
+                since,
+                until,
+                activated);
+        order(new Control.Patch(author(), patch), plan -> follow(plan, false));
+      }
+    }
   }
 
   private GroupKey groupOf(Group partition, Action action, Doubt doubt) {

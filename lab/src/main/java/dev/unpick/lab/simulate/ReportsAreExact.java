@@ -88,7 +88,9 @@ final class ReportsAreExact implements Checker {
                 ruling ->
                     ruling instanceof Ruling.Verdict verdict
                         ? verdict.action().equals(last.id())
-                        : last.principal() != null && !last.principal().equals(Clients.STAFF));
+                        : ruling instanceof Ruling.OnHandler on
+                            ? on.patch().handler().equals(last.handler())
+                            : last.principal() != null && !last.principal().equals(Clients.STAFF));
   }
 
   private void check(long repair, List<ActionId> ids) {

@@ -24,6 +24,9 @@ public sealed interface Control extends Command {
    */
   record Unblock(Author author, String principal) implements Control {}
 
+  /** Drafts the replay of a handler's actions with mended code. */
+  record Patch(Author author, Ruling.Patch patch) implements Control {}
+
   /**
    * Approves a plan, or raises its limit.
    *

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.AffectedAction;
@@ -106,6 +107,9 @@ public sealed interface Query extends Command {
    * Follows a path towards a ruling while it stays in the partition. Answered with a {@link Trail}.
    */
   record Trace(Repair repair, Clue clue) implements Query {}
+
+  /** Answered with {@link ActiveCode}. */
+  record ShowCode() implements Query {}
 
   /** Answered with {@link Versions}. */
   record ListVersions(CellName cell, Paging paging) implements Query {}
@@ -250,6 +254,9 @@ public sealed interface Query extends Command {
    */
   record Trail(List<Why.Step> steps, long repair, @Nullable Clue next, boolean ruled)
       implements Answer {}
+
+  /** If {@code pending}, the leader has another release that is yet to be activated. */
+  record ActiveCode(Releases.Activation activation, boolean pending) implements Answer {}
 
   record Versions(List<Version> items, @Nullable String next) implements Answer, Listing<Version> {}
 

@@ -8,8 +8,10 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import java.util.List;
+import java.util.function.Function;
 
 /** The stored forms of actions and their revisions. */
 public final class HistoryCodec {
@@ -51,7 +53,16 @@ public final class HistoryCodec {
     RunCodec.write(out, action.run());
   }
 
+  /** A record's action without its run, which is most of it. */
+  public static Action header(byte[] record) {
+    return readAction(new Decoder(record), _ -> Run.CANCELLED);
+  }
+
   private static Action readAction(Decoder in) {
+    return readAction(in, RunCodec::read);
+  }
+
+  private static Action readAction(Decoder in, Function<Decoder, Run> run) {
     Position position = in.expectFormat("action", FORMAT).position();
     return new Action(
         position,
@@ -60,7 +71,7 @@ public final class HistoryCodec {
         in.text(),
         in.text(),
         in.count(),
-        RunCodec.read(in));
+        run.apply(in));
   }
 
   private static void writeOrigin(Encoder out, Origin origin) {

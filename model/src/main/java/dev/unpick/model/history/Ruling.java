@@ -81,6 +81,45 @@ public sealed interface Ruling {
   /** Ends the revocations of a principal that one repair made. It stays blocked. */
   record Retract(String principal, long repair) implements OnPrincipal {}
 
+  /** A ruling about the code that a handler's actions are replayed with. */
+  sealed interface OnHandler extends Ruling {
+    Patch patch();
+  }
+
+  /**
+   * Replays the actions that a version of a handler ran, with {@code since <= time < until}, with
+   * other code.
+   *
+   * @param release the fingerprint of the release that has version {@code to}
+   * @param lastClock when the service's last partition activated that. Nothing later is covered
+   */
+  record Patch(
+      String service,
+      String handler,
+      int from,
+      int to,
+      long release,
+      long sinceMicros,
+      long untilMicros,
+      long lastClock)
+      implements OnHandler {
+    @Override
+    public Patch patch() {
+      return this;
+    }
+
+    /** Whether it is about an action of its service, if that has the version. */
+    public boolean spans(Action action) {
+      return handler.equals(action.handler())
+          && sinceMicros <= action.wallMicros()
+          && action.wallMicros() < untilMicros
+          && action.position().clock() <= lastClock;
+    }
+  }
+
+  /** Ends the patch that one repair made. */
+  record Unpatch(long repair, Patch patch) implements OnHandler {}
+
   /**
    * Stands for a page of verdicts, which the coordinator keeps apart since there may be a million.
    */

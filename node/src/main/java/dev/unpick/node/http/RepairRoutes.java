@@ -11,13 +11,8 @@ import dev.unpick.model.history.Selector;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /** The operator's orders to the coordinator. */
 final class RepairRoutes {
@@ -65,27 +60,14 @@ final class RepairRoutes {
 
   private static Ruling.Revoke ruling(Orders.Target target) {
     Identity.checkPrincipal(target.principal());
-    long since = micros("since", target.since(), 0);
-    long until = micros("until", target.until(), Long.MAX_VALUE);
+    long since = Orders.micros("since", target.since(), 0);
+    long until = Orders.micros("until", target.until(), Long.MAX_VALUE);
     if (since >= until) {
       throw new IllegalArgumentException("since must be before until, for " + target.principal());
     }
     var only = new Selector(target.service(), target.handler(), target.keyPrefix());
     return new Ruling.Revoke(target.principal(), since, until)
         .narrowedTo(only.equals(new Selector(null, null, null)) ? null : only);
-  }
-
-  private static long micros(String name, @Nullable String time, long otherwise) {
-    try {
-      return time == null
-          ? otherwise
-          : ChronoUnit.MICROS.between(Instant.EPOCH, OffsetDateTime.parse(time));
-    } catch (DateTimeException | ArithmeticException e) {
-      throw new IllegalArgumentException(
-          "%s must be a time with its offset, such as 2027-01-05T02:00:00Z, not \"%.60s\""
-              .formatted(name, time),
-          e);
-    }
   }
 
   private RepairView reinstate(Exchange exchange) {

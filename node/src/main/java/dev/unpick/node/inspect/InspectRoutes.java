@@ -6,11 +6,14 @@ import static dev.unpick.node.auth.Permission.INSPECT;
 import static dev.unpick.node.auth.Permission.SIGN_IN;
 
 import dev.unpick.client.wire.FeedRequest;
+import dev.unpick.client.wire.Orders;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.PatchOrder;
+import dev.unpick.model.view.TimeRange;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.http.Routes;
@@ -119,6 +122,23 @@ public final class InspectRoutes {
             (cluster, in) -> {
               AmendmentOrder order = in.exchange().body(AmendmentOrder.class);
               return cluster.amend(in.exchange().author(order.reason()), order);
+            }));
+    routes.post(
+        "/v1/patches",
+        Permission.OPERATE,
+        endpoint(
+            (cluster, in) -> {
+              Orders.Patch order = in.exchange().body(Orders.Patch.class);
+              return cluster.patch(
+                  in.exchange().author(order.reason()),
+                  new PatchOrder(
+                      order.service(),
+                      order.handler(),
+                      order.from(),
+                      order.to(),
+                      new TimeRange(
+                          Orders.micros("since", order.since(), 0),
+                          Orders.micros("until", order.until(), Long.MAX_VALUE))));
             }));
     routes.post(
         "/v1/repairs/:id/reopen",

@@ -1,0 +1,114 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Visit;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
+
+/**
+ * Queues the actions that a repair's patch spans. No index goes by handler, since every write would
+ * pay for it, so this reads the headers of all records in the range, a slice at a time.
+ */
+final class PatchScan {
+  private static final int RECORDS_PER_SLICE_STEP = 8;
+
+  private final Parts parts;
+  private final Rulings rulings;
+  private final RepairQueue queue;
+
+  /** How far live actions have been read, or the end. */
+  private final Register<Position> live;
+
+  /** The same for the calls that earlier repairs have made, which have no record in the log. */
+  private final Register<Position> created;
+
+  /** All that the patch spans is in the store from this batch on. */
+  private long notBefore;
+
+  PatchScan(Parts parts, int space, Rulings rulings, RepairQueue queue) {
+    this.parts = parts;
+    this.rulings = rulings;
+    this.queue = queue;
+    live = parts.staging().register(space, '(', Codec.POSITION, Position.END);
+    created = parts.staging().register(space, ')', Codec.POSITION, Position.END);
+  }
+
+  /** Call it when the rulings have come. A repair makes or ends one patch at most. */
+  void begin(long horizon) {
+    if (!rulings.onHandlers().isEmpty()) {
+      parts.clock().advance(patch().lastClock());
+      notBefore = parts.staging().openBatch();
+      live.set(Position.before(Math.max(horizon, patch().sinceMicros())));
+      created.set(live.get());
+    }
+  }
+
+  private Ruling.Patch patch() {
+    return rulings.onHandlers().getFirst().patch();
+  }
+
+  Position lowMark() {
+    return Position.min(live.get(), created.get());
+  }
+
+  /** Reads a slice, unless the queue has enough that is earlier. Returns whether it did. */
+  boolean work() {
+    Position from = lowMark();
+    if (from.equals(Position.END)
+        || parts.staging().committedBatch() < notBefore
+        || (queue.isAmple(1) && queue.lowMark().isBefore(from))) {
+      return false;
+    }
+    var quota = Quota.page(RECORDS_PER_SLICE_STEP * parts.settings().sliceSteps());
+    Ruling.Patch patch = patch();
+    Register<Position> reached = from.equals(live.get()) ? live : created;
+    Position last =
+        from.equals(live.get()) ? readLive(patch, from, quota) : readCreated(patch, from, quota);
+    reached.set(last.clock() > patch.lastClock() ? Position.END : last);
+    return true;
+  }
+
+  private Position readLive(Ruling.Patch patch, Position after, Quota quota) {
+    Position last = Position.END;
+    for (byte[] record :
+        parts
+            .staging()
+            .store()
+            .records(
+                after.clock() - (after.isLive() && after.partition() == parts.id() ? 0 : 1),
+                quota)) {
+      Action action = HistoryCodec.header(record);
+      offer(patch, action);
+      last = action.position();
+    }
+    return last;
+  }
+
+  private Position readCreated(Ruling.Patch patch, Position after, Quota quota) {
+    Position last = Position.END;
+    for (Position position : new Archive(parts.staging().store()).revisedPositions(after, quota)) {
+      Revised call =
+          position.isLive() && position.partition() == parts.id()
+              ? null
+              : parts.history().get(position);
+      if (call != null) {
+        offer(patch, call.action());
+      }
+      last = position;
+    }
+    return last;
+  }
+
+  private void offer(Ruling.Patch patch, Action action) {
+    if (patch.spans(action)) {
+      queue.add(action.key(), action.position(), Visit.PLAIN);
+    }
+  }
+}
