@@ -123,6 +123,19 @@ paths:
           description: OK
           content: {application/jsonl: {schema: {$ref: "#/components/schemas/BatchResult"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/stream:
+    post:
+      operationId: stream
+      summary: A batch that stays open. Each line runs as it arrives, and results come meanwhile
+      security: []
+      requestBody:
+        required: true
+        content: {application/jsonl: {schema: {$ref: "#/components/schemas/BatchRequest"}}}
+      responses:
+        "200":
+          description: OK. It begins with a blank line.
+          content: {application/jsonl: {schema: {$ref: "#/components/schemas/BatchResult"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/whoami:
     get:
       operationId: whoami
@@ -852,6 +865,7 @@ components:
       required: [index]
       properties:
         index: {type: integer, description: "The request's place in the batch, from 0"}
+        forwarded: {type: boolean, description: "Only in a stream: the node passed on this request, or one that came with it"}
       oneOf:
         - $ref: "#/components/schemas/Saved"
         - $ref: "#/components/schemas/Found"

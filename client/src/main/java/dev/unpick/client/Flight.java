@@ -1,6 +1,5 @@
 package dev.unpick.client;
 
-import com.fasterxml.jackson.core.JsonParser;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -10,12 +9,8 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
-import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One batch on its way. It tells its lane the outcome of each request exactly once. */
@@ -25,7 +20,8 @@ final class Flight {
 
   private final Lane lane;
   private final @Nullable Pending<?>[] unanswered;
-  private Buffer partial = Buffer.buffer(0);
+  private int awaited;
+  private @Nullable OpenStream stream;
   private @Nullable HttpClientRequest request;
   private boolean over;
 
@@ -33,10 +29,29 @@ final class Flight {
     this.lane = lane;
     this.node = node;
     unanswered = requests.toArray(new Pending<?>[0]);
-    requests.forEach(pending -> pending.hasLeft = false);
+    awaited = unanswered.length;
+    noteLeft(false);
     sentAt = now;
   }
 
+  int size() {
+    return unanswered.length;
+  }
+
+  private void noteLeft(boolean left) {
+    for (Pending<?> pending : unanswered) {
+      if (pending != null) {
+        pending.hasLeft = left;
+      }
+    }
+  }
+
+  void left(OpenStream carrier) {
+    stream = carrier;
+    noteLeft(true);
+  }
+
+  /** Goes as a request of its own. */
   void send(Link link, Buffer body) {
     // The lane watches the time, so that no timer is set for each batch.
     link.open(node, HttpMethod.POST, Batches.PATH, 0)
@@ -46,23 +61,21 @@ final class Flight {
               if (over) {
                 return opened.reset().mapEmpty();
               }
-              Stream.of(unanswered)
-                  .filter(Objects::nonNull)
-                  .forEach(pending -> pending.hasLeft = true);
+              noteLeft(true);
               return opened
                   .putHeader(HttpHeaders.CONTENT_TYPE, Batches.MEDIA_TYPE)
                   .send(body)
                   .compose(this::receive);
             })
-        .onFailure(
-            failure -> {
-              if (!over) {
-                lane.unreachable(node);
-                end(
-                    Reply.refuse(
-                        Problem.UNAVAILABLE, node + " did not answer: " + failure.getMessage()));
-              }
-            });
+        .onFailure(failure -> fail(failure.getMessage()));
+  }
+
+  /** Its connection has failed. */
+  void fail(@Nullable String why) {
+    if (!over) {
+      lane.unreachable(node);
+      end(Reply.refuse(Problem.UNAVAILABLE, node + " did not answer: " + why));
+    }
   }
 
   private Future<Void> receive(HttpClientResponse response) {
@@ -75,36 +88,39 @@ final class Flight {
     if (response.headers().contains(Batches.FORWARDED)) {
       lane.misdirected();
     }
+    var results =
+        new ResultReader(result -> answer(Math.toIntExact(result.index()), result.outcome()));
     return response
-        .handler(this::read)
+        .handler(chunk -> read(results, chunk))
         .end()
         .onSuccess(
             _ -> end(Reply.refuse(Problem.UNAVAILABLE, node + " left a request unanswered")));
   }
 
-  private void read(Buffer chunk) {
-    byte[] bytes = (partial.length() == 0 ? chunk : partial.appendBuffer(chunk)).getBytes();
-    int whole = bytes.length;
-    while (whole > 0 && bytes[whole - 1] != '\n') {
-      whole--;
-    }
-    partial = Buffer.buffer(bytes.length - whole).appendBytes(bytes, whole, bytes.length - whole);
-    char[] text = new String(bytes, 0, whole, StandardCharsets.UTF_8).toCharArray();
-    try (JsonParser in = Batches.JSON.createParser(text)) {
-      while (!over && in.nextToken() != null) {
-        Lines.Result result = Lines.decode(in, text);
-        answer(result.index(), result.outcome());
-      }
-    } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
+  private void read(ResultReader results, Buffer chunk) {
+    try {
+      results.read(chunk);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException e) {
       abandon("sent an answer that cannot be read: " + e.getMessage());
     }
   }
 
-  private void answer(int index, Object outcome) {
+  void answer(int index, Object outcome) {
     Pending<?> pending = unanswered[index];
     if (pending != null) {
       unanswered[index] = null;
       lane.answered(pending, outcome);
+      if (--awaited == 0 && stream != null && !over) {
+        over = true;
+        land();
+      }
+    }
+  }
+
+  /** It has waited for so long that its connection may be stuck. */
+  void doubt(long silentSince) {
+    if (stream != null) {
+      stream.retireIfSilentSince(silentSince);
     }
   }
 
@@ -115,6 +131,9 @@ final class Flight {
     if (open && request != null) {
       Link.drop(request);
     }
+    if (stream != null) {
+      stream.retire();
+    }
   }
 
   private void end(Reply.Refused forTheRest) {
@@ -123,7 +142,14 @@ final class Flight {
       for (int index = 0; index < unanswered.length; index++) {
         answer(index, forTheRest);
       }
-      lane.landed(this);
+      land();
     }
+  }
+
+  private void land() {
+    if (stream != null) {
+      stream.landed(this);
+    }
+    lane.landed(this);
   }
 }

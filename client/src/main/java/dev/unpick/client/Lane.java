@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's requests. Each partition has its own queue and its own batches, so a dead one
@@ -38,6 +39,11 @@ final class Lane {
 
   private static final long HOPELESS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A lane that has sent this many batches is worth a stream. */
+  private static final int BATCHES_BEFORE_STREAM = 8;
+
+  private static final long REOPEN_AFTER = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final UnpickClient client;
   private final Link link;
   private final Finder finder;
@@ -48,6 +54,9 @@ final class Lane {
   private final Retries retries = new Retries(System.nanoTime());
   private final Queue<Pending<?>> again = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>();
+  private @Nullable OpenStream stream;
+  private long streamOpenedAt = System.nanoTime() - REOPEN_AFTER;
+  private int batchesAlone;
   private long lastSent;
   private int lastSize;
   private boolean pacing;
@@ -133,18 +142,44 @@ final class Lane {
       bytes += next.line.length;
     }
     Buffer body = Buffer.buffer(bytes);
-    batch.forEach(pending -> body.appendBytes(pending.line));
+    for (Pending<?> pending : batch) {
+      body.appendBytes(pending.line);
+    }
     lastSize = batch.size();
     var flight = new Flight(this, target, batch, now);
     flights.add(flight);
-    flight.send(link, body);
+    OpenStream carrier = streamTo(target, now);
+    if (carrier == null) {
+      flight.send(link, body);
+    } else {
+      carrier.send(flight, body);
+    }
     return batch.size() == BATCH_REQUESTS || bytes >= BATCH_BYTES;
+  }
+
+  /** Null until one is ready. */
+  private @Nullable OpenStream streamTo(URI target, long now) {
+    if (stream != null && stream.isSpent(target, now)) {
+      stream.retire();
+      stream = null;
+      batchesAlone = 0;
+    }
+    if (stream == null
+        && ++batchesAlone > BATCHES_BEFORE_STREAM
+        && now - streamOpenedAt >= REOPEN_AFTER) {
+      streamOpenedAt = now;
+      stream = new OpenStream(this, target);
+      stream.open(link);
+    }
+    return stream != null && stream.isReady() ? stream : null;
   }
 
   private void watchSoon() {
     if (!watching && open.get() > 0) {
       watching = true;
-      link.later(WATCH_MILLIS, this::watch);
+      // All lanes watch at the same moments, so that they share the thread's wake-ups.
+      link.later(
+          WATCH_MILLIS - Math.floorMod(System.nanoTime() / 1_000_000, WATCH_MILLIS), this::watch);
     }
   }
 
@@ -161,6 +196,7 @@ final class Lane {
       if (age > patience || (age > SUSPICIOUS && target != null && !target.equals(flight.node))) {
         flight.abandon("did not answer in time");
       } else if (age > SUSPICIOUS) {
+        flight.doubt(now - SUSPICIOUS);
         finder.search();
       }
     }
@@ -234,6 +270,9 @@ final class Lane {
         () -> {
           List.copyOf(flights)
               .forEach(flight -> flight.abandon("had not answered when the client closed"));
+          if (stream != null) {
+            stream.retire();
+          }
           retries.drainTo(again);
           for (Queue<Pending<?>> queue : List.of(again, fresh)) {
             while (!queue.isEmpty()) {

@@ -1,112 +1,114 @@
 package dev.unpick.client;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Op;
 import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.model.ActionId;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
+import dev.unpick.model.Json;
+import dev.unpick.model.json.JsonScanner;
+import dev.unpick.model.json.JsonText;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Writes a batch's requests and reads its results. */
 final class Lines {
+  private static final int USUAL_CHARS = 512;
 
   private Lines() {}
 
   /** The outcome is a {@link Saved}, a {@link Found} or a refusal. */
-  record Result(int index, Object outcome) {}
+  record Result(long index, Object outcome, boolean forwarded) {}
 
-  static byte[] encode(String token, Request request) throws IOException {
-    var bytes = new ByteArrayOutputStream(0);
-    try (JsonGenerator out = Batches.JSON.createGenerator(bytes)) {
-      out.writeStartObject();
-      out.writeStringField("token", token);
-      out.writeStringField("service", request.service());
-      switch (request) {
-        case Request.Get get -> {
-          row(out, Op.GET, get.table(), get.key());
-          strings(out, "select", get.fields());
-        }
-        case Request.Write write -> {
-          out.writeStringField("idempotencyKey", write.idempotencyKey());
-          change(out, write.change());
-          strings(out, "receipts", write.receipts());
-        }
+  static byte[] encode(String token, Request request) {
+    var out = new StringBuilder(USUAL_CHARS);
+    JsonText.quote(out.append("{\"token\":"), token);
+    text(out, "service", request.service());
+    switch (request) {
+      case Request.Get get -> {
+        row(out, Op.GET, get.table(), get.key());
+        texts(out, "select", get.fields());
       }
-      out.writeEndObject();
-      out.writeRaw('\n');
+      case Request.Write write -> {
+        text(out, "idempotencyKey", write.idempotencyKey());
+        change(out, write.change());
+        texts(out, "receipts", write.receipts());
+      }
     }
-    return bytes.toByteArray();
+    return Json.escapeSurrogates(out.append("}\n").toString()).getBytes(StandardCharsets.UTF_8);
   }
 
-  private static void change(JsonGenerator out, Request.Change change) throws IOException {
+  private static void change(StringBuilder out, Request.Change change) {
     switch (change) {
       case Request.Invoke invoke -> {
-        out.writeStringField("op", Op.INVOKE.toString());
-        out.writeStringField("handler", invoke.handler());
-        out.writeFieldName("input");
-        out.writeRawValue(Batches.embeddable(invoke.input()));
+        text(out, "op", Op.INVOKE.toString());
+        text(out, "handler", invoke.handler());
+        member(out, "input").append(Batches.embeddable(invoke.input()));
       }
       case Request.Edit edit -> {
         row(out, edit.op(), edit.table(), edit.key());
         if (!edit.fields().isEmpty()) {
-          out.writeFieldName("fields");
-          out.writeRawValue(Batches.embeddable(edit.fields()));
+          member(out, "fields").append(Batches.embeddable(edit.fields()));
         }
-        strings(out, "clear", edit.clear());
+        texts(out, "clear", edit.clear());
       }
     }
   }
 
-  private static void row(JsonGenerator out, Op op, String table, String key) throws IOException {
-    out.writeStringField("op", op.toString());
-    out.writeStringField("table", table);
-    out.writeStringField("key", key);
+  private static void row(StringBuilder out, Op op, String table, String key) {
+    text(out, "op", op.toString());
+    text(out, "table", table);
+    text(out, "key", key);
   }
 
-  private static void strings(JsonGenerator out, String name, List<String> values)
-      throws IOException {
+  private static StringBuilder member(StringBuilder out, String name) {
+    return out.append(",\"").append(name).append("\":");
+  }
+
+  private static void text(StringBuilder out, String name, String value) {
+    JsonText.quote(member(out, name), value);
+  }
+
+  private static void texts(StringBuilder out, String name, List<String> values) {
     if (!values.isEmpty()) {
-      out.writeArrayFieldStart(name);
+      int start = member(out, name).append('[').length();
       for (String value : values) {
-        out.writeString(value);
+        JsonText.quote(out.length() == start ? out : out.append(','), value);
       }
-      out.writeEndArray();
+      out.append(']');
     }
   }
 
-  /** Reads the result whose first token the parser is at. The parser reads {@code text} from 0. */
-  static Result decode(JsonParser in, char[] text) throws IOException {
-    int index = -1;
+  /** Reads the result that comes next. */
+  static Result decode(JsonScanner in) {
+    long index = -1;
     ActionId action = null;
     String answer = "";
     String receipt = null;
     ObjectNode fields = null;
     ProblemDetails problem = null;
-    for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-      in.nextToken();
-      switch (name) {
-        case "index" -> index = in.getIntValue();
-        case "action" -> action = ActionId.parse(in.getText());
-        case "answer" -> answer = Batches.skipRaw(in, text, 0);
-        case "receipt" -> receipt = in.getText();
-        case "fields" -> fields = Batches.member(in, ObjectNode.class);
-        case "problem" -> problem = Batches.member(in, ProblemDetails.class);
-        default -> in.skipChildren();
+    boolean forwarded = false;
+    for (in.beginObject(); in.hasMember(); ) {
+      switch (in.name()) {
+        case "index" -> index = in.whole();
+        case "action" -> action = ActionId.parse(in.string());
+        case "answer" -> answer = in.raw();
+        case "receipt" -> receipt = in.string();
+        case "fields" -> fields = in.takeNull() ? null : Json.read(in.raw(), ObjectNode.class);
+        case "problem" -> problem = Json.read(in.raw(), ProblemDetails.class);
+        case "forwarded" -> forwarded = in.flag();
+        default -> in.skip();
       }
     }
     if (problem != null) {
-      return new Result(index, problem.toRefusal());
+      return new Result(index, problem.toRefusal(), forwarded);
     }
     if (action != null) {
-      return new Result(index, new Saved(action, answer, receipt));
+      return new Result(index, new Saved(action, answer, receipt), forwarded);
     }
     if (receipt == null) {
-      throw new IOException("A result has no action, receipt or problem");
+      throw new IllegalArgumentException("A result has no action, receipt or problem");
     }
-    return new Result(index, new Found(fields, receipt));
+    return new Result(index, new Found(fields, receipt), forwarded);
   }
 }

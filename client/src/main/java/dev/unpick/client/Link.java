@@ -2,7 +2,6 @@ package dev.unpick.client;
 
 import dev.unpick.client.wire.HttpClients;
 import dev.unpick.model.Json;
-import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -12,6 +11,7 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.net.URI;
@@ -24,7 +24,7 @@ final class Link {
   private static final int CONNECTIONS_PER_NODE = 512;
   private static final int CONNECT_MILLIS = 2000;
 
-  private final Context context;
+  private final ContextInternal context;
   private final HttpClient http;
 
   record Answer(int status, Buffer body) {}
@@ -45,7 +45,11 @@ final class Link {
 
   /** Call it on this link's thread, where the task then runs too. */
   void later(long millis, Runnable task) {
-    context.owner().setTimer(Math.max(1, millis), _ -> task.run());
+    // Not one of Vert.x's timers, which cost several times as much for being cancellable.
+    var _ =
+        context
+            .nettyEventLoop()
+            .schedule(() -> context.dispatch(task), Math.max(1, millis), TimeUnit.MILLISECONDS);
   }
 
   /** Vert.x's own limit on silence ends with an answer's headers, so the whole is timed here. */

@@ -14,10 +14,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The service "both" is on two nodes, of which the first leads, and "lone" is on the second. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -59,8 +62,69 @@ class FailoverTest {
     return client.write("token", Request.delete(service, "table", key));
   }
 
+  private void writeUntilStreaming() {
+    while (first.streamed.get() == 0) {
+      await(write("both", "warm"));
+    }
+    first.received.clear();
+  }
+
   @Test
-  void leavesAFrozenLeaderForItsSuccessorUnderTheSameKey() throws InterruptedException {
+  void aBrokenStreamLeavesItsWritesInDoubt() {
+    writeUntilStreaming();
+    var attempts = new AtomicInteger();
+    first.answer =
+        _ ->
+            attempts.getAndIncrement() == 0
+                ? FakeNode.HANG_UP
+                : FakeNode.refusal(Problem.FORBIDDEN);
+
+    assertThatThrownBy(() -> await(write("both", "a"))).hasMessageContaining("may have been saved");
+  }
+
+  @Test
+  void aStuckStreamIsLeftForOtherConnections() {
+    writeUntilStreaming();
+    first.stuckStreams.set(1);
+
+    var writes = new ArrayList<CompletableFuture<Saved>>();
+    while (writes.stream().noneMatch(CompletableFuture::isDone)) {
+      writes.add(write("both", "a"));
+      LockSupport.parkNanos(10_000_000);
+    }
+
+    assertThat(writes.getFirst()).isNotDone();
+  }
+
+  @Test
+  void aProxyThatHoldsStreamsBackGetsOnlyBatches() {
+    first.holdsStreams = true;
+    while (first.streams.get() == 0) {
+      await(write("both", "warm"));
+    }
+
+    IntStream.range(0, 5).forEach(key -> await(write("both", "k" + key)));
+  }
+
+  @Test
+  void aStreamFollowsTheLeaderThatItsResultsPointTo() {
+    writeUntilStreaming();
+    first.standing = Topology.Standing.FOLLOWER;
+    second.standing = Topology.Standing.LEADER;
+    first.answer = _ -> "\"forwarded\":true," + FakeNode.SAVED;
+
+    while (second.received.isEmpty()) {
+      await(write("both", "a"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesAFrozenLeaderForItsSuccessorUnderTheSameKey(boolean streaming)
+      throws InterruptedException {
+    if (streaming) {
+      writeUntilStreaming();
+    }
     first.frozen = true;
     CompletableFuture<Saved> write = write("both", "a");
     var original = first.received.take();
@@ -101,8 +165,12 @@ class FailoverTest {
     assertThat(stuck).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
-  @Test
-  void aRequestThatWaitsHoldsUpNoOtherInItsBatch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestThatWaitsHoldsUpNoOtherInItsBatch(boolean streaming) {
+    if (streaming) {
+      writeUntilStreaming();
+    }
     first.answer =
         request ->
             request.path("key").asText().equals("slow")

@@ -3,12 +3,15 @@ package dev.unpick.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -16,7 +19,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A node that misbehaves as a test tells it to. */
@@ -40,11 +45,22 @@ final class FakeNode implements AutoCloseable {
   /** Refuses what is posted as a whole, as for an order. */
   volatile boolean revoked;
 
+  /** As a proxy does that passes a request on only once it has all of it. */
+  volatile boolean holdsStreams;
+
+  /** The connections that are open have stopped carrying anything. New ones work. */
+  final AtomicInteger stuckStreams = new AtomicInteger();
+
+  final AtomicInteger streams = new AtomicInteger();
+  final AtomicInteger streamed = new AtomicInteger();
+
   private final HttpServer server;
 
   FakeNode() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::serve);
+    server.createContext(Batches.STREAM_PATH, this::stream);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
   }
 
@@ -96,6 +112,31 @@ final class FakeNode implements AutoCloseable {
     }
     if (complete) {
       exchange.close();
+    }
+  }
+
+  private void stream(HttpExchange exchange) throws IOException {
+    int number = streams.incrementAndGet();
+    var lines =
+        new BufferedReader(
+            new InputStreamReader(exchange.getRequestBody(), StandardCharsets.UTF_8));
+    if (holdsStreams) {
+      return;
+    }
+    exchange.sendResponseHeaders(200, 0);
+    send(exchange, lines.readLine() + "\n");
+    int index = 0;
+    for (String line; (line = lines.readLine()) != null; index++) {
+      JsonNode request = Json.read(line, JsonNode.class);
+      streamed.incrementAndGet();
+      received.add(request);
+      String members = frozen || number <= stuckStreams.get() ? SILENCE : answer.apply(request);
+      if (members.equals(HANG_UP)) {
+        throw new IOException("Hanging up");
+      } else if (!members.equals(SILENCE)) {
+        send(exchange, "{\"index\":" + index + ",");
+        send(exchange, members + "}\n");
+      }
     }
   }
 

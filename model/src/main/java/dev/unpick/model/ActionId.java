@@ -8,8 +8,9 @@ public record ActionId(int partition, Position position) {
   @JsonValue
   @Override
   public String toString() {
-    boolean plain = position.equals(Position.live(position.clock(), partition));
-    return partition + "-" + (plain ? Long.toString(position.clock()) : position.toString());
+    var text = new StringBuilder().append(partition).append('-');
+    boolean plain = position.isLive() && position.partition() == partition;
+    return (plain ? text.append(position.clock()) : text.append(position)).toString();
   }
 
   @JsonCreator
@@ -19,7 +20,10 @@ public record ActionId(int partition, Position position) {
       int partition = Integer.parseInt(text.substring(0, Math.max(dash, 0)));
       String rest = text.substring(dash + 1);
       return new ActionId(
-          partition, Position.parse(rest.contains(".") ? rest : rest + "." + partition));
+          partition,
+          rest.contains(".")
+              ? Position.parse(rest)
+              : Position.live(Long.parseLong(rest), partition));
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException("\"" + text + "\" is not an action id", e);
     }

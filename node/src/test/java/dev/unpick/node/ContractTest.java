@@ -172,6 +172,7 @@ class ContractTest {
         "{%s,'fields':{'price':99,'note':'dear','sold':0},'receipts':[%s]}"
             .formatted(tea, receipt));
     call(operator, "batch", "", "{'op':'insert','service':'shop','table':'items','key':'gone'}");
+    call(operator, "stream", "", "{'op':'get','service':'shop','table':'items','key':'gone'}");
     call(operator, "delete", "", "{'service':'shop','table':'items','key':'gone'}");
     String cursor = call(operator, "feed", "", "{'service':'shop'}").path("cursor").asText();
     call(operator, "feed", "", "{'service':'shop','cursor':'%s'}".formatted(cursor));

@@ -2,13 +2,11 @@ package dev.unpick.client.wire;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectReader;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
+import dev.unpick.model.json.JsonScanner;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Batches {
   public static final String PATH = "/v1/batch";
+  public static final String STREAM_PATH = "/v1/stream";
   public static final String MEDIA_TYPE = "application/jsonl";
   public static final int MAX_REQUESTS = 4096;
   public static final int MAX_BYTES = 8 * 1024 * 1024;
@@ -36,49 +35,43 @@ public final class Batches {
                   .build())
           .build();
 
-  private static final ObjectReader MEMBER =
-      Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-
   private Batches() {}
 
   /** The partition key in an input, if it has one. Throws unless the text is one JSON object. */
   public static @Nullable String keyOf(String input, String keyField) throws IOException {
-    try (JsonParser in = JSON.createParser(input)) {
-      if (in.nextToken() != JsonToken.START_OBJECT) {
-        throw new IllegalArgumentException("input must be an object");
-      }
-      String key = null;
-      for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-        JsonToken value = in.nextToken();
-        if (value == JsonToken.VALUE_STRING && name.equals(keyField)) {
-          key = in.getText();
-        } else if (value == JsonToken.VALUE_NUMBER_INT && name.equals(keyField)) {
-          key = in.getNumberValue().toString();
+    var in = new JsonScanner(input);
+    if (in.peek() != '{') {
+      throw new IllegalArgumentException("input must be an object");
+    }
+    String key = null;
+    try {
+      for (in.beginObject(); in.hasMember(); ) {
+        boolean isKey = in.name().equals(keyField);
+        if (isKey && in.peek() == '"') {
+          key = in.string();
+        } else if (isKey && in.isAtWhole()) {
+          key = in.decimal().toString();
         } else {
-          in.skipChildren();
+          in.skip();
         }
       }
-      if (in.nextToken() != null) {
-        throw new IllegalArgumentException("input must be one object");
-      }
-      return key;
+    } catch (JsonScanner.Unexpected e) {
+      throw explain(input, e);
     }
+    if (!in.isAtEnd()) {
+      throw new IllegalArgumentException("input must be one object");
+    }
+    return key;
   }
 
-  /**
-   * Skips the value that the parser is at, and returns its text as it was written.
-   *
-   * @param origin where in the text the parser began
-   */
-  public static String skipRaw(JsonParser in, char[] text, int origin) throws IOException {
-    int start = (int) in.currentTokenLocation().getCharOffset();
-    in.skipChildren().finishToken();
-    return new String(text, origin + start, (int) in.currentLocation().getCharOffset() - start);
-  }
-
-  /** Reads the value that the parser is at, as one member of a larger document. */
-  public static <T> @Nullable T member(JsonParser in, Class<T> type) throws IOException {
-    return MEMBER.readValue(in, type);
+  /** Has Jackson throw for what a scanner stopped at, since it says what is wrong and where. */
+  public static IllegalArgumentException explain(String json, JsonScanner.Unexpected fault)
+      throws IOException {
+    try (JsonParser in = JSON.createParser(json)) {
+      in.nextToken();
+      in.skipChildren();
+    }
+    return new IllegalArgumentException("The JSON is malformed", fault);
   }
 
   /**

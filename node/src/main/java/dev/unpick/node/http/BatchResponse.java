@@ -1,6 +1,6 @@
 package dev.unpick.node.http;
 
-import com.fasterxml.jackson.core.JsonGenerator;
+import dev.unpick.client.wire.Batches;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Receipts;
 import io.vertx.core.Context;
@@ -11,18 +11,29 @@ import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The results of one batch. Usually they go in one write, when the last is there. While some are
- * slow, those that are ready go ahead. Rows and answers wait here for as long as their client does
- * not read, so past the first chunk they count against an allowance.
+ * The results of one batch or stream. Usually they go in one write, when the last is there. While
+ * some are slow, those that are ready go ahead. Rows and answers wait here for as long as their
+ * client does not read, so past the first chunk they count against an allowance.
  */
 final class BatchResponse {
   private static final int CHUNK_BYTES = 256 * 1024;
+  private static final int USUAL_CHUNK_BYTES = 512;
+  private static final int USUAL_RESULT_CHARS = 64;
 
-  private record Result(int index, Reply reply, long taken) {}
+  /** Keeps the sender of a stream's requests in step. It is called on the request's thread. */
+  interface Progress {
+    /** The requests that held these bytes have all been answered. */
+    void answered(long bytesHeld);
+
+    void awaitsClient(boolean awaits);
+  }
+
+  /** Of its {@code chars}, either all or none are taken from the allowance. */
+  private record Result(Part part, long index, Reply reply, long chars, boolean taken) {}
 
   private final Context context;
   private final HttpServerResponse response;
@@ -30,18 +41,64 @@ final class BatchResponse {
   private final Metrics metrics;
   private final Allowance.Holding unsentRows;
   private final AtomicLong rowChars = new AtomicLong();
-  private final long receivedAt;
   private final Queue<Result> ready = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger awaited;
   private final AtomicBoolean writeIsDue = new AtomicBoolean();
+  private @Nullable Progress stream;
+  private long expected;
   private int unwritten;
+  private boolean complete;
   private boolean stalled;
+
+  /** Requests that came together. All must be expected in one turn of the request's thread. */
+  final class Part {
+    private final long receivedAt = System.nanoTime();
+    private int size;
+    private int written;
+    private long bytesHeld;
+    private boolean forwarded;
+
+    /** Returns the next request's index. */
+    long expect(int bytes) {
+      size++;
+      unwritten++;
+      bytesHeld += bytes;
+      return expected++;
+    }
+
+    int size() {
+      return size;
+    }
+
+    void noteForwarding() {
+      forwarded = stream != null;
+      if (!forwarded) {
+        response.putHeader(Batches.FORWARDED, "true");
+      }
+    }
+
+    /** Any thread may call it, once for each request. */
+    void accept(long index, Reply reply) {
+      long chars = Unsent.charsOf(reply);
+      if (chars == 0 || rowChars.getAndAdd(chars) < CHUNK_BYTES) {
+        ready.add(new Result(this, index, reply, chars, false));
+        return;
+      }
+      rowChars.addAndGet(-chars);
+      ready.add(
+          unsentRows.take(chars)
+              ? new Result(this, index, reply, chars, true)
+              : new Result(this, index, Unsent.refusalFor(reply), 0, false));
+    }
+
+    void flush() {
+      BatchResponse.this.flush();
+    }
+  }
 
   /** Make it on the request's thread. */
   BatchResponse(
       Context context,
       HttpServerResponse response,
-      int size,
       Receipts receipts,
       Metrics metrics,
       Allowance unsent) {
@@ -50,24 +107,24 @@ final class BatchResponse {
     this.response = response;
     this.receipts = receipts;
     this.metrics = metrics;
-    receivedAt = System.nanoTime();
-    awaited = new AtomicInteger(size);
-    unwritten = size;
   }
 
-  /** Any thread may call it, once for each request. */
-  void accept(int index, Reply reply) {
-    long chars = Unsent.charsOf(reply);
-    if (chars == 0 || rowChars.getAndAdd(chars) < CHUNK_BYTES) {
-      ready.add(new Result(index, reply, 0));
-    } else if (unsentRows.take(chars)) {
-      ready.add(new Result(index, reply, chars));
-    } else {
-      ready.add(new Result(index, Unsent.refusalFor(reply), 0));
+  /** Makes it a stream's, and greets the client with a blank line. */
+  void stream(Progress progress) {
+    stream = progress;
+    response.setChunked(true).write("\n");
+  }
+
+  /** The response ends with the last result that is expected by now. */
+  void expectNoMore() {
+    complete = true;
+    if (unwritten == 0 && !response.closed()) {
+      response.end();
     }
-    if (awaited.decrementAndGet() == 0) {
-      flush();
-    }
+  }
+
+  int unwritten() {
+    return unwritten;
   }
 
   /**
@@ -91,20 +148,26 @@ final class BatchResponse {
       }
       unsentRows.close();
     } else if (response.writeQueueFull()) {
-      unsentRows.awaitsClient(true);
-      stalled = true;
+      stall(true);
       response.drainHandler(_ -> flush());
     } else if (!ready.isEmpty()) {
-      if (stalled) {
-        stalled = false;
-        unsentRows.awaitsClient(false);
-      }
+      stall(false);
       writeChunk();
       flush();
     }
   }
 
-  private void cutOff() {
+  private void stall(boolean awaitsClient) {
+    if (stalled != awaitsClient) {
+      stalled = awaitsClient;
+      unsentRows.awaitsClient(awaitsClient);
+      if (stream != null) {
+        stream.awaitsClient(awaitsClient);
+      }
+    }
+  }
+
+  void cutOff() {
     response.reset();
     ready.clear();
   }
@@ -112,7 +175,7 @@ final class BatchResponse {
   private void writeChunk() {
     try {
       Buffer chunk = nextChunk();
-      if (unwritten == 0) {
+      if (unwritten == 0 && complete) {
         response.end(chunk);
       } else {
         (response.headWritten() ? response : response.setChunked(true)).write(chunk);
@@ -126,26 +189,30 @@ final class BatchResponse {
 
   private Result next() {
     Result result = ready.remove();
-    if (result.taken() > 0) {
-      unsentRows.giveBack(result.taken());
+    if (result.taken()) {
+      unsentRows.giveBack(result.chars());
+    } else if (result.chars() > 0) {
+      rowChars.addAndGet(-result.chars());
+    }
+    unwritten--;
+    Part part = result.part();
+    if (++part.written == part.size && stream != null) {
+      stream.answered(part.bytesHeld);
     }
     return result;
   }
 
   private Buffer nextChunk() throws IOException {
-    var bytes = new ByteArrayOutputStream(0);
-    long elapsed = System.nanoTime() - receivedAt;
-    try (JsonGenerator out = Results.open(bytes)) {
-      while (bytes.size() < CHUNK_BYTES && !ready.isEmpty()) {
-        Result result = next();
-        out.writeStartObject();
-        out.writeNumberField("index", result.index());
-        Results.write(out, result.reply(), receipts);
-        out.writeEndObject();
-        out.writeRaw('\n');
-        metrics.answered(result.reply(), elapsed);
-        unwritten--;
-      }
+    var bytes = new ByteArrayOutputStream(USUAL_CHUNK_BYTES);
+    var text = new StringBuilder(USUAL_RESULT_CHARS);
+    long now = System.nanoTime();
+    while (bytes.size() < CHUNK_BYTES && !ready.isEmpty()) {
+      Result result = next();
+      text.append("{\"index\":").append(result.index());
+      text.append(result.part().forwarded ? ",\"forwarded\":true," : ",");
+      Results.write(bytes, text, result.reply(), receipts);
+      bytes.write('\n');
+      metrics.answered(result.reply(), now - result.part().receivedAt);
     }
     return Buffer.buffer(bytes.toByteArray());
   }

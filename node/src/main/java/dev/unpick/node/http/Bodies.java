@@ -3,6 +3,7 @@ package dev.unpick.node.http;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -11,7 +12,6 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 
@@ -21,14 +21,32 @@ import java.nio.charset.StandardCharsets;
  */
 final class Bodies {
   private static final long ARRIVAL_MILLIS = 10_000;
+  private static final char REPLACEMENT = '\uFFFD';
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
-  private static final String TOO_SLOW = "The body was slow to arrive, and its room was needed";
+  static final Reply.Refused TOO_SLOW =
+      Reply.refuse(Problem.OVERLOADED, "The body was slow to arrive, and its room was needed");
+  static final Reply.Refused NO_ROOM =
+      Reply.refuse(Problem.OVERLOADED, "This node holds too many unanswered requests");
+  static final Reply.Refused TOO_LARGE =
+      Reply.refuse(
+          Problem.TOO_LARGE,
+          "A body, or a line of a stream, may have at most " + Batches.MAX_BYTES + " bytes");
 
-  private final Allowance allowance = Allowance.ofHeap();
+  final Allowance allowance = Allowance.ofHeap();
+
+  /** Decodes strict UTF-8, without its byte order mark. */
+  static String text(byte[] bytes, int from, int to) throws CharacterCodingException {
+    var text = new String(bytes, from, to - from, StandardCharsets.UTF_8);
+    if (text.indexOf(REPLACEMENT) >= 0) {
+      // Only the slower decoder can tell whether the sender wrote it.
+      StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, from, to - from));
+    }
+    return !text.isEmpty() && text.charAt(0) == BYTE_ORDER_MARK ? text.substring(1) : text;
+  }
 
   /** Call it before the handler that received the request returns. */
-  Future<CharBuffer> read(RoutingContext context) {
+  Future<String> read(RoutingContext context) {
     var reading = new Reading(context);
     reading.start();
     return reading.text.future();
@@ -36,7 +54,7 @@ final class Bodies {
 
   private final class Reading {
     private final RoutingContext context;
-    private final Promise<CharBuffer> text = Promise.promise();
+    private final Promise<String> text = Promise.promise();
     private Buffer bytes = Buffer.buffer(0);
     private final Allowance.Holding holding;
     private long counted;
@@ -45,15 +63,14 @@ final class Bodies {
     Reading(RoutingContext context) {
       this.context = context;
       Context home = context.vertx().getOrCreateContext();
-      holding =
-          allowance.new Holding(() -> home.runOnContext(_ -> refuse(Problem.OVERLOADED, TOO_SLOW)));
+      holding = allowance.new Holding(() -> home.runOnContext(_ -> refuse(TOO_SLOW)));
     }
 
     void start() {
       HttpServerRequest request = context.request();
       String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
       if (length != null && Long.parseLong(length) > Batches.MAX_BYTES) {
-        refuseAsTooLarge();
+        refuse(TOO_LARGE);
         return;
       }
       context.addEndHandler(_ -> release());
@@ -75,9 +92,9 @@ final class Bodies {
         return;
       }
       if (counted + chunk.length() > Batches.MAX_BYTES) {
-        refuseAsTooLarge();
+        refuse(TOO_LARGE);
       } else if (!holding.take(chunk.length())) {
-        refuse(Problem.OVERLOADED, "This node holds too many unanswered requests");
+        refuse(NO_ROOM);
       } else {
         counted += chunk.length();
         bytes = bytes.length() == 0 ? chunk : bytes.appendBuffer(chunk);
@@ -88,25 +105,21 @@ final class Bodies {
       holding.awaitsClient(false);
       context.vertx().cancelTimer(timer);
       try {
-        CharBuffer decoded =
-            StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.getBytes()));
+        String decoded = text(bytes.getBytes(), 0, bytes.length());
         bytes = Buffer.buffer(0);
-        text.tryComplete(
-            decoded.hasRemaining() && decoded.get(0) == BYTE_ORDER_MARK
-                ? decoded.position(1)
-                : decoded);
+        text.tryComplete(decoded);
       } catch (CharacterCodingException _) {
         refuse(Problem.BAD_REQUEST, "The body is not UTF-8");
       }
     }
 
-    private void refuseAsTooLarge() {
-      refuse(Problem.TOO_LARGE, "A body may have at most " + Batches.MAX_BYTES + " bytes");
+    private void refuse(Problem problem, String detail) {
+      refuse(Reply.refuse(problem, detail));
     }
 
-    private void refuse(Problem problem, String detail) {
+    private void refuse(Reply.Refused refusal) {
       bytes = Buffer.buffer(0);
-      if (text.tryFail(new RefusedException(problem, detail))) {
+      if (text.tryFail(new RefusedException(refusal))) {
         holding.close();
       }
     }

@@ -1,17 +1,13 @@
 package dev.unpick.node.http;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Op;
-import dev.unpick.model.api.Command;
-import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
-import dev.unpick.node.transport.ReplySink;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -21,12 +17,8 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.CharBuffer;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes, alone and in batches. It stays on the I/O threads. */
@@ -34,39 +26,15 @@ public final class DataRoutes {
   /** A row is in its answer twice, in UTF-8 as fields and in base64 as a receipt. */
   private static final int BYTES_PER_CHAR_SENT = 8;
 
-  private final String self;
+  private final Submission.Door door;
   private final Groups groups;
   private final Credentials credentials;
   private final Admission admission;
   private final Metrics metrics;
 
-  private record Line(int from, int to) {}
-
-  /** A batch's commands for one group, and where each stood in the batch. */
-  private final class Share implements ReplySink {
-    private final List<Command> commands = new ArrayList<>();
-    private final List<Integer> indexes = new ArrayList<>();
-    private final List<Identity> senders = new ArrayList<>();
-    private final BatchResponse results;
-
-    Share(BatchResponse results) {
-      this.results = results;
-    }
-
-    @Override
-    public void accept(int index, Reply reply) {
-      results.accept(indexes.get(index), admission.disclose(senders.get(index), reply));
-    }
-
-    @Override
-    public void flush() {
-      results.flush();
-    }
-  }
-
   DataRoutes(
       String self, Groups groups, Credentials credentials, Admission admission, Metrics metrics) {
-    this.self = self;
+    door = new Submission.Door(self, groups, credentials, admission);
     this.groups = groups;
     this.credentials = credentials;
     this.admission = admission;
@@ -76,6 +44,10 @@ public final class DataRoutes {
   void mount(Routes routes) {
     // Each line is authenticated by itself, so the route as a whole is not.
     routes.unguarded(Batches.PATH, this::batch);
+    routes.streamed(
+        Batches.STREAM_PATH,
+        (context, allowance) ->
+            new RequestStream(door, context, resultsFor(context), allowance).start());
     for (Op op : Op.values()) {
       Permission permission = op == Op.GET || op == Op.INVOKE ? Permission.READ : Permission.WRITE;
       routes.direct(
@@ -89,7 +61,7 @@ public final class DataRoutes {
   /** Runs one request as its own endpoint would, and blocks. Throws what that would refuse. */
   public String execute(Identity identity, Op op, String request) {
     long start = System.nanoTime();
-    Admission.Routed routed = admit(identity, op, CharBuffer.wrap(request.toCharArray()), null);
+    Admission.Routed routed = admit(identity, op, request, null);
     Reply reply = groups.execute(routed.group(), List.of(routed.command())).join().getFirst();
     metrics.answered(reply, System.nanoTime() - start);
     if (admission.disclose(identity, reply) instanceof Reply.Refused refusal) {
@@ -108,7 +80,9 @@ public final class DataRoutes {
             context.request().getHeader(Exchange.IDEMPOTENCY_KEY));
     HttpServerResponse response = context.response();
     Context home = context.vertx().getOrCreateContext();
-    noteForwarding(routed.group(), response);
+    if (!door.leads(routed.group())) {
+      response.putHeader(Batches.FORWARDED, "true");
+    }
     var _ =
         groups.execute(
             routed.group(),
@@ -146,9 +120,9 @@ public final class DataRoutes {
   }
 
   private Admission.Routed admit(
-      Identity identity, Op op, CharBuffer body, @Nullable String headerKey) {
+      Identity identity, Op op, String body, @Nullable String headerKey) {
     try {
-      Envelope request = Envelope.parse(body.array(), body.position(), body.limit());
+      Envelope request = Envelope.parse(body);
       if (request.token != null || request.op != null) {
         throw new IllegalArgumentException("token and op belong only in a batch");
       }
@@ -170,87 +144,51 @@ public final class DataRoutes {
 
   private Buffer json(Reply reply) {
     var bytes = new ByteArrayOutputStream();
-    try (JsonGenerator out = Results.open(bytes)) {
-      out.writeStartObject();
-      Results.write(out, reply, credentials.receipts());
-      out.writeEndObject();
+    try {
+      Results.write(bytes, new StringBuilder("{"), reply, credentials.receipts());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return Buffer.buffer(bytes.toByteArray());
   }
 
-  private void batch(RoutingContext context, CharBuffer body) {
-    List<Line> lines = lines(body);
-    HttpServerResponse response =
-        context.response().putHeader(HttpHeaders.CONTENT_TYPE, Batches.MEDIA_TYPE);
-    var results =
-        new BatchResponse(
-            context.vertx().getOrCreateContext(),
-            response,
-            lines.size(),
-            credentials.receipts(),
-            metrics,
-            Unsent.ALLOWANCE);
+  private void batch(RoutingContext context, String body) {
+    List<String> lines = lines(body);
+    BatchResponse results = resultsFor(context);
     context.addEndHandler(_ -> results.flush());
-    String sharedToken = Routes.token(context.request());
-    Instant now = groups.clock().instant();
-    Map<Integer, Share> shares = new TreeMap<>();
-    for (int index = 0; index < lines.size(); index++) {
-      try {
-        Envelope request =
-            Envelope.parse(body.array(), lines.get(index).from(), lines.get(index).to());
-        String token = request.token != null ? request.token : sharedToken;
-        if (token == null) {
-          throw new RefusedException(
-              Problem.UNAUTHENTICATED,
-              "Send a token, in the line or as Authorization: Bearer TOKEN");
-        }
-        Identity sender = credentials.authenticate(token, now);
-        Admission.Routed routed = admission.admit(sender, request);
-        Share share = shares.computeIfAbsent(routed.group(), _ -> new Share(results));
-        share.commands.add(routed.command());
-        share.indexes.add(index);
-        share.senders.add(sender);
-      } catch (IOException | RuntimeException e) {
-        results.accept(index, Responses.explain(e));
-      }
+    var submission = new Submission(door, Routes.token(context.request()), results.new Part());
+    for (String line : lines) {
+      submission.add(line, 0);
     }
-    shares.forEach(
-        (group, share) -> {
-          noteForwarding(group, response);
-          var _ = groups.execute(group, share.commands, share).thenRun(results::flush);
-        });
-    results.flush();
+    results.expectNoMore();
+    submission.send();
+  }
+
+  private BatchResponse resultsFor(RoutingContext context) {
+    return new BatchResponse(
+        context.vertx().getOrCreateContext(),
+        context.response().putHeader(HttpHeaders.CONTENT_TYPE, Batches.MEDIA_TYPE),
+        credentials.receipts(),
+        metrics,
+        Unsent.ALLOWANCE);
   }
 
   /** The lines that are not blank. */
-  private static List<Line> lines(CharBuffer body) {
-    char[] text = body.array();
-    var lines = new ArrayList<Line>();
-    int end = body.limit();
-    int at = body.position();
-    while (at < end) {
-      if (text[at] == '\n' || text[at] == '\r' || text[at] == ' ' || text[at] == '\t') {
-        at++;
-        continue;
+  private static List<String> lines(String body) {
+    var lines = new ArrayList<String>();
+    for (int from = 0; from < body.length(); ) {
+      int newline = body.indexOf('\n', from);
+      int to = newline < 0 ? body.length() : newline;
+      String line = body.substring(from, to);
+      if (!Envelope.isBlank(line)) {
+        lines.add(line);
+        Admission.checkLength("a batch, in requests,", lines.size(), Batches.MAX_REQUESTS);
       }
-      int from = at;
-      while (at < end && text[at] != '\n') {
-        at++;
-      }
-      lines.add(new Line(from, at));
-      Admission.checkLength("a batch, in requests,", lines.size(), Batches.MAX_REQUESTS);
+      from = to + 1;
     }
     if (lines.isEmpty()) {
       throw new IllegalArgumentException("A batch needs one request or more, each on its own line");
     }
     return lines;
-  }
-
-  private void noteForwarding(int group, HttpServerResponse response) {
-    if (!self.equals(groups.leader(group))) {
-      response.putHeader(Batches.FORWARDED, "true");
-    }
   }
 }

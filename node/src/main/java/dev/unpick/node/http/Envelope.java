@@ -1,13 +1,14 @@
 package dev.unpick.node.http;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Op;
+import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
+import dev.unpick.model.json.JsonScanner;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,26 +31,37 @@ final class Envelope {
 
   private Envelope() {}
 
-  /** Streams over the text. A handler's input is kept as it was written, and makes no tree. */
-  static Envelope parse(char[] text, int from, int to) throws IOException {
-    try (JsonParser in = Batches.JSON.createParser(text, from, to - from)) {
-      if (in.nextToken() != JsonToken.START_OBJECT) {
-        throw new IllegalArgumentException("A request must be a JSON object");
-      }
-      var envelope = new Envelope();
-      for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-        if (in.nextToken() != JsonToken.VALUE_NULL) {
-          envelope.read(name, in, text, from);
-        }
-      }
-      if (in.nextToken() != null) {
-        throw new IllegalArgumentException("There is more after the request's object");
-      }
-      return envelope;
-    }
+  /** Whether a line has only JSON's white space. */
+  static boolean isBlank(String line) {
+    return new JsonScanner(line).isAtEnd();
   }
 
-  private void read(String name, JsonParser in, char[] text, int from) throws IOException {
+  /** A handler's input is kept as it was written, and makes no tree. */
+  static Envelope parse(String text) throws IOException {
+    var in = new JsonScanner(text);
+    if (in.peek() != '{') {
+      throw new IllegalArgumentException("A request must be a JSON object");
+    }
+    var envelope = new Envelope();
+    try {
+      var names = new HashSet<String>();
+      for (in.beginObject(); in.hasMember(); ) {
+        String name = in.name();
+        JsonScanner.require(names.add(name));
+        if (!in.takeNull()) {
+          envelope.read(name, in);
+        }
+      }
+    } catch (JsonScanner.Unexpected e) {
+      throw Batches.explain(text, e);
+    }
+    if (!in.isAtEnd()) {
+      throw new IllegalArgumentException("There is more after the request's object");
+    }
+    return envelope;
+  }
+
+  private void read(String name, JsonScanner in) {
     switch (name) {
       case "token" -> token = string(name, in);
       case "op" -> op = Op.parse(string(name, in));
@@ -57,10 +69,10 @@ final class Envelope {
       case "idempotencyKey" -> idempotencyKey = string(name, in);
       case "receipts" -> receipts = strings(name, in);
       case "handler" -> handler = string(name, in);
-      case "input" -> input = Batches.skipRaw(object(name, in), text, from);
+      case "input" -> input = object(name, in);
       case "table" -> table = string(name, in);
       case "key" -> key = string(name, in);
-      case "fields" -> fields = Batches.member(object(name, in), ObjectNode.class);
+      case "fields" -> fields = Json.read(object(name, in), ObjectNode.class);
       case "clear" -> clear = strings(name, in);
       case "select" -> select = strings(name, in);
       default ->
@@ -99,29 +111,30 @@ final class Envelope {
     return value;
   }
 
-  private static JsonParser object(String name, JsonParser in) {
-    if (!in.isExpectedStartObjectToken()) {
-      throw new IllegalArgumentException(name + " must be an object");
-    }
-    return in;
+  private static String object(String name, JsonScanner in) {
+    expect(in, '{', name, " must be an object");
+    return in.raw();
   }
 
-  private static String string(String name, JsonParser in) throws IOException {
-    if (!in.hasToken(JsonToken.VALUE_STRING)) {
-      throw new IllegalArgumentException(name + " must be a string");
-    }
-    return in.getText();
+  private static String string(String name, JsonScanner in) {
+    expect(in, '"', name, " must be a string");
+    return in.string();
   }
 
-  private static List<String> strings(String name, JsonParser in) throws IOException {
-    if (!in.isExpectedStartArrayToken()) {
-      throw new IllegalArgumentException(name + " must be an array of strings");
-    }
+  private static List<String> strings(String name, JsonScanner in) {
+    expect(in, '[', name, " must be an array of strings");
     var values = new ArrayList<String>(2);
-    while (in.nextToken() != JsonToken.END_ARRAY) {
+    for (in.beginArray(); in.hasElement(); ) {
       values.add(string("each of " + name, in));
       Admission.checkLength(name, values.size(), Limits.RECEIPTS);
     }
     return values;
+  }
+
+  private static void expect(JsonScanner in, char first, String name, String rule) {
+    if (in.peek() != first) {
+      in.skip(); // It may not be a value at all.
+      throw new IllegalArgumentException(name + rule);
+    }
   }
 }

@@ -118,6 +118,9 @@ public final class HttpApi implements AutoCloseable {
             .setAcceptBacklog(BACKLOG)
             .setIdleTimeout(IDLE_SECONDS)
             .setHttp2ClearTextEnabled(false)
+            // There are no WebSockets, and these would look at every request and response.
+            .setPerFrameWebSocketCompressionSupported(false)
+            .setPerMessageWebSocketCompressionSupported(false)
             .setHandle100ContinueAutomatically(true)
             .setMaxHeaderSize(2 * Tokens.MAX_CHARS)
             .setMaxInitialLineLength(16 * 1024)

@@ -16,7 +16,6 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
-import java.nio.CharBuffer;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,12 +132,12 @@ public final class Routes {
             throw new RefusedException(
                 Problem.OVERLOADED, "This node is answering too many requests");
           }
-          var exchange = new Exchange(context, received.identity(), received.body().toString());
+          var exchange = new Exchange(context, received.identity(), received.body());
           Thread.startVirtualThread(() -> run(endpoint, exchange, logged));
         });
   }
 
-  record Received(Identity identity, CharBuffer body) {}
+  record Received(Identity identity, String body) {}
 
   /** Mounts a handler that stays on the I/O thread. The body is read only for those permitted. */
   void direct(
@@ -167,15 +166,31 @@ public final class Routes {
   }
 
   /** Mounts a POST whose handler stays on the I/O thread, and does its own authentication. */
-  void unguarded(String path, BiConsumer<RoutingContext, CharBuffer> handler) {
+  void unguarded(String path, BiConsumer<RoutingContext, String> handler) {
     router.post(path).handler(context -> withBody(HttpMethod.POST, path, context, handler));
+  }
+
+  /** As {@link #unguarded}, for a handler that reads the body itself, within an allowance. */
+  void streamed(String path, BiConsumer<RoutingContext, Allowance> handler) {
+    router
+        .post(path)
+        .handler(
+            context -> {
+              context.response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
+              try {
+                queryNames.check(HttpMethod.POST, path, context);
+                handler.accept(context, bodies.allowance);
+              } catch (RefusedException e) {
+                Responses.refuse(context.response(), e.refusal());
+              }
+            });
   }
 
   private void withBody(
       HttpMethod method,
       String path,
       RoutingContext context,
-      BiConsumer<RoutingContext, CharBuffer> handler) {
+      BiConsumer<RoutingContext, String> handler) {
     context.response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     bodies
         .read(context)

@@ -59,15 +59,22 @@ class BatchResponseTest {
                   default -> self;
                 });
     var receipts = new Receipts("test", KeyRing.createIfMissing(secrets));
-    results = new BatchResponse(context, response, ROWS, receipts, new Metrics(), allowance);
+    results = new BatchResponse(context, response, receipts, new Metrics(), allowance);
   }
 
   private void readRows() {
     Cells row = Cells.of(Value.Flag.TRUE, new Value.Text("x".repeat(ROW_CHARS)));
     var read = new Reply.Read(null, new Receipt(1, new RowRef(1, "k"), 1, 3, row, 0, false));
+    answerAll(read);
+  }
+
+  private void answerAll(Reply reply) {
+    BatchResponse.Part part = results.new Part();
     for (int index = 0; index < ROWS; index++) {
-      results.accept(index, read);
+      part.accept(part.expect(0), reply);
     }
+    results.expectNoMore();
+    part.flush();
   }
 
   private static <T> T fake(Class<T> type, InvocationHandler calls) {
@@ -135,9 +142,7 @@ class BatchResponseTest {
   @Test
   void answersPastTheAllowanceAreDroppedWithoutDenyingTheirWrites() {
     var done = new Reply.Done(new ActionId(1, Position.START), "1".repeat(ROW_CHARS), null);
-    for (int index = 0; index < ROWS; index++) {
-      results.accept(index, done);
-    }
+    answerAll(done);
     while (!turns.isEmpty()) {
       turn();
     }

@@ -123,8 +123,7 @@ class DecoderFuzzTest {
   void aRequestMeansWhatAFullParserSaysItMeans() {
     Target request =
         input -> {
-          char[] padded = ("pad\n" + text(input) + "\npad").toCharArray();
-          Envelope envelope = Envelope.parse(padded, 4, padded.length - 4);
+          Envelope envelope = Envelope.parse(text(input));
           JsonNode tree = Json.MAPPER.reader().readTree(Batches.JSON.createParser(text(input)));
           assertThat(envelope.key).isEqualTo(tree.path("key").textValue());
           if (envelope.input != null) {
