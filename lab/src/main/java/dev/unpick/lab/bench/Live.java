@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** The live path alone, with no repair. */
@@ -58,19 +57,26 @@ final class Live extends Scenario {
         List<Step> steps = searchWithoutProvenance(terminal);
         figures.put("no_provenance_rate", peak(steps).rate()).put("no_provenance_steps", steps);
       }
-      figures.put("postgres_rate", postgresRate(terminal));
+      measurePostgres(figures, terminal);
     }
     return figures;
   }
 
-  /** Null if PostgreSQL is not installed. */
-  private @Nullable Long postgresRate(Terminal terminal) throws IOException, InterruptedException {
+  private void measurePostgres(Figures figures, Terminal terminal)
+      throws IOException, InterruptedException {
     if (!PostgresReference.isInstalled()) {
-      terminal.warn("PostgreSQL is not installed, so there is no postgres_rate.");
-      return null;
+      terminal.warn("PostgreSQL is not installed, so it has no rates.");
+      figures.put("postgres_rate", null).put("sharded_postgres_rate", null);
+      return;
     }
     Path folder = options.site.folder.toAbsolutePath().resolve("postgres-" + Span.nowMicros());
-    return PostgresReference.tuned(STEP).peakRate(folder, options.site.port, terminal::say);
+    int port = options.site.port;
+    long ofOne = PostgresReference.tuned(1, STEP).peakRate(folder, port, terminal::say);
+    var sharded = PostgresReference.shardedPeak(ofOne, STEP, folder, port, terminal::say);
+    figures
+        .put("postgres_rate", ofOne)
+        .put("sharded_postgres_rate", sharded.rate())
+        .put("sharded_postgres_primaries", sharded.primaries());
   }
 
   private Figures measureUnpick(Terminal terminal) throws IOException, InterruptedException {

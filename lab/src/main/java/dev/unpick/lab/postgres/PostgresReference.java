@@ -6,29 +6,50 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Finds the most writes a second that PostgreSQL acknowledges with a p99 of 50 ms or less.
  *
- * @param connections sessions on the primary
+ * @param primaries how many share the rows, each with two standbys of its own
+ * @param connections sessions on each primary
  * @param trialLength how long each rate is measured
  */
-public record PostgresReference(Commits commits, int connections, Duration trialLength) {
+public record PostgresReference(
+    Commits commits, int primaries, int connections, Duration trialLength) {
   private static final double MAX_P99_MS = 50;
   private static final long FIRST_RATE_PER_CORE = 2000;
   private static final long LEAST_RATE = 100;
   private static final int ATTEMPTS = 2;
+  private static final double GROWTH = 1.5;
   private static final double PRECISION = 1.07;
+  private static final int CORES_PER_PRIMARY = 2;
+
+  /** The best rate, and how many primaries gave it. */
+  public record Peak(long rate, int primaries) {}
 
   /** With the settings that measured fastest. */
-  public static PostgresReference tuned(Duration trialLength) {
+  public static PostgresReference tuned(int primaries, Duration trialLength) {
     // Beyond a dozen, backends queue for the locks on the log, and the rate falls.
-    int connections = Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 12);
-    return new PostgresReference(Commits.GROUPED, connections, trialLength);
+    int connections =
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() / primaries, primaries == 1 ? 4 : 2, 12);
+    return new PostgresReference(Commits.GROUPED, primaries, connections, trialLength);
+  }
+
+  /** Doubles the primaries for as long as that raises the peak, which one primary has set. */
+  public static Peak shardedPeak(
+      long ofOne, Duration trialLength, Path folder, int firstPort, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var best = new Peak(ofOne, 1);
+    int most = Runtime.getRuntime().availableProcessors() / CORES_PER_PRIMARY;
+    for (int primaries = 2; primaries <= most && primaries == 2 * best.primaries; primaries *= 2) {
+      long rate = tuned(primaries, trialLength).search(best.rate, folder, firstPort, progress);
+      best = rate > best.rate ? new Peak(rate, primaries) : best;
+    }
+    return best;
   }
 
   public static boolean isInstalled() {
@@ -36,7 +57,7 @@ public record PostgresReference(Commits commits, int connections, Duration trial
   }
 
   /**
-   * Starts three servers on consecutive ports, searches, and removes them.
+   * Starts three servers for each primary on consecutive ports, searches, and removes them.
    *
    * @param folder where their data goes for the while; if this process is root's, the user {@code
    *     postgres} must be able to enter it
@@ -45,60 +66,56 @@ public record PostgresReference(Commits commits, int connections, Duration trial
    */
   public long peakRate(Path folder, int firstPort, Consumer<String> progress)
       throws IOException, InterruptedException {
+    return search(0, folder, firstPort, progress);
+  }
+
+  /** Looks only above a rate, and returns that if nothing higher holds. */
+  private long search(long above, Path folder, int firstPort, Consumer<String> progress)
+      throws IOException, InterruptedException {
     Programs programs =
         Programs.find()
             .orElseThrow(
                 () -> new CommandFailure("PostgreSQL's server programs are not on the PATH."));
-    try (var servers =
-        new Servers(programs, folder, List.of(firstPort, firstPort + 1, firstPort + 2))) {
-      servers.start();
-      var database = new Database(servers, Firm.Size.FULL);
-      long held = 0;
+    try (var shards = new Shards(Firm.Size.FULL)) {
+      shards.start(
+          programs,
+          folder,
+          IntStream.range(firstPort, firstPort + Servers.COUNT * primaries).boxed().toList());
+      long held = above;
       long missed = Long.MAX_VALUE;
-      long rate = FIRST_RATE_PER_CORE * Runtime.getRuntime().availableProcessors();
+      long rate =
+          above > 0
+              ? (long) (GROWTH * above)
+              : FIRST_RATE_PER_CORE * Runtime.getRuntime().availableProcessors();
       while (missed > PRECISION * held && rate >= LEAST_RATE) {
-        if (holds(servers, database, rate, progress)) {
+        if (holds(shards, rate, progress)) {
           held = rate;
         } else {
           missed = rate;
         }
-        rate = missed == Long.MAX_VALUE ? 2 * rate : (held + missed) / 2;
+        rate = missed == Long.MAX_VALUE ? (long) (GROWTH * rate) : (held + missed) / 2;
       }
       return held;
     } catch (SQLException | ExecutionException e) {
+      if (e.getCause() instanceof CommandFailure explained) {
+        throw explained;
+      }
       throw new IOException("The PostgreSQL reference failed: " + e.getMessage(), e);
     }
   }
 
   /** One hiccup of the machine must not cap the reference, so a miss gets another attempt. */
-  private boolean holds(Servers servers, Database database, long rate, Consumer<String> progress)
+  private boolean holds(Shards shards, long rate, Consumer<String> progress)
       throws SQLException, InterruptedException, ExecutionException {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      double p99Ms = measure(servers, database, rate);
+      double p99Ms = shards.measure(commits, connections, rate, trialLength).p99Ms();
       String outcome = Double.isFinite(p99Ms) ? "p99 %.1f ms".formatted(p99Ms) : "fell behind";
-      progress.accept("PostgreSQL at %,d writes/s: %s".formatted(rate, outcome));
+      progress.accept(
+          "PostgreSQL (primaries: %d) at %,d writes/s: %s".formatted(primaries, rate, outcome));
       if (p99Ms <= MAX_P99_MS) {
         return true;
       }
     }
     return false;
-  }
-
-  private double measure(Servers servers, Database database, long rate)
-      throws SQLException, InterruptedException, ExecutionException {
-    database.refresh();
-    var sessions = new ArrayList<Session>();
-    try {
-      while (sessions.size() < connections) {
-        sessions.add(new Session(servers, commits));
-      }
-      Trial.Result result = new Trial(sessions).run(rate, trialLength, Firm.Size.FULL);
-      database.check(result.writes(), result.added());
-      return result.p99Ms();
-    } finally {
-      for (Session session : sessions) {
-        session.close();
-      }
-    }
   }
 }

@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -36,16 +35,20 @@ final class Trial {
 
   /**
    * @param p99Ms infinite if PostgreSQL fell hopelessly behind
+   */
+  record Result(double p99Ms, List<Served> sessions) {}
+
+  /**
+   * What one session did.
+   *
    * @param added to the sum of all counters
    */
-  record Result(double p99Ms, long writes, long added) {}
+  record Served(Histogram micros, long writes, long added) {}
 
   private record Due(long nanos, Request request) {}
 
   private final List<Session> sessions;
   private final List<BlockingQueue<Due>> queues;
-  private final LongAdder writes = new LongAdder();
-  private final LongAdder added = new LongAdder();
   private final long startNanos = System.nanoTime();
   private volatile boolean sending = true;
 
@@ -59,7 +62,7 @@ final class Trial {
 
   Result run(long rate, Duration length, Firm.Size size)
       throws InterruptedException, ExecutionException {
-    var served = new ArrayList<Future<Histogram>>();
+    var served = new ArrayList<Future<Served>>();
     boolean keptUp;
     try (var threads = Executors.newFixedThreadPool(sessions.size())) {
       for (int index = 0; index < sessions.size(); index++) {
@@ -74,11 +77,13 @@ final class Trial {
       }
     }
     var micros = new Histogram(2);
-    for (Future<Histogram> session : served) {
-      micros.add(session.get());
+    var results = new ArrayList<Served>();
+    for (Future<Served> session : served) {
+      results.add(session.get());
+      micros.add(results.getLast().micros());
     }
     double p99Ms = keptUp ? micros.getValueAtPercentile(99) / 1e3 : Double.POSITIVE_INFINITY;
-    return new Result(p99Ms, writes.sum(), added.sum());
+    return new Result(p99Ms, results);
   }
 
   private boolean send(long rate, Duration length, Firm.Size size) {
@@ -99,10 +104,12 @@ final class Trial {
     return true;
   }
 
-  private Histogram serve(Session session, BlockingQueue<Due> queue)
+  private Served serve(Session session, BlockingQueue<Due> queue)
       throws InterruptedException, SQLException {
     var micros = new Histogram(2);
     var batch = new ArrayList<Due>();
+    long writes = 0;
+    long added = 0;
     while (sending || !queue.isEmpty()) {
       Due first = queue.poll(10 * TICK_NANOS, TimeUnit.NANOSECONDS);
       if (first == null) {
@@ -116,13 +123,13 @@ final class Trial {
       }
       long now = System.nanoTime();
       for (Due due : batch) {
-        added.add(due.request().added());
+        added += due.request().added();
         if (due.nanos() - startNanos >= WARM_UP.toNanos()) {
           micros.recordValue((now - due.nanos()) / 1000);
         }
       }
-      writes.add(batch.size());
+      writes += batch.size();
     }
-    return micros;
+    return new Served(micros, writes, added);
   }
 }

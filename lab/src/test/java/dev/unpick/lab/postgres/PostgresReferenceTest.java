@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,7 @@ class PostgresReferenceTest {
   void savesEachAcknowledgedRequestOnceOnAllThreeServers() throws Exception {
     assumeTrue(PostgresReference.isInstalled(), "PostgreSQL is not installed");
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
-    try (var servers = new Servers(Programs.find().orElseThrow(), temporary, freePorts())) {
+    try (var servers = new Servers(Programs.find().orElseThrow(), temporary, freePorts(3))) {
       servers.start();
       var database = new Database(servers, Firm.Size.SMALL);
       var scan = new Request(Request.Kind.SCAN, "agent-1", "a", "parcel-1", "depot-1", 0, 1);
@@ -27,8 +28,11 @@ class PostgresReferenceTest {
         database.refresh();
         try (var session = new Session(servers, commits)) {
           assertThat(session.perform(List.of(scan, unknown, scan))).containsExactly(2);
-          Trial.Result result =
-              new Trial(List.of(session)).run(100, Duration.ZERO, Firm.Size.SMALL);
+          Trial.Served result =
+              new Trial(List.of(session))
+                  .run(100, Duration.ZERO, Firm.Size.SMALL)
+                  .sessions()
+                  .getFirst();
           assertThat(result.writes()).isEqualTo(100);
           database.check(result.writes() + 1, result.added() + 1);
         }
@@ -38,12 +42,32 @@ class PostgresReferenceTest {
     }
   }
 
-  private static List<Integer> freePorts() throws IOException {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (var first = new ServerSocket(0, 1, loopback);
-        var second = new ServerSocket(0, 1, loopback);
-        var third = new ServerSocket(0, 1, loopback)) {
-      return List.of(first.getLocalPort(), second.getLocalPort(), third.getLocalPort());
+  @Test
+  void sharesTheRequestsAmongPrimaries() throws Exception {
+    assumeTrue(PostgresReference.isInstalled(), "PostgreSQL is not installed");
+    Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
+    try (var shards = new Shards(Firm.Size.SMALL)) {
+      shards.start(Programs.find().orElseThrow(), temporary, freePorts(6));
+
+      // It fails unless each primary and standby has just what its own sessions wrote.
+      var sessions = shards.measure(Commits.GROUPED, 2, 400, Duration.ZERO).sessions();
+
+      assertThat(sessions).hasSize(4).allMatch(session -> session.writes() > 0);
+      assertThat(sessions.stream().mapToLong(Trial.Served::writes).sum()).isEqualTo(400);
+    }
+  }
+
+  private static List<Integer> freePorts(int count) throws IOException {
+    var sockets = new ArrayList<ServerSocket>();
+    try {
+      while (sockets.size() < count) {
+        sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      }
+      return sockets.stream().map(ServerSocket::getLocalPort).toList();
+    } finally {
+      for (ServerSocket socket : sockets) {
+        socket.close();
+      }
     }
   }
 }
