@@ -171,6 +171,14 @@ final class Liaison {
     }
   }
 
+  /** A report may be the last for a long time, and cannot speak for the actions after it. */
+  private long pinClock(long now) {
+    Position undecided =
+        Objects.requireNonNullElse(parts.listings().nextUndecided(Position.START), Position.END);
+    Position pin = Position.min(undecided, Position.min(outbox.pin(), earlierFailures.pin()));
+    return Math.min(pin.clock(), Math.max(parts.clock().read(), now));
+  }
+
   /** Reports if it is time. Call it last before a seal, so that the report matches the batch. */
   void flush(long now) {
     news |= repairs.flush(now);
@@ -192,8 +200,6 @@ final class Liaison {
       verdicts.add(Objects.requireNonNull(followUps.get(next)));
     }
     Directive.Standing standing = repairs.standing();
-    Position undecided =
-        Objects.requireNonNullElse(parts.listings().nextUndecided(Position.START), Position.END);
     var report =
         new Report(
             new Version(parts.term(), ++reports),
@@ -202,7 +208,7 @@ final class Liaison {
             standing.lastDone(),
             standing.released(),
             parts.history().firstClock(),
-            Position.min(undecided, Position.min(outbox.pin(), earlierFailures.pin())).clock(),
+            pinClock(now),
             outbox.awaitedResults(),
             outbox.unanswered(),
             followUpsTaken.get(),

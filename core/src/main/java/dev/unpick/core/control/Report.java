@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastDone the last epoch that it knows to be done
  * @param released the last epoch whose corrections it lets leave
  * @param firstClock of its first action ever
- * @param pinClock history from here on is needed by a decision or a compensation
+ * @param pinClock history from here on is needed by a decision or a compensation, or may come to be
  * @param withheld the repairs whose effects wait here, and are left out of the counts
  * @param followUps verdicts on results, numbered from {@code firstFollowUp}
  * @param fences how often the epoch that is being applied has fenced a key here
