@@ -29,6 +29,9 @@ final class ChainSigns {
   private int needed = FIRST_EVIDENCE;
   private long confirmations;
 
+  /** The latest scout has ended without finding a chain. Its guesses may yet be refuted. */
+  private boolean fruitless;
+
   boolean isChain() {
     return evidence >= needed;
   }
@@ -54,16 +57,21 @@ final class ChainSigns {
     add(FIRST_EVIDENCE);
   }
 
+  void following() {
+    fruitless = false;
+  }
+
   void confirmed() {
     confirmations++;
   }
 
   void refuted() {
-    scouted(confirmations >= WORTHWHILE_CONFIRMATIONS);
+    scouted(!fruitless && confirmations >= WORTHWHILE_CONFIRMATIONS);
   }
 
   void scouted(boolean fruitful) {
     confirmations = 0;
+    fruitless = !fruitful;
     needed = fruitful ? FIRST_EVIDENCE : Math.min(MAX_EVIDENCE, 2 * needed);
     evidence = fruitful ? needed : 0;
   }

@@ -31,7 +31,6 @@ final class Drafter {
   private final JobContexts contexts;
   private final Findings findings;
   private final Publisher publisher;
-  private final Pace pace;
 
   Drafter(
       Parts parts,
@@ -40,8 +39,7 @@ final class Drafter {
       RepairQueue queue,
       JobContexts contexts,
       Findings findings,
-      Publisher publisher,
-      Pace pace) {
+      Publisher publisher) {
     this.parts = parts;
     this.epoch = epoch;
     this.keys = keys;
@@ -49,7 +47,6 @@ final class Drafter {
     this.contexts = contexts;
     this.findings = findings;
     this.publisher = publisher;
-    this.pace = pace;
   }
 
   /** A job for at most a number of the visits before a position, if any can be made now. */
@@ -64,7 +61,6 @@ final class Drafter {
         throw new IllegalStateException(first + " is queued below the frontier " + frontier);
       }
       if (!first.isBefore(bound)) {
-        pace.heldUp();
         break;
       }
       taken.add(queue.take(key, bound, quota, through));

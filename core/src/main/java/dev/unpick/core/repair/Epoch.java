@@ -109,7 +109,7 @@ public final class Epoch {
         new Findings(
             parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
             handFixes);
-    drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher, pace);
+    drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
   }
 
   /** A plan may bring back rows that lack a field which came after it was drafted. */
@@ -254,26 +254,26 @@ public final class Epoch {
   /** Messages go first: drafting without them would only have to be done again. */
   private Jobs.@Nullable Job nextJob(long now) {
     long through = parts.history().committedThrough(parts.clock().read());
-    Jobs.Job job = queue.isFull() ? null : arrivals.next(through, now);
+    boolean full = queue.isFull();
+    Jobs.Job job = full ? null : arrivals.next(through, now);
     job = job != null ? job : surveys.next(through);
     job = job != null ? job : publisher.next(frontier.get(), through);
-    job = job != null || queue.isFull() ? job : sweeps.next(sweptUntil(), through);
-    if (job != null || (arrivals.isBehind() && !queue.isFull())) {
+    if (job != null) {
       return job;
     }
-    Position end = queue.isFull() ? Position.END : scouting.end(queue);
-    job =
-        drafter.next(
-            end, queue.isFull() ? Integer.MAX_VALUE : scouting.width(), through, frontier.get());
+    Position end = full ? Position.END : scouting.end(queue);
+    int width = full ? Pace.FREE : scouting.width();
+    if (!full) {
+      // A sweep can wait unless it may find work before what is drafted next, or little is queued.
+      job =
+          sweeps.next(width == Pace.FREE && !queue.isAmple(1) ? Position.END : end, width, through);
+      if (job != null || arrivals.isBehind()) {
+        return job;
+      }
+    }
+    job = drafter.next(end, width, through, frontier.get());
     // However much is queued, it may all be waiting for a sweep.
-    return job != null ? job : sweeps.next(queue.lowMark(), through);
-  }
-
-  /** With much queued, a sweep can wait unless it may find work before what is drafted next. */
-  private Position sweptUntil() {
-    return queue.isAmple(1)
-        ? queue.nth(Pace.FRONT_SLICES * parts.settings().sliceSteps())
-        : Position.END;
+    return job != null ? job : sweeps.next(queue.lowMark(), width, through);
   }
 
   /** Whether an action's outside effects must wait. */

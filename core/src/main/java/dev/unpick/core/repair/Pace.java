@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * <p>It only ever delays work, and none of it is stored.
  */
 final class Pace {
-  private static final int FREE = Integer.MAX_VALUE;
+  static final int FREE = Integer.MAX_VALUE;
   private static final int WIDEST_SLICES = 256;
 
   /** No key gets further ahead of its partition's other keys than this many slices of visits. */
-  static final int FRONT_SLICES = 32;
+  private static final int FRONT_SLICES = 32;
 
   private static final int FIRST_SLICES = 16;
   private static final int SHRINK = 4;
@@ -28,6 +28,11 @@ final class Pace {
   private static final int WASTEFUL = 60;
 
   private static final int THRIFTY = 35;
+
+  /** With this many repeats, each message undoes all but a few visits, so a few are enough. */
+  private static final int FUTILE = 85;
+
+  private static final int FEW = 8;
 
   private final int slice;
   private final int narrowest;
@@ -64,11 +69,6 @@ final class Pace {
     return width;
   }
 
-  /** There is work past the end, and none before. */
-  void heldUp() {
-    heldUp = true;
-  }
-
   /** Nothing before this position is queued or on its way, in any partition. */
   void safeUpTo(Position position) {
     ahead.headSet(position).clear();
@@ -92,6 +92,7 @@ final class Pace {
       while (ahead.size() > width) {
         ahead.pollLast();
       }
+      heldUp |= ahead.size() == width;
     }
     int window = width == FREE ? FIRST_SLICES * slice : 2 * Math.max(width, narrowest);
     // Once the repeats alone make the window wasteful, the rest of it would only add to the waste.
@@ -101,8 +102,12 @@ final class Pace {
   private boolean adapt() {
     int percent = 100 * repeats / visits;
     int was = width;
-    boolean stuck = percent > WASTEFUL && width == narrowest;
-    if (percent > WASTEFUL && !stuck) {
+    boolean stuck = percent > WASTEFUL && width <= narrowest;
+    if (width == FEW) {
+      width = stuck ? FEW : narrowest;
+    } else if (stuck) {
+      width = percent > FUTILE ? FEW : narrowest;
+    } else if (percent > WASTEFUL) {
       width = width == FREE ? SHRINK * narrowest : Math.max(narrowest, width / SHRINK);
       shrinks++;
     } else if (percent < THRIFTY && heldUp) {

@@ -87,7 +87,7 @@ final class Scouting {
   /** The most visits that one job should make. What a scout has predicted is seldom wasted. */
   int width() {
     return followed != null || !predictedThrough.isBefore(queuedFrom.get())
-        ? Integer.MAX_VALUE
+        ? Pace.FREE
         : pace.width();
   }
 
@@ -144,6 +144,7 @@ final class Scouting {
     }
     if (!scout.equals(followed)) {
       withdrawPredictions();
+      signs.following();
       followed = scout;
       own = null;
     }

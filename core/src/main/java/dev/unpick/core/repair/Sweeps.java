@@ -103,8 +103,10 @@ final class Sweeps {
     return all.isEmpty() ? Position.END : all.first().entry.item().after();
   }
 
-  /** A job for the earliest sweeps that have not got as far as a position, if any can go. */
-  Jobs.@Nullable Job next(Position end, long through) {
+  /**
+   * A job to find some actions for the earliest sweeps that are before a position, if any can go.
+   */
+  Jobs.@Nullable Job next(Position end, int most, long through) {
     var taken = new ArrayList<Open>();
     for (Open open : all) {
       if (!open.entry.item().after().isBefore(end)
@@ -118,7 +120,9 @@ final class Sweeps {
         taken.add(open);
       }
     }
-    return taken.isEmpty() ? null : new SweepJob(taken, through);
+    return taken.isEmpty()
+        ? null
+        : new SweepJob(taken, Math.clamp(most, taken.size(), seedsPerJob), through);
   }
 
   static PendingLog<Sweep> log(Staging staging, int space) {
@@ -132,6 +136,7 @@ final class Sweeps {
 
   private final class SweepJob implements Jobs.Job {
     private final List<Open> taken;
+    private final int most;
     private final long through;
     private final List<Seed> seeds = new ArrayList<>();
 
@@ -140,15 +145,16 @@ final class Sweeps {
 
     private record Seed(Position position, @Nullable Action action) {}
 
-    SweepJob(List<Open> taken, long through) {
+    SweepJob(List<Open> taken, int most, long through) {
       this.taken = taken;
+      this.most = most;
       this.through = through;
     }
 
     @Override
     public void run(StoreReader store) {
       var committed = history.committedIn(store);
-      var quota = Quota.page(seedsPerJob);
+      var quota = Quota.page(most);
       for (Open open : taken) {
         rests.add(open.entry.item().walk(committed, through, quota, this::seed));
       }

@@ -136,7 +136,7 @@ public record Visit(
   }
 
   private static <T> List<T> join(List<T> one, List<T> other) {
-    return other.isEmpty() ? one : Stream.concat(one.stream(), other.stream()).toList();
+    return other.isEmpty() ? one : Stream.concat(one.stream(), other.stream()).distinct().toList();
   }
 
   private static void addTo(List<Cursor> all, Cursor cursor) {

@@ -22,10 +22,10 @@ final class Dispatches {
 
   private final ArrayDeque<Mark> unconfirmed = new ArrayDeque<>();
   private Position through = Position.START;
+  private Position chainEnd = Position.START;
   private long steps;
   private long sentSteps;
   private long confirmedSteps;
-  private long predictions;
   private long sentAt;
 
   private record Mark(Position through, long steps) {}
@@ -40,10 +40,8 @@ final class Dispatches {
     return unsent.computeIfAbsent(partition, _ -> new ArrayList<>());
   }
 
-  /** Only news counts towards what the scout has achieved. */
-  void predict(int partition, Signal.Prediction prediction, boolean news) {
+  void predict(int partition, Signal.Prediction prediction) {
     involve(partition).add(prediction);
-    predictions += news ? 1 : 0;
   }
 
   void passed(Position position) {
@@ -55,12 +53,9 @@ final class Dispatches {
     return through;
   }
 
-  long steps() {
-    return steps;
-  }
-
-  long predictions() {
-    return predictions;
+  /** The last step has made the chain longer. */
+  void deepened() {
+    chainEnd = through;
   }
 
   void safeUpTo(Position safe) {
@@ -83,9 +78,11 @@ final class Dispatches {
   }
 
   void send(Signal.State state) {
+    // What lies past the end of the chain is left to each partition's own pace.
+    Position reached = state == Signal.State.GOING ? through : chainEnd;
     unsent.forEach(
         (partition, list) ->
-            radio.send(partition, new Signal.Predicted(scout, through, state, list)));
+            radio.send(partition, new Signal.Predicted(scout, reached, state, list)));
     unsent.replaceAll((_, _) -> new ArrayList<>());
     if (steps > sentSteps) {
       unconfirmed.add(new Mark(through, steps));

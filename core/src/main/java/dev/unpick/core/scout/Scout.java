@@ -36,10 +36,11 @@ public final class Scout {
   private static final int FIRST_PAGE_STEPS = 16;
   private static final int MAX_PAGE_STEPS = 256;
 
-  /** With fewer predictions, it was slower than a commit for each hop. */
+  /** With fewer hops in a row, it was slower than a commit for each. */
   private static final int WORTHWHILE = 8;
 
-  private static final int MAX_STEPS_PER_PREDICTION = 16;
+  /** Wider damage is drafted sooner by the partitions, side by side. */
+  private static final int MAX_STEPS_PER_HOP = 16;
 
   /** The way to the partitions, this one included. */
   public interface Radio {
@@ -53,7 +54,7 @@ public final class Scout {
   private final Terrain terrain = new Terrain();
   private final Dispatches dispatches;
   private final Map<String, Executor> executors = new HashMap<>();
-  private final LinkedHashMap<Position, List<Call>> madeCalls = new LinkedHashMap<>();
+  private final LinkedHashMap<Position, Made> madeCalls = new LinkedHashMap<>();
 
   /** Changed live calls whose actions have not been sent yet. An action makes a bounded number. */
   private final ArrayDeque<Sought> sought = new ArrayDeque<>();
@@ -65,6 +66,14 @@ public final class Scout {
 
   private long askedAt;
   private boolean ended;
+
+  /** The longest run of calls that it has predicted, each from what the one before had changed. */
+  private int deepest;
+
+  /** The recent steps that no further hop has paid for. */
+  private int shallowSteps;
+
+  private record Made(List<Call> calls, int hops) {}
 
   private record Sought(int partition, Position parent, int index) {}
 
@@ -130,9 +139,7 @@ public final class Scout {
     Sought call = sought.poll();
     Terrain.Row row = terrain.shortRow();
     Signal.Step step = terrain.first();
-    if (terrain.isFull()
-        || dispatches.steps()
-            > MAX_STEPS_PER_PREDICTION * (dispatches.predictions() + WORTHWHILE)) {
+    if (terrain.isFull() || shallowSteps > MAX_STEPS_PER_HOP * WORTHWHILE) {
       end();
     } else if (call != null) {
       await(
@@ -157,7 +164,7 @@ public final class Scout {
       Run run = input == null ? Run.CANCELLED : replay(step, input, source);
       missing = unfollowedChange(step, run);
       if (missing == null) {
-        pass(step, input, run);
+        pass(step, input, run, source.hops());
       }
     } catch (Suspended e) {
       missing = source.missing();
@@ -177,12 +184,11 @@ public final class Scout {
 
   private @Nullable String inputOf(Signal.Step step) {
     Action action = step.action();
-    List<Call> calls =
-        action.origin() instanceof Origin.Called origin ? madeCalls.get(origin.parent()) : null;
-    if (calls == null) {
+    Made parent = parentOf(action);
+    if (parent == null) {
       return step.offered();
     }
-    for (Call call : calls) {
+    for (Call call : parent.calls) {
       if (call.index() == ((Origin.Called) action.origin()).index()
           && call.wasSentLive() == action.position().isLive()
           && call.key().equals(action.key())) {
@@ -190,6 +196,10 @@ public final class Scout {
       }
     }
     return null;
+  }
+
+  private @Nullable Made parentOf(Action action) {
+    return action.origin() instanceof Origin.Called call ? madeCalls.get(call.parent()) : null;
   }
 
   /** What cannot be replayed keeps its results, as it does in a draft. */
@@ -226,17 +236,25 @@ public final class Scout {
     return null;
   }
 
-  private void pass(Signal.Step step, @Nullable String input, Run run) {
+  private void pass(Signal.Step step, @Nullable String input, Run run, int hopsToReads) {
+    int hops = hopsToReads;
     Action action = step.action();
     Position position = action.position();
     terrain.removeFirst();
     dispatches.passed(position);
-    if (action.origin() instanceof Origin.Called call && madeCalls.containsKey(call.parent())) {
+    Made parent = parentOf(action);
+    if (parent != null) {
       dispatches.predict(
           step.partition(),
           new Signal.Prediction(
-              position, input, position.isLive() ? null : action.with(Run.CANCELLED)),
-          !Objects.equals(input, step.offered()));
+              position, input, position.isLive() ? null : action.with(Run.CANCELLED)));
+      // Only news counts towards what the scout has achieved.
+      hops = Math.max(hops, parent.hops + (Objects.equals(input, step.offered()) ? 0 : 1));
+    }
+    shallowSteps = Math.max(0, shallowSteps + 1 - (hops > deepest ? MAX_STEPS_PER_HOP : 0));
+    if (hops > deepest) {
+      deepest = hops;
+      dispatches.deepened();
     }
     for (Write write : run.writes()) {
       Terrain.Row row = terrain.row(step.partition(), write.row(), position);
@@ -244,7 +262,15 @@ public final class Scout {
         row.values = write.applyTo(row.values);
       }
     }
-    madeCalls.put(position, run.calls());
+    for (Run either : List.of(run, action.run())) {
+      for (Write write : either.writes()) {
+        Terrain.Row row = terrain.row(step.partition(), write.row(), position);
+        if (row != null) {
+          row.hops = Math.max(row.hops, hops);
+        }
+      }
+    }
+    madeCalls.put(position, new Made(run.calls(), hops));
     if (madeCalls.size() > REMEMBERED_PARENTS) {
       madeCalls.pollFirstEntry();
     }
@@ -305,7 +331,6 @@ public final class Scout {
 
   private void end() {
     ended = true;
-    dispatches.send(
-        dispatches.predictions() < WORTHWHILE ? Signal.State.FRUITLESS : Signal.State.ENDED);
+    dispatches.send(deepest < WORTHWHILE ? Signal.State.FRUITLESS : Signal.State.ENDED);
   }
 }

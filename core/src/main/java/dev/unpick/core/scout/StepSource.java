@@ -16,6 +16,7 @@ final class StepSource implements Source {
   private final Position position;
   private final Run published;
   private @Nullable RowRef missing;
+  private int hops;
 
   StepSource(Terrain terrain, Signal.Step step) {
     this.terrain = terrain;
@@ -29,10 +30,16 @@ final class StepSource implements Source {
     return missing;
   }
 
+  /** The most {@link Terrain.Row#hops} of the rows that have been read. */
+  int hops() {
+    return hops;
+  }
+
   @Override
   public Value cell(RowRef row, int cell) {
     Terrain.Row followed = terrain.row(partition, row, position);
     if (followed != null) {
+      hops = Math.max(hops, followed.hops);
       return followed.values.get(cell);
     }
     Value seen = published.reads().cell(row, cell);

@@ -44,6 +44,9 @@ final class Terrain {
     Cells values;
     int pages = 1;
 
+    /** How many predicted calls in a row led to its values. */
+    int hops;
+
     /** The request for its next page, or 0. */
     int request;
 
