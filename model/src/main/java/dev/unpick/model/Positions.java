@@ -1,5 +1,6 @@
 package dev.unpick.model;
 
+import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +55,36 @@ public final class Positions {
     data[index * stride + WORDS + word] = value;
   }
 
-  /** As {@link Encoder#position} would write it. */
+  /**
+   * As {@link Encoder#position} would write it, unless it shares its path with the one before. The
+   * calls of a replay-only chain have ever longer paths, which differ only in their first unit, the
+   * depth, and at the end. Those get no clock, and the shared length in place of their partition.
+   */
   public Encoder write(int index, Encoder out) {
-    return out.number(clock(index)).number(partition(index)).text(suffix(index));
+    String path = suffix(index);
+    int shared = 1;
+    if (index > 0 && clock(index) == clock(index - 1) && partition(index) == partition(index - 1)) {
+      String previous = suffix(index - 1);
+      int most = Math.min(path.length(), previous.length());
+      while (shared < most && path.charAt(shared) == previous.charAt(shared)) {
+        shared++;
+      }
+    }
+    return shared == 1
+        ? out.number(clock(index)).number(partition(index)).text(path)
+        : out.number(0).number(shared).text(path.charAt(0) + path.substring(shared));
+  }
+
+  /** Reads what was written after the last of this list. */
+  public Position readNext(Decoder in) {
+    Position read = in.position();
+    if (read.clock() != 0 || read.isLive() || size == 0) {
+      return read;
+    }
+    String own = read.suffix();
+    String path =
+        own.charAt(0) + suffix(size - 1).substring(1, read.partition()) + own.substring(1);
+    return new Position(clock(size - 1), partition(size - 1), path);
   }
 
   /** Compares the position at an index with another. */

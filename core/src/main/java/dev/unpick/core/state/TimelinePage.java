@@ -162,14 +162,14 @@ final class TimelinePage<V> {
     int items = in.length();
     TimelinePage<V> page = emptyLeaf(codec, items + 1);
     for (int index = 0; index < items; index++) {
-      page.insert(index, in.position(), in.mask(), codec.reader().apply(in));
+      page.insert(index, page.entries.readNext(in), in.mask(), codec.reader().apply(in));
     }
     int children = in.length();
     if (children > 0) {
       page = new TimelinePage<>(new Positions(2, children + 1), false, null);
     }
     for (int index = 0; index < children; index++) {
-      page.insertEntry(index, in.position(), in.mask(), in.number());
+      page.insertEntry(index, page.entries.readNext(in), in.mask(), in.number());
     }
     page.lastPage = lastPage;
     return page;

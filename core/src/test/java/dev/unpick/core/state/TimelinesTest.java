@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -104,6 +105,28 @@ class TimelinesTest {
           puts.add(new Batch.Put(0, key, page.toBytes()));
         });
     store.apply(new Batch(1, 0, puts, List.of(), List.of(), 0));
+  }
+
+  @Example
+  void theCallsOfReplayOnlyChainsAreFoundByANewLeader() {
+    var store = new MemoryStore();
+    var all = new TreeSet<Position>();
+    for (int chain = 0; chain < 3; chain++) {
+      Position call = Position.live(7 + chain / 2, 1);
+      for (int depth = 0; depth < 70; depth++) {
+        all.add(call);
+        call = call.child(chain, 1_000_003L * depth, null);
+      }
+    }
+    asNewLeader(store, lists -> all.forEach(position -> lists.put(1L, position, 1, true)));
+
+    asNewLeader(
+        store,
+        lists -> {
+          for (Position position : all.headSet(all.last())) {
+            assertThat(lists.next(1L, position, 1).position()).isEqualTo(all.higher(position));
+          }
+        });
   }
 
   private static void asNewLeader(MemoryStore store, Consumer<Timelines<Long, Boolean>> work) {
