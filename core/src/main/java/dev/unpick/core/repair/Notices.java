@@ -141,7 +141,8 @@ final class Notices {
       Revised action = drafts.drafted(Position.parse(row.key()));
       Cells values = action == null ? Cells.EMPTY : action.current().answerCells();
       messenger.send(
-          from, new Message.Answer(ask.position(), row, ask.cells(), ask.point(), values));
+          from,
+          new Message.Answer(ask.position(), row, ask.cells(), ask.point(), ask.point(), values));
     } else {
       parts.readers().add(row, ask.answered(parts.schema()), from);
       queue.add(
@@ -152,10 +153,9 @@ final class Notices {
   void receive(int from, Message.Answer answer) {
     for (long rest = answer.cells(); rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
-      Position point = answer.point();
       assign(
           new RemoteValues.Assignment(
-              from, answer.row(), cell, point, point, answer.values().get(cell)));
+              from, answer.row(), cell, answer.point(), answer.until(), answer.values().get(cell)));
     }
     sweeps.add(Sweep.at(answer.position()));
   }

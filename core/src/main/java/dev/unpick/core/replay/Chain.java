@@ -48,6 +48,10 @@ final class Chain {
     return entry == null ? null : entry.getValue().step;
   }
 
+  @Nullable Position stepFrom(Position position) {
+    return steps.ceilingKey(position);
+  }
+
   @Nullable Position stepAfter(Position position) {
     return steps.higherKey(position);
   }

@@ -98,8 +98,9 @@ public final class KeyReplay {
     long cells = ask.answered(setting.schema());
     Cells values = Cells.gather(cells, cell -> view.value(row, cell, ask.point()));
     bench.spend(values.chars());
+    Position until = view.steadyUntil(row, cells, ask.point());
     return new Finding.Send(
-        asked.from(), new Message.Answer(ask.position(), row, cells, ask.point(), values));
+        asked.from(), new Message.Answer(ask.position(), row, cells, ask.point(), until, values));
   }
 
   private void judge(Position position, Visit visit) {

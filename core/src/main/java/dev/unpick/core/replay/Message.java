@@ -50,7 +50,9 @@ public sealed interface Message {
     }
   }
 
-  record Answer(Position position, RowRef row, long cells, Position point, Cells values)
+  /** The values hold at the read points from one to another, until a notice says otherwise. */
+  record Answer(
+      Position position, RowRef row, long cells, Position point, Position until, Cells values)
       implements Message {}
 
   private static void write(Encoder out, Message message) {
@@ -67,7 +69,13 @@ public sealed interface Message {
               .position(m.until)
               .optional(m.value, Encoder::value);
       case Ask m -> out.number(2).row(m.row).mask(m.cells).position(m.point);
-      case Answer m -> out.number(3).row(m.row).mask(m.cells).position(m.point).cells(m.values);
+      case Answer m ->
+          out.number(4)
+              .row(m.row)
+              .mask(m.cells)
+              .position(m.point)
+              .position(m.until)
+              .cells(m.values);
     }
   }
 
@@ -81,7 +89,13 @@ public sealed interface Message {
       case 1 ->
           new Notice(position, in.row(), in.count(), in.position(), in.optional(Decoder::value));
       case 2 -> new Ask(position, in.row(), in.mask(), in.position());
-      case 3 -> new Answer(position, in.row(), in.mask(), in.position(), in.cells());
+      case 3, 4 -> {
+        RowRef row = in.row();
+        long cells = in.mask();
+        Position point = in.position();
+        // One that 0.3.0 left on its way is for one read point.
+        yield new Answer(position, row, cells, point, tag == 3 ? point : in.position(), in.cells());
+      }
       default -> throw Decoder.unknown("repair message", tag);
     };
   }
