@@ -7,6 +7,9 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,10 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The visits that are still to be made, by key. They are held in memory, and logged. */
 final class RepairQueue {
-  private static final Codec<Queued> CODEC =
-      new Codec<>(
-          (out, q) -> Visit.CODEC.writer().accept(out.text(q.key).position(q.position), q.visit),
-          in -> new Queued(in.text(), in.position(), Visit.CODEC.reader().apply(in)));
+  private static final Codec<Queued> CODEC = new Codec<>(Queued::write, Queued::read);
 
   /** Past this weight, the queue is worked off before anything more is put on it. */
   private static final long FULL_BYTES = 48 << 20;
@@ -41,7 +41,22 @@ final class RepairQueue {
   private long parkedAtBatch;
   private long weight;
 
-  record Queued(String key, Position position, Visit visit) {}
+  record Queued(String key, Position position, Visit visit) {
+    /** A call that exists only in the replay has its position with it, which may be long. */
+    private static void write(Encoder out, Queued queued) {
+      Visit.CODEC.writer().accept(out.text(queued.key), queued.visit);
+      if (queued.visit.created() == null) {
+        out.position(queued.position);
+      }
+    }
+
+    private static Queued read(Decoder in) {
+      String key = in.text();
+      Visit visit = Visit.CODEC.reader().apply(in);
+      Action created = visit.created();
+      return new Queued(key, created == null ? in.position() : created.position(), visit);
+    }
+  }
 
   /**
    * The first visits of a key, for a job.

@@ -130,6 +130,11 @@ public record Visit(
     return new Visit(judged, cursors, offer, List.of(), inherited, recorded, serials);
   }
 
+  /** The action, if it is offered as a call that was not sent live. */
+  public @Nullable Action created() {
+    return offer == null ? null : offer.created;
+  }
+
   /** About how much memory it takes. */
   public int weight() {
     return 256 + (offer == null || offer.input == null ? 0 : offer.input.length());

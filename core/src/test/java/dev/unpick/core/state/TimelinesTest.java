@@ -107,7 +107,7 @@ class TimelinesTest {
     store.apply(new Batch(1, 0, puts, List.of(), List.of(), 0));
   }
 
-  @Example
+  @Test
   void theCallsOfReplayOnlyChainsAreFoundByANewLeader() {
     var store = new MemoryStore();
     var all = new TreeSet<Position>();
