@@ -41,6 +41,9 @@ final class Pace {
   /** The earliest positions above the frontier that have been visited, up to the width. */
   private final TreeSet<Position> ahead = new TreeSet<>();
 
+  /** How often one of those has been visited again, since the frontier last passed them all. */
+  private long repeatsAhead;
+
   private int width = FREE;
   private int shrinks;
 
@@ -71,7 +74,15 @@ final class Pace {
 
   /** Nothing before this position is queued or on its way, in any partition. */
   void safeUpTo(Position position) {
+    boolean full = ahead.size() == width;
     ahead.headSet(position).clear();
+    if (ahead.isEmpty()) {
+      // The others have been waiting for this partition.
+      if (full && repeatsAhead < width) {
+        resize(wider(SHRINK));
+      }
+      repeatsAhead = 0;
+    }
   }
 
   /** Notes a visit. Returns true now and then while even the narrowest bound is wasteful. */
@@ -88,7 +99,7 @@ final class Pace {
       visitedHashes[slot] = (int) hash;
     }
     if (width != FREE) {
-      ahead.add(position);
+      repeatsAhead += ahead.add(position) ? 0 : 1;
       while (ahead.size() > width) {
         ahead.pollLast();
       }
@@ -101,24 +112,30 @@ final class Pace {
 
   private boolean adapt() {
     int percent = 100 * repeats / visits;
-    int was = width;
     boolean stuck = percent > WASTEFUL && width <= narrowest;
-    if (width == FEW) {
-      width = stuck ? FEW : narrowest;
-    } else if (stuck) {
-      width = percent > FUTILE ? FEW : narrowest;
+    if (stuck) {
+      resize(percent > FUTILE ? FEW : width);
     } else if (percent > WASTEFUL) {
-      width = width == FREE ? SHRINK * narrowest : Math.max(narrowest, width / SHRINK);
-      shrinks++;
-    } else if (percent < THRIFTY && heldUp) {
-      width = width >= WIDEST_SLICES * slice ? FREE : 2 * width;
+      resize(width == FREE ? SHRINK * narrowest : Math.max(narrowest, width / SHRINK));
+    } else {
+      resize(width == FEW ? narrowest : percent < THRIFTY && heldUp ? wider(2) : width);
     }
+    return stuck;
+  }
+
+  private int wider(int factor) {
+    return width >= WIDEST_SLICES * slice ? FREE : Math.min(WIDEST_SLICES * slice, factor * width);
+  }
+
+  /** Starts a new sample too. */
+  private void resize(int next) {
+    shrinks += next < width ? 1 : 0;
+    visits = next < width ? -next : 0;
+    repeats = 0;
+    heldUp = false;
+    width = next;
     if (width == FREE) {
       ahead.clear();
     }
-    visits = width < was ? -width : 0;
-    repeats = 0;
-    heldUp = false;
-    return stuck;
   }
 }
