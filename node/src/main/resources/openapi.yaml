@@ -534,6 +534,18 @@ paths:
           description: OK
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/PrincipalShare"}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/principals/standing:
+    get:
+      operationId: principalStanding
+      summary: Whether a principal is blocked
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/principal"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Standing"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/principals/activity:
     get:
       operationId: activity
@@ -961,6 +973,7 @@ components:
     Activity: {x-record: dev.unpick.model.view.Activity}
     Row: {x-record: dev.unpick.model.api.Query$KeyedRow}
     Backlogs: {x-record: dev.unpick.model.view.Backlogs}
+    Standing: {x-record: dev.unpick.model.view.Standing}
     ClusterStatus: {x-record: dev.unpick.client.wire.ClusterStatus}
     NodeStatus: {x-record: dev.unpick.node.http.StatusRoutes$NodeStatus}
     Replicas: {x-record: dev.unpick.node.http.AdminRoutes$Replicas}

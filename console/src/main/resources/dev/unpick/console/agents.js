@@ -2,8 +2,9 @@
 
 import { get, newKey, post, session } from "./api.js";
 import { bars, shade, timeChart } from "./charts.js";
-import { card, empty, field, form, h, pager, problem, put, select, table } from "./dom.js";
+import { card, empty, field, form, h, pager, problem, put, region, select, table } from "./dom.js";
 import { count, duration, iso, link, moment, plural, sum, time } from "./format.js";
+import { recall, remember } from "./place.js";
 import { actionName, lines, value, write } from "./values.js";
 
 const BUCKETS = 120;
@@ -16,6 +17,8 @@ export async function agentsPage() {
     type: "search",
     placeholder: "Name, or part of one",
     autofocus: true,
+    value: recall("search"),
+    onchange: () => remember("search", name.value),
   });
   const row = (each, _, [busiest]) =>
     h(
@@ -70,16 +73,24 @@ export async function agentsPage() {
 /** A time that is typed to the second, or picked to the microsecond. */
 function timeInput(name, changed) {
   const input = h("input", { name, type: "datetime-local", step: 1 });
-  input.addEventListener("change", () => {
-    input.micros = input.value ? new Date(input.value).getTime() * 1000 : undefined;
-    changed();
-  });
-  input.pick = (micros) => {
+  const show = (micros) => {
     const date = new Date(micros / 1000);
     input.value = new Date(date - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
+  };
+  const take = (micros) => {
     input.micros = micros;
+    remember(name, micros);
     changed();
   };
+  input.addEventListener("change", () =>
+    take(input.value ? new Date(input.value).getTime() * 1000 : undefined),
+  );
+  input.pick = (micros) => {
+    show(micros);
+    take(micros);
+  };
+  input.micros = recall(name);
+  if (input.micros) show(input.micros);
   return input;
 }
 
@@ -89,11 +100,36 @@ const places = ({ name, handlers }) => [
   ...handlers.map((handler) => [`${name}.${handler.name}`, `${name} · ${handler.name}`]),
 ];
 
-function revokeCard(principal, since, until, { services }) {
+/** What the revocation would cover, as the operator narrows it. */
+function selector({ services }, changed) {
+  const kept = (name) => (event) => {
+    remember(name, event.target.value);
+    changed();
+  };
+  const [since, until] = [timeInput("since", changed), timeInput("until", changed)];
+  const place = select(
+    { name: "place", onchange: kept("place") },
+    [["", "Everywhere"], ...services.flatMap(places)],
+    recall("place", ""),
+  );
+  const prefix = h("input", {
+    name: "keyPrefix",
+    maxlength: 255,
+    value: recall("prefix"),
+    oninput: kept("prefix"),
+  });
+  const covers = (action) =>
+    Boolean(since.micros || until.micros || place.value || prefix.value) &&
+    action.atMicros >= (since.micros ?? 0) &&
+    action.atMicros < (until.micros ?? Infinity) &&
+    ["", action.service, `${action.service}.${action.handler}`].includes(place.value) &&
+    action.key.startsWith(prefix.value);
+  return { since, until, place, prefix, covers };
+}
+
+function revokeCard(principal, { since, until, place, prefix }) {
   if (!session.mayOperate) return card("Revoke", empty("Only an operator can revoke."));
   const reason = h("input", { name: "reason", required: true, maxlength: 1000 });
-  const place = select({ name: "place" }, [["", "Everywhere"], ...services.flatMap(places)], "");
-  const prefix = h("input", { name: "keyPrefix", maxlength: 255 });
   let key;
   let keyed;
   const revoke = async () => {
@@ -165,15 +201,10 @@ function activityChart(page, activity, { zoom, jump, marked }) {
   return chart;
 }
 
-function requestRow({ action, first }, since) {
-  const pick = (event) => {
-    since.pick(action.atMicros);
-    // By time, as the revocation goes: partitions run side by side, so the listing's order can differ.
-    for (const row of event.target.closest("tbody").rows)
-      row.classList.toggle("revoked", row.atMicros >= since.micros);
-  };
+function requestRow({ action, first }, { since, covers }) {
+  const pick = () => since.pick(action.atMicros);
   const row = h(
-    action.atMicros >= since.micros ? "tr.revoked" : "tr",
+    covers(action) ? "tr.revoked" : "tr",
     {},
     h("td", {}, time(action.atMicros)),
     h("td", {}, actionName(action)),
@@ -185,30 +216,51 @@ function requestRow({ action, first }, since) {
     ),
     h("td", {}, session.mayOperate && h("button.pick", { onclick: pick }, "Wrong from here")),
   );
-  return Object.assign(row, { atMicros: action.atMicros });
+  return Object.assign(row, { action });
+}
+
+function standing(principal, { blocked, repair, sinceMicros }) {
+  return (
+    blocked &&
+    h(
+      "p.banner.warn",
+      {},
+      `Blocked since ${moment(sinceMicros)}${blocked === principal ? "" : `, as ${blocked} is`}. See `,
+      h("a", { href: link("repair", { id: repair }) }, `repair ${repair}`),
+      ".",
+    )
+  );
 }
 
 export async function agentPage(page, { name: principal }) {
   const [chartBox, requests] = [h("div"), h("div")];
-  const redraw = () => chartBox.querySelector(".chart")?.plot.redraw();
-  const [since, until] = [timeInput("since", redraw), timeInput("until", redraw)];
+  const chosen = selector(await get("schema"), () => {
+    chartBox.querySelector(".chart")?.plot.redraw();
+    for (const row of requests.querySelectorAll("tbody tr"))
+      if (row.action) row.classList.toggle("revoked", chosen.covers(row.action));
+  });
+  const { since, until } = chosen;
   const marked = () =>
     (since.micros || until.micros) && [since.micros ?? 0, until.micros ?? Infinity];
-  const jump = (from) => {
+  const list = (from) => {
     const load = (cursor) =>
       get("principals/requests", { principal, sinceMicros: from, cursor, limit: REQUESTS });
     const draw = (items) =>
       table(
         ["Time", "Request", "What it wrote", ""],
-        items.map((each) => requestRow(each, since)),
+        items.map((each) => requestRow(each, chosen)),
       );
     put(
       requests,
       card(
         from ? `Requests from ${moment(from)}` : "Its first requests",
-        pager(load, draw, "No requests."),
+        pager(load, draw, "No requests.", `requests from ${from}`),
       ),
     );
+  };
+  const jump = (from) => {
+    remember("from", from);
+    list(from);
   };
   const show = async (sinceMicros, untilMicros) => {
     const activity = await get("principals/activity", {
@@ -230,18 +282,25 @@ export async function agentPage(page, { name: principal }) {
         ? activityChart(page, activity, { zoom, jump, marked })
         : empty("Nothing in retained history. Check the name."),
     );
-    jump(sinceMicros);
+    list(recall("from"));
   };
-  const zoom = (...range) => show(...range).catch((error) => put(chartBox, problem(error)));
-  await show();
+  const zoom = (...range) => {
+    remember("zoom", range);
+    remember("from", range[0]);
+    show(...range).catch((error) => put(chartBox, problem(error)));
+  };
+  await show(...recall("zoom", []));
+  const blocked = region("div", (found) => standing(principal, found));
+  page.every(2000, async () => blocked.show(await get("principals/standing", { principal })));
   return [
     h("h1", {}, principal),
+    blocked,
     h("p.lead", {}, "Find the first request that is wrong. Everything before it stays."),
     h(
       "div.columns",
       {},
       h("div.stack", {}, card("Activity", chartBox), requests),
-      h("aside", {}, revokeCard(principal, since, until, await get("schema"))),
+      h("aside", {}, revokeCard(principal, chosen)),
     ),
   ];
 }

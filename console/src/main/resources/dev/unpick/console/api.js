@@ -44,24 +44,56 @@ export function withQuery(path, parameters = {}) {
   return given.length === 0 ? path : `${path}?${new URLSearchParams(given)}`;
 }
 
+/** The problems that a node gives only after it has looked the order's key up. */
+const SURE = /:(conflict|key-reused)$/;
+
+/** Null if no whole answer came from a node. */
+async function exchange(target, options) {
+  try {
+    const response = await fetch(`../v1/${target}`, options);
+    return { ok: response.ok, status: response.status, body: parse(await response.text()) };
+  } catch {
+    return null;
+  }
+}
+
+/** The keys of the orders that have had no answer, and may have been carried out. */
+const doubted = new Set();
+
 async function send(target, options) {
+  const key = options.headers?.["Idempotency-Key"];
+  // A header cannot carry such a character, and the request would fail as if the node were down.
+  const [stray] = session.token?.match(/[^!-~]/u) ?? [];
+  if (stray) {
+    const message = `The token has “${stray}” in it. Copy it again, whole.`;
+    throw Object.assign(new Error(message), { status: 401 });
+  }
   const headers = { ...options.headers, Authorization: `Bearer ${session.token}` };
   for (let attempt = 1; ; attempt++) {
-    const response = await fetch(`../v1/${target}`, { ...options, headers }).catch(() => null);
-    const body = response
-      ? parse(await response.text())
+    const answer = await exchange(target, { ...options, headers });
+    if (answer?.ok) return answer.body;
+    const { detail, retryable, type } = answer?.body.detail
+      ? answer.body
       : {
           detail: "This node does not answer. Any other node serves the console too.",
           retryable: true,
+          type: ":unavailable",
         };
-    if (response?.ok) return body;
-    if (!body.retryable || attempt === TRIES)
-      throw Object.assign(new Error(body.detail), { status: response?.status });
+    if (SURE.test(type)) doubted.delete(key);
+    else if (key && type.endsWith(":unavailable")) doubted.add(key);
+    if (!retryable || attempt === TRIES) {
+      const inDoubt = doubted.has(key);
+      const doubt = ". It may have been carried out. Sending it again is safe.";
+      const message = inDoubt ? detail.replace(/\.?$/, doubt) : detail;
+      throw Object.assign(new Error(message), { status: answer?.status, inDoubt });
+    }
     await new Promise((resolve) => setTimeout(resolve, 250 * attempt));
   }
 }
 
 export const get = (path, parameters) => send(withQuery(path, parameters), {});
+
+export const read = (row) => send("get", { method: "POST", body: JSON.stringify(row) });
 
 export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 

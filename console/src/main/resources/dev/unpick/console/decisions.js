@@ -3,6 +3,7 @@
 import { get, parse, post, session } from "./api.js";
 import { confirmWithReason, empty, field, h, pager, problem, put, table } from "./dom.js";
 import { capital, count, link, plural, sum, time, words } from "./format.js";
+import { holdScroll, recall, remember } from "./place.js";
 import {
   actionName,
   correction,
@@ -183,12 +184,14 @@ function oneByOne(inbox, group) {
     (cursor) => get("decisions", { plan: inbox.plan, group: group.id, cursor, limit: PAGE }),
     draw,
     "All decided.",
+    `page of ${group.id}`,
   );
 }
 
 function groupCard(inbox, group) {
   const { example } = group;
   const list = h("div");
+  const opened = `${group.id} is open`;
   const choice = (option) =>
     h(
       "div.choice",
@@ -219,8 +222,11 @@ function groupCard(inbox, group) {
     group.count > 1 &&
       h(
         "details",
-        { ontoggle: (event) => put(list, event.target.open && oneByOne(inbox, group)) },
-        h("summary", {}, "Review one by one"),
+        {
+          open: recall(opened, false),
+          ontoggle: (event) => put(list, event.target.open && oneByOne(inbox, group)),
+        },
+        h("summary", { onclick: () => remember(opened, !recall(opened)) }, "Review one by one"),
         list,
       ),
   );
@@ -231,6 +237,7 @@ function decisionInbox(outcome, plan) {
   const groups = h("div.stack", {}, empty("Loading…"));
   const load = async () => {
     const found = await get("decisions/groups", { plan });
+    groups.inert = false;
     put(
       groups,
       found.length > 0
@@ -259,19 +266,21 @@ function decisionInbox(outcome, plan) {
       h(
         "p.banner.good",
         { role: "status" },
-        `Decided ${count(result.count)}.`,
+        result.repeated ? "Decided, by an earlier try." : `Decided ${count(result.count)}.`,
         where,
-        result.remaining > 0 &&
-          ` ${count(result.remaining)} did not fit into one order: decide again.`,
+        result.remaining > 0 && ` ${count(result.remaining)} did not fit into it: decide again.`,
       ),
     );
-    put(groups, empty("Applying the decision…"));
-    outcome.scrollIntoView({ block: "nearest" });
+    holdScroll();
+    groups.inert = true;
     settle(result.repair)
       .then(() => groups.isConnected && load())
       .catch(fail);
   };
-  const fail = (error) => put(groups, problem(error));
+  const fail = (error) => {
+    groups.inert = false;
+    put(groups, problem(error));
+  };
   const inbox = {
     plan,
     decided,
@@ -309,7 +318,7 @@ export function decisionsTab({ repair, services }, outcome, showOutside) {
 }
 
 export function decisionsPage() {
-  const outcome = h("div");
+  const outcome = h("div.outcome");
   return [
     h("h1", {}, "Decisions"),
     h(

@@ -1,6 +1,7 @@
 // Builds elements. Strings always become text nodes, so nothing that a user wrote can be markup.
 
 import { newKey } from "./api.js";
+import { recall, remember } from "./place.js";
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes ?? {})) {
@@ -101,7 +102,14 @@ export function confirmWithReason({ title, body, verb, reason = "" }, act) {
   });
   const key = newKey();
   const submit = async () => {
-    await act(input.value, key);
+    try {
+      await act(input.value, key);
+    } catch (error) {
+      // Only the very same order finds out what became of the first.
+      if (error.inDoubt)
+        for (const each of dialog.querySelectorAll("input, textarea, select")) each.disabled = true;
+      throw error;
+    }
     dialog.close();
   };
   const buttons = h(
@@ -126,8 +134,11 @@ export function confirmWithReason({ title, body, verb, reason = "" }, act) {
   dialog.showModal();
 }
 
-/** Shows a listing one page at a time. `load` takes a cursor, and `draw` takes a page's items. */
-export function pager(load, draw, whenEmpty) {
+/**
+ * Shows a listing one page at a time. `load` takes a cursor, and `draw` takes a page's items.
+ * The page is remembered under `name`, which must differ for listings with other cursors.
+ */
+export function pager(load, draw, whenEmpty, name = "listing") {
   const element = h("div.pager", {}, empty("Loading…"));
   const show = async (cursors) => {
     try {
@@ -135,7 +146,11 @@ export function pager(load, draw, whenEmpty) {
       // A node stops searching after a while and says where to go on.
       while (page.items.length === 0 && page.next && element.isConnected)
         page = await load(page.next);
-      const step = (label, to) => h("button", { disabled: !to, onclick: () => show(to) }, label);
+      const go = (to) => {
+        remember(name, to);
+        show(to);
+      };
+      const step = (label, to) => h("button", { disabled: !to, onclick: () => go(to) }, label);
       const steps = [
         step("Previous", cursors.length > 0 && cursors.slice(0, -1)),
         step("Next", page.next && [...cursors, page.next]),
@@ -152,6 +167,6 @@ export function pager(load, draw, whenEmpty) {
       put(element, problem(error), h("button", { onclick: () => show(cursors) }, "Try again"));
     }
   };
-  show([]);
+  show(recall(name, []));
   return element;
 }

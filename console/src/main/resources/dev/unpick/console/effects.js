@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { empty, form, h, pager, problem, put, select, table } from "./dom.js";
 import { badge, count, plural, time, words } from "./format.js";
 import { total } from "./graph.js";
+import { remember } from "./place.js";
 import { actionName, diff, handlerName, lines, payloads, whyLink } from "./values.js";
 
 /** Offered among the statuses, though it is a filter of its own. */
@@ -72,11 +73,12 @@ export function examplesTab(summary, showAll) {
 /** Filters above a listing. `names` gives the handlers or kinds of one service. */
 function filtered({ services, chosen, names, noun, statuses }, list) {
   const [body, nameBox] = [h("div"), h("span")];
-  const reload = () =>
-    put(
-      body,
-      list({ service: service.value, handler: nameBox.firstChild.value, status: status.value }),
-    );
+  const filter = () => ({
+    service: service.value,
+    handler: nameBox.firstChild.value,
+    status: status.value,
+  });
+  const reload = () => put(body, list(filter(), JSON.stringify([noun, filter()])));
   const changeService = () => {
     const matching = services.filter((each) => !service.value || each.service === service.value);
     const options = [...new Set(matching.flatMap(names))].map((name) => [name, handlerName(name)]);
@@ -102,7 +104,14 @@ function filtered({ services, chosen, names, noun, statuses }, list) {
   );
   changeService();
   return [
-    h("div.inline", {}, service, nameBox, status, h("button", { onclick: reload }, "Refresh")),
+    h(
+      "div.inline",
+      { onchange: () => remember("filter", filter()) },
+      service,
+      nameBox,
+      status,
+      h("button", { onclick: reload }, "Refresh"),
+    ),
     body,
   ];
 }
@@ -116,7 +125,7 @@ export function actionsTab({ repair, services }, chosen) {
       noun: "handler",
       statuses: [...STATUSES, WOULD_SUCCEED],
     },
-    (filter) =>
+    (filter, name) =>
       pager(
         (cursor) =>
           get(`repairs/${repair.id}/effects`, {
@@ -128,6 +137,7 @@ export function actionsTab({ repair, services }, chosen) {
           }),
         (items) => actionTable(items, repair.id),
         "No action matches.",
+        name,
       ),
   );
 }
@@ -174,6 +184,8 @@ export function outsideTab({ repair, services }, chosen) {
     );
   return [
     table(["Kind", "#Compensated", "#Sent anew", "#Never sent", "#For a person"], kinds),
+    repair.doneMicros > 0 &&
+      h("small", {}, "That is how they were judged when drafted. The list shows how they stand now."),
     filtered(
       {
         services: sending,
@@ -182,11 +194,12 @@ export function outsideTab({ repair, services }, chosen) {
         noun: "kind",
         statuses: ["pending", "compensated", ...STATUSES],
       },
-      (filter) =>
+      (filter, name) =>
         pager(
           (cursor) => get(`repairs/${repair.id}/outside`, { ...filter, cursor, limit: PAGE }),
           draw,
           "No outside effect matches.",
+          name,
         ),
     ),
   ];

@@ -9,6 +9,7 @@ import { decisionsPage } from "./decisions.js";
 import { card, empty, field, form, h, problem, put } from "./dom.js";
 import { zone } from "./format.js";
 import { patchPage } from "./patch.js";
+import { restoreScroll } from "./place.js";
 import { repairPage } from "./repair.js";
 import { repairsPage } from "./repairs.js";
 import { rowsPage } from "./rows.js";
@@ -52,7 +53,7 @@ function pageContext(signal) {
       await new Promise((resolve) => setTimeout(resolve, milliseconds));
     }
   };
-  return { signal, every };
+  return { signal, every, reload: route };
 }
 
 function signOut(error) {
@@ -117,11 +118,21 @@ async function route() {
     const content = await draw(pageContext(signal), Object.fromEntries(address.searchParams));
     if (signal.aborted) return;
     put(main, content);
+    restoreScroll();
     document.title = `${main.querySelector("h1")?.textContent ?? "Console"} · Unpick`;
   } catch (error) {
     if (error.status === 401) signOut(error);
     else if (!signal.aborted)
-      put(main, problem(error), h("p", {}, h("button", { onclick: route }, "Try again")));
+      put(
+        main,
+        problem(error),
+        h(
+          "div.inline",
+          {},
+          h("button", { onclick: route }, "Try again"),
+          !session.identity && h("button", { onclick: () => signOut() }, "Use another token"),
+        ),
+      );
   }
 }
 

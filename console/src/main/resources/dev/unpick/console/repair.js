@@ -19,8 +19,12 @@ import {
 } from "./format.js";
 import { damageGraph, statusBar, total } from "./graph.js";
 import { liveTraffic } from "./live.js";
+import { holdScroll, recall, remember } from "./place.js";
 
 const MOST_HOLDERS = 4;
+
+/** Where a partition stops counting its open decisions. */
+const MOST_COUNTED = 10_000;
 
 const isApproval = ({ command }) => command === "apply" || command === "take-back";
 const revocations = (repair) => repair.rulings.filter((ruling) => ruling["@type"] === "Revoke");
@@ -34,16 +38,24 @@ function apply({ repair, actions, outsideCount }) {
     required: true,
     value: Math.ceil(outsideCount * 1.1) + 10,
   });
+  const raises = repair.state === "needs-approval";
   const body = [
     h(
       "p",
       {},
-      `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
+      raises
+        ? `This lets ${plural(outsideCount, "outside effect")} go out, which cannot be called back.`
+        : `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
     ),
     field("Most outside effects", limit, "If the repair outgrows this, its effects wait and it asks again."),
   ];
   confirmWithReason(
-    { title: `Apply plan ${repair.id}`, body, verb: "Apply", reason: repair.orders[0].reason },
+    {
+      title: `${raises ? "Raise the limit of repair" : "Apply plan"} ${repair.id}`,
+      body,
+      verb: raises ? "Raise" : "Apply",
+      reason: repair.orders[0].reason,
+    },
     (reason, key) =>
       post(`repairs/${repair.id}/apply`, { reason, outsideLimit: limit.valueAsNumber }, key),
   );
@@ -136,10 +148,10 @@ function commands(state, approved, principals, verdicts, latest) {
 }
 
 function story({ repair, actions, outsideCount }) {
-  const approval = repair.orders.findLast((order) => order.command === "apply") ?? repair.orders[0];
+  const approval = repair.orders.find((order) => order.command === "apply") ?? repair.orders[0];
   switch (repair.state) {
     case "waiting":
-      return "Another repair is being applied. This one is drafted as soon as that is done.";
+      return "It waits its turn, behind a repair that is being applied or other open plans.";
     case "drafting":
       return "Working out the damage. Nothing has changed.";
     case "planned":
@@ -147,9 +159,9 @@ function story({ repair, actions, outsideCount }) {
         ? "The plan is empty: no retained action is affected."
         : "The plan is ready, and follows live traffic while you read it. Nothing has changed yet.";
     case "applying":
-      return "Applying. Everything behind the frontier is final.";
+      return "Applying. A row is right once its actions are published, and until then it may be wrong.";
     case "needs-approval":
-      return `It needs ${plural(outsideCount, "outside effect")}, and ${count(repair.outsideLimit)} were approved. Its values are published, and its effects wait. Raise the limit, or stop it.`;
+      return `It needs ${plural(outsideCount, "outside effect")}, and ${count(repair.outsideLimit)} were approved. Its values are ${repair.doneMicros > 0 ? "published" : "being published"}, and its effects wait. Raise the limit, or stop it.`;
     case "stopping":
       return "Stopping. Its outside effects wait, while its changes are being taken back.";
     case "stopped":
@@ -175,43 +187,56 @@ function warnings(repair) {
   ];
 }
 
-function tiles({ actions, outsideCount, wouldSucceed, services }, open) {
+/** A repair's own count is of what it once asked, so after it only the open ones are worth showing. */
+function questions({ repair, actions, services }, backlogs) {
+  if (repair.state === "discarded") return ["0", "left to a person"];
+  if (repair.doneMicros === 0) {
+    const outside = services.flatMap((each) => Object.values(each.outside));
+    const asked = actions.awaitingDecision + sum(outside, (each) => each.awaitingDecision);
+    return [count(asked), "left to a person"];
+  }
+  const counts = backlogs?.partitions.map((each) => each.decisions.count);
+  const whole = backlogs?.unavailable.length === 0 && counts.every((each) => each < MOST_COUNTED);
+  const number = counts ? count(sum(counts, (each) => each)) + (whole ? "" : "+") : "…";
+  return [number, "to decide now, from any repair"];
+}
+
+function tiles({ actions, outsideCount, wouldSucceed }, asked, open) {
   const tile = (kind, number, label, ...tab) =>
     h(
       `button.tile.${kind}`,
       { onclick: () => open(...tab) },
-      h("strong", {}, count(number)),
+      h("strong", {}, typeof number === "string" ? number : count(number)),
       label,
     );
-  const outside = services.flatMap((each) => Object.values(each.outside));
-  const asked = actions.awaitingDecision + sum(outside, (each) => each.awaitingDecision);
   return [
     tile("undone", actions.undone, "undone", "Actions", { status: "undone" }),
     tile("re-executed", actions.reExecuted, "re-executed", "Actions", { status: "re-executed" }),
     tile("compensated", outsideCount, "to the outside world", "Outside effects"),
-    tile("awaiting-decision", asked, "left to a person", "Decisions"),
+    tile("awaiting-decision", ...asked, "Decisions"),
     wouldSucceed > 0 &&
       tile("pending", wouldSucceed, "wrongly refused", "Actions", { status: WOULD_SUCCEED }),
   ];
 }
 
-function progress(repair, began) {
+/** The frontier runs ahead of the rows, and the total grows, so only the end makes the bar full. */
+function progress({ repair, actions, published }) {
   const done = repair.doneMicros > 0;
-  const end = done ? repair.doneMicros : Math.max(Date.now() * 1000, repair.createdMicros);
-  const frontier = done ? end : Math.min(Math.max(repair.frontierMicros, began), end);
-  const reached = `${repair.state === "drafting" ? "Drafted" : "Final"} up to ${moment(frontier)}`;
+  const found = total(actions);
+  const share = done ? 1 : published > 0 ? Math.min(published / found, 0.95) : null;
+  const reached =
+    repair.frontierMicros > 0 ? `Worked out up to ${moment(repair.frontierMicros)}` : "Starting";
   const holders = repair.holdingUp
     .slice(0, MOST_HOLDERS)
     .map((each) => [h("b", {}, each.partition), ` ${each.why}. `]);
   const others = repair.holdingUp.length - holders.length;
   return [
-    h("progress", { value: frontier - began, max: end - began || 1, "aria-label": "Frontier" }),
+    h("progress", { value: share, "aria-label": "Published" }),
     h(
       "div.spread",
       {},
-      h("small", {}, moment(began)),
-      h("b", {}, done ? "All final" : reached),
-      h("small", {}, done ? moment(end) : "now"),
+      h("b", {}, done ? "All final" : `${count(published)} of ${count(found)} so far published`),
+      h("small", {}, done ? moment(repair.doneMicros) : reached),
     ),
     !done &&
       h(
@@ -267,7 +292,7 @@ function tabs(latest, onExamples) {
   const body = h("div.tab-body", {}, empty("Loading…"));
   const id = latest().repair.id;
   // A decision makes the plan redraft and the tab redraw, and its confirmation must outlast that.
-  const outcome = h("div");
+  const outcome = h("div.outcome");
   let withExamples;
   const all = {
     Examples: () => examplesTab(withExamples, (service) => show("Actions", { service })),
@@ -284,11 +309,16 @@ function tabs(latest, onExamples) {
   const buttons = Object.keys(all).map((name) =>
     h("button", { role: "tab", onclick: () => show(name) }, name),
   );
-  let current = ["Examples"];
-  const show = (name, filter = {}) => {
-    current = [name, filter];
+  const draw = () => {
+    const name = recall("tab", "Examples");
     for (const button of buttons) button.ariaSelected = String(button.textContent === name);
-    put(body, all[name](filter));
+    holdScroll();
+    put(body, all[name](recall("filter", {})));
+  };
+  const show = (name, filter = {}) => {
+    remember("tab", name);
+    remember("filter", filter);
+    draw();
   };
   const refresh = () => {
     withExamples = get(`repairs/${id}/summary`);
@@ -297,7 +327,7 @@ function tabs(latest, onExamples) {
       (full) => onExamples(full.services.flatMap((each) => each.examples)),
       () => {},
     );
-    show(...current);
+    draw();
   };
   const element = h("section.card", {}, h("div.tabs", { role: "tablist" }, buttons), body);
   return Object.assign(element, { show, refresh });
@@ -321,7 +351,7 @@ function overview(page, latest, open) {
   const state = region("span", badge);
   const buttons = region("div.buttons", (...data) => commands(...data, latest));
   const [lead, warned, frontier] = [h("p.lead"), h("div.stack"), h("div.stack")];
-  const numbers = region("div.tiles", (counts) => tiles(counts, open));
+  const numbers = region("div.tiles", (...data) => tiles(...data, open));
   const graph = region("div.graph", (...data) => damageGraph(...data, open));
   const [published, outside] = [region("div.tall", publication), region("div.tall", compensations)];
   const watch = h(
@@ -330,6 +360,7 @@ function overview(page, latest, open) {
     card("Progress", frontier, published, outside),
     liveTraffic(page),
   );
+  let backlogs;
   const draw = (summary, examples) => {
     const { repair, services } = summary;
     const principals = [...new Set(revocations(repair).map((ruling) => ruling.principal))];
@@ -342,19 +373,19 @@ function overview(page, latest, open) {
     buttons.show(repair.state, approved, principals, summary.verdicts);
     put(lead, story(summary));
     put(warned, warnings(repair));
-    numbers.show({ ...summary, repair: null });
+    numbers.show({ ...summary, repair: null }, questions(summary, backlogs));
     published.show(services);
     graph.show(services, summary.flows, principals, entries);
     // Traffic is sampled while this is hidden, so that it has a "before" once the plan is applied.
     watch.hidden = ["planned", "waiting", "discarded"].includes(repair.state);
-    put(
-      frontier,
-      progress(repair, Math.min(repair.createdMicros, ...actions.map((each) => each.atMicros))),
-    );
+    put(frontier, progress(summary));
   };
   const { repair } = latest();
   page.every(1000, async () => {
     if (latest().published > 0) outside.show(await get(`repairs/${repair.id}/outside/counts`));
+  });
+  page.every(1000, async () => {
+    if (latest().repair.doneMicros > 0) backlogs = await get("backlogs");
   });
   const title = h(
     "div.title",
@@ -392,6 +423,7 @@ export async function repairPage(page, { id }) {
   let shownStage;
   page.every(400, async () => {
     summary = await counts();
+    if (page.signal.aborted) return;
     draw(summary, examples);
     if (stage() !== shownStage) details.refresh();
     shownStage = stage();

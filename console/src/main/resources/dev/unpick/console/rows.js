@@ -1,8 +1,8 @@
 // A row's history: who wrote each value, and what repairs made of it.
 
-import { get } from "./api.js";
-import { card, form, h, pager, put, select, table } from "./dom.js";
-import { badge, link, time, words } from "./format.js";
+import { get, read } from "./api.js";
+import { card, empty, form, h, pager, problem, put, select, table } from "./dom.js";
+import { badge, link, moment, time, words } from "./format.js";
 import { actionName, lines, rowLink, value, whyLink, write } from "./values.js";
 
 const PAGE = 25;
@@ -39,6 +39,22 @@ function versionRow({ action, writes, original, repairs }) {
     ),
     h("td", {}, last && whyLink(action.id, last.repair)),
   );
+}
+
+/** The row as it is stored now. */
+function current({ service, table: name, key, field }) {
+  const element = h("div", {}, empty("Loading…"));
+  const row = ([column, content]) =>
+    h("tr", {}, h("td", {}, column), h("td.wide", {}, value(content)));
+  const draw = ({ fields }) =>
+    fields
+      ? table(["Field", "Value"], (field ? [[field, fields[field]]] : Object.entries(fields)).map(row))
+      : empty("The row does not exist.");
+  read({ service, table: name, key }).then(
+    (found) => put(element, draw(found), h("small", {}, `Read at ${moment(Date.now() * 1000)}.`)),
+    (error) => put(element, problem(error)),
+  );
+  return card("Current value", element);
 }
 
 function listing({ service, table: name, key, field }) {
@@ -93,17 +109,20 @@ export async function rowsPage(page, cell) {
   listFields();
   const show = () => {
     const [service, name] = chosen.value.split(".");
-    location.hash = link("rows", {
+    const address = link("rows", {
       service,
       table: name,
       key: key.value,
       field: fields.firstChild.value,
     });
+    if (new URL(address, location.href).hash === location.hash) page.reload();
+    else location.hash = address;
   };
   return [
     h("h1", {}, "Rows"),
     h("p.lead", {}, "See who wrote a value, and what repairs made of it."),
     form("form.inline", show, chosen, key, fields, h("button.primary", { type: "submit" }, "Show")),
+    cell.table && cell.key && current(cell),
     cell.table && listing(cell),
   ];
 }

@@ -17,9 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AlertRulesTest {
   @Test
   void aNodeExportsEveryMetricThatTheRulesUse(@TempDir Path folder) throws Exception {
-    try (var shop =
-            new ShopCluster(folder, 1, "")
-                .start(List.of(Postbox.SERVICE, Shop.SERVICES.getLast()));
+    try (var shop = new ShopCluster(folder, 1, "").start(Postbox.SERVICES);
         var client = shop.client()) {
       String olga = shop.token("olga", Role.OPERATOR);
       Postbox.outgrowALimit(shop, client);

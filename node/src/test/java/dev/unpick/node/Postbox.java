@@ -27,7 +27,7 @@ final class Postbox {
   private static final EffectKind<Letter> LETTER =
       EffectKind.into(TAKE, "letter").reversedBy(sent -> new Letter(sent.key, -sent.amount));
 
-  static final Service SERVICE =
+  private static final Service SERVICE =
       Service.named("shop")
           .tables(BOX)
           .effect(LETTER)
@@ -36,6 +36,8 @@ final class Postbox {
               Handler.of(TAKE, 1, (it, in) -> it.row(BOX, in.key).upsert().add(TOTAL, in.amount))
                   .internal())
           .build();
+
+  static final List<Service> SERVICES = List.of(SERVICE, Shop.SERVICES.getLast());
 
   private Postbox() {}
 

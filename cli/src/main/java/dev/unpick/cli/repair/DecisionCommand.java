@@ -132,7 +132,9 @@ public final class DecisionCommand {
               cascades() ? true : null);
       Decided decided = connection.inspector().decide(order);
       terminal.say(
-          "Saved \"" + choice + "\" for " + Words.count(decided.count(), "decision") + ".");
+          decided.repeated()
+              ? "An earlier try had saved this."
+              : "Saved \"" + choice + "\" for " + Words.count(decided.count(), "decision") + ".");
       follow(terminal, connection, decided);
       if (decided.remaining() > 0) {
         terminal.say(

@@ -89,6 +89,7 @@ public final class Coordinator implements Machine {
             case AuditCommand audit -> trail.submit(audit, now);
             case Query.ShowRepairWaits query ->
                 new Waits(catalog, docket, courses).answer(query, now);
+            case Query.ShowStanding query -> new Query.Stands(docket.standing(query.principal()));
             case Command.Vouch vouch -> vouch.answer(docket.revocations().current()::isBlocked);
             default -> Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
           };

@@ -11,6 +11,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,6 +60,17 @@ final class Docket {
 
   PrincipalState stateOf(String principal) {
     return revocations.current().of(principal);
+  }
+
+  /** A delegate's name is that of its delegator, a tilde, and its own. */
+  Standing standing(String principal) {
+    for (int end = principal.length(); end > 0; end = principal.lastIndexOf('~', end - 1)) {
+      PrincipalState state = stateOf(principal.substring(0, end));
+      if (state.isBlocked()) {
+        return new Standing(state.principal(), state.blockedBy(), state.blockedMicros());
+      }
+    }
+    return new Standing(null, 0, 0);
   }
 
   @Nullable Repair find(long id) {

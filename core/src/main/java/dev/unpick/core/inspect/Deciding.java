@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -67,6 +68,9 @@ final class Deciding {
       return resolve(ids, Map.of());
     }
     List<Query.Open> chosen = ids == null ? ofGroup(selection) : named(selection, ids);
+    if (outside && chosen.isEmpty()) {
+      return resolvedEarlier(selection);
+    }
     if (outside) {
       return resolve(
           chosen.stream().map(Query.Open::id).toList(),
@@ -143,7 +147,7 @@ final class Deciding {
     }
   }
 
-  private List<Query.Open> ofGroup(Query.Selection selection) {
+  private SortedMap<Integer, List<Query.Open>> members(Query.Selection selection) {
     var members = new TreeMap<Integer, List<Query.Open>>();
     partitions.readAll(
         inbox.holders(order.group()),
@@ -151,6 +155,11 @@ final class Deciding {
         cursor -> new Query.ListOpen(selection, new Paging(cursor, Paging.MAX_LIMIT)),
         Query.Opens.class,
         (partition, open) -> members.computeIfAbsent(partition, _ -> new ArrayList<>()).add(open));
+    return members;
+  }
+
+  private List<Query.Open> ofGroup(Query.Selection selection) {
+    var members = members(selection);
     if (order.seen() == null) {
       return members.values().stream().flatMap(List::stream).toList();
     }
@@ -240,16 +249,15 @@ final class Deciding {
       case Reply.Refused refused -> throw new Refusal(refused.problem(), refused.detail());
       case Reply reply ->
           new Decided(
-              verdicts.size(), ((Reply.Repairs) reply).repairs().getFirst().id(), remaining);
+              verdicts.size(),
+              ((Reply.Repairs) reply).repairs().getFirst().id(),
+              remaining,
+              verdicts.isEmpty());
     };
   }
 
   /** A question can change after it was read here, so its outbox is told which one was seen. */
   private Decided resolve(List<String> ids, Map<String, Long> seen) {
-    if (ids.isEmpty()) {
-      throw notOpen();
-    }
-    var resolution = Resolution.valueOf(order.choice().toUpperCase(Locale.ROOT));
     String answer = order.input() == null ? "" : Json.write(order.input());
     var asks = new ArrayList<Leaders.Ask>();
     int count = 0;
@@ -267,11 +275,41 @@ final class Deciding {
       asks.add(
           new Leaders.Ask(
               own.getKey(),
-              new OutboxCommand.Resolve(author, effects, resolution, answer, ownSeen)));
+              new OutboxCommand.Resolve(author, effects, resolution(), answer, ownSeen)));
       count += effects.size();
     }
     partitions.askAll(asks, Reply.Accepted.class);
-    return new Decided(count, null, ids.size() - count);
+    return new Decided(count, null, ids.size() - count, false);
+  }
+
+  /** For an order whose effects are not open as it describes them, perhaps through its own work. */
+  private Decided resolvedEarlier(Query.Selection selection) {
+    List<String> ids = order.ids();
+    List<Integer> holders =
+        ids == null ? inbox.holders(order.group()) : List.copyOf(byPartition(ids).keySet());
+    boolean saved = false;
+    for (Reply reply :
+        partitions.tryAll(
+            Partitions.asks(
+                holders,
+                _ -> new OutboxCommand.Resolve(author, List.of(), resolution(), "", Map.of())))) {
+      if (reply instanceof Reply.Refused refused && refused.problem() != Problem.NOT_FOUND) {
+        throw new Refusal(refused.problem(), refused.detail());
+      }
+      saved |= reply instanceof Reply.Accepted;
+    }
+    if (!saved) {
+      throw notOpen();
+    }
+    long open =
+        ids == null
+            ? members(selection).values().stream().mapToLong(List::size).sum()
+            : find(selection, ids, null).size();
+    return new Decided(0, null, open, true);
+  }
+
+  private Resolution resolution() {
+    return Resolution.valueOf(order.choice().toUpperCase(Locale.ROOT));
   }
 
   private Refusal needsSeen() {

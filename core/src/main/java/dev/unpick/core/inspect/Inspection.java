@@ -32,6 +32,7 @@ import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.RepairSummary;
+import dev.unpick.model.view.Standing;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.model.view.Version;
 import dev.unpick.model.view.Why;
@@ -168,7 +169,7 @@ public final class Inspection implements Inspector {
             .distinct()
             .count();
     int reopened = followUp.rulings().size();
-    return new Decided(reopened, followUp.id(), decided - reopened);
+    return new Decided(reopened, followUp.id(), decided - reopened, false);
   }
 
   /** The caller checks that the author is an operator. */
@@ -217,6 +218,11 @@ public final class Inspection implements Inspector {
   @Override
   public List<PrincipalShare> principals(String nameContains, TimeRange range) {
     return new Principals(partitions).busiest(nameContains, range);
+  }
+
+  public Standing standing(String principal) {
+    var query = new Query.ShowStanding(principal);
+    return partitions.ask(Catalog.COORDINATOR, query, Query.Stands.class).standing();
   }
 
   @Override

@@ -42,7 +42,7 @@ final class Tracing {
       if (trail.repair() != name.id()) {
         repair = trail.repair() == 0 ? null : partitions.repair(trail.repair());
       }
-      clue = trail.next();
+      clue = trail.answered() == null ? trail.next() : behind(trail.answered());
       if (clue == null && steps.isEmpty()) {
         String which =
             repair == null ? "No published repair has" : "Repair " + repair.id() + " has not";
@@ -60,6 +60,28 @@ final class Tracing {
       throw new Refusal(Problem.NOT_FOUND, "No repair has changed any recent write of " + subject);
     }
     return end("The path goes further back.", steps.getLast().affected().action().id());
+  }
+
+  /**
+   * A follow-up rules on a result because an earlier repair changed its effect, so the path goes on
+   * in that repair. Null if a person made the ruling.
+   */
+  private Query.@Nullable Clue behind(Query.Answered answered) {
+    RepairView followUp = Objects.requireNonNull(repair);
+    if (!followUp.orders().getFirst().principal().startsWith("$")) {
+      return null;
+    }
+    for (long id : answered.repairs().reversed()) {
+      RepairView earlier = partitions.repair(id);
+      if (earlier.doneMicros() != 0 && earlier.doneMicros() <= followUp.createdMicros()) {
+        String because =
+            "It took a receiver's answer to an outside effect that has been compensated.";
+        steps.add(new Why.Step(steps.removeLast().affected(), because, null));
+        repair = earlier;
+        return answered.action();
+      }
+    }
+    return null;
   }
 
   private Why end(String sentence, @Nullable ActionId next) {

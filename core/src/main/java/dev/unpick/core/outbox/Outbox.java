@@ -101,7 +101,7 @@ public final class Outbox {
     clock = new SteadyClock(staging);
     dispatcher = new Dispatcher(settings, book, lanes, reconciler, clock, host);
     questions = new Questions(book, reconciler);
-    resolver = new Resolver(book, listings, reconciler, questions);
+    resolver = new Resolver(staging, book, listings, reconciler, questions);
   }
 
   /** The outbox in a store that nothing else is using, for its listings and counts alone. */

@@ -5,12 +5,16 @@ import static dev.unpick.model.api.OutboxCommand.Resolution.HAPPENED;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LEAVE;
 import static dev.unpick.model.api.OutboxCommand.Resolution.SEND;
 
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.Timelines;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.OutboxCommand.Resolve;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Run;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,7 +29,14 @@ final class Resolver {
   private final Reconciler reconciler;
   private final Questions questions;
 
-  Resolver(Book book, Listings listings, Reconciler reconciler, Questions questions) {
+  /** The authors and keys of the orders that have been carried out here. */
+  private final Shelf<String, Boolean> orders;
+
+  Resolver(
+      Staging staging, Book book, Listings listings, Reconciler reconciler, Questions questions) {
+    orders =
+        staging.shelf(
+            Book.QUEUES, 'k', key -> new Encoder().text(key).toBytes(), Timelines.NO_VALUE);
     this.book = book;
     this.listings = listings;
     this.reconciler = reconciler;
@@ -36,6 +47,12 @@ final class Resolver {
     if (command.effects().size() > Resolve.MAX_EFFECTS) {
       return Reply.refuse(
           Problem.TOO_LARGE, "One command resolves at most " + Resolve.MAX_EFFECTS + " effects");
+    }
+    String order = command.author().principal() + " " + command.author().idempotencyKey();
+    if (command.effects().isEmpty()) {
+      return orders.get(order) != null
+          ? new Reply.Accepted()
+          : Reply.refuse(Problem.NOT_FOUND, "No order with this key has resolved anything here");
     }
     var carriers = new LinkedHashMap<EffectId, Entry>();
     for (EffectId id : new LinkedHashSet<>(command.effects())) {
@@ -71,6 +88,9 @@ final class Resolver {
       }
     }
     carriers.values().forEach(carrier -> settle(carrier, command, wallMicros, now));
+    if (!command.author().idempotencyKey().isEmpty()) {
+      orders.put(order, true);
+    }
     return new Reply.Accepted();
   }
 

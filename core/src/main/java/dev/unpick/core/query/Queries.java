@@ -51,7 +51,8 @@ public final class Queries {
       case Query.ListRows list -> new Provenance(evidence).rows(list);
       case Query.ReadChanges read -> changes.read(read.from(), now);
       case Query.ShowQueues _ -> Queues.measure(evidence);
-      case Query.ShowRepairWaits _ -> throw new IllegalArgumentException("Ask the coordinator");
+      case Query.ShowRepairWaits _, Query.ShowStanding _ ->
+          throw new IllegalArgumentException("Ask the coordinator");
       case Query.ListVersions list -> new Provenance(evidence).versions(list);
       case Query.ShowAction show -> new Provenance(evidence).action(show.position());
       case Query.ListAnswers list -> CitedAnswers.list(evidence, list);

@@ -5,6 +5,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.view.Change;
@@ -46,15 +47,34 @@ final class Trails {
         continue;
       }
       if (touch == null) {
-        return new Query.Trail(steps, repair.id(), null, false);
+        return new Query.Trail(steps, repair.id(), null, false, null);
       }
       repair = new Query.Repair(touch.revision().repair(), repair.drafts());
       clue = step(touch);
       if (clue == null) {
-        return new Query.Trail(steps, repair.id(), null, true);
+        return new Query.Trail(steps, repair.id(), null, true, answered(touch));
       }
     }
-    return new Query.Trail(steps, repair.id(), clue, false);
+    return new Query.Trail(steps, repair.id(), clue, false, null);
+  }
+
+  private Query.@Nullable Answered answered(Touch touch) {
+    if (!(touch.action().origin() instanceof Origin.Result result)) {
+      return null;
+    }
+    Touch last = evidence.touch(Query.Repair.LATEST, result.action());
+    var repairs = new ArrayList<Long>();
+    for (int index = 0; last != null && index <= last.index(); index++) {
+      var each = new Touch(last.revised(), index, false);
+      if (!effect(each.before(), result).equals(effect(each.after(), result))) {
+        repairs.add(each.revision().repair());
+      }
+    }
+    return new Query.Answered(Query.Clue.action(partition, result.action()), repairs);
+  }
+
+  private static List<Run.Effect> effect(Run run, Origin.Result result) {
+    return run.effects().stream().filter(each -> each.name().equals(result.effect())).toList();
   }
 
   private static boolean changes(Touch touch, RowRef row, long mask) {
@@ -77,16 +97,6 @@ final class Trails {
                   : "now calls it with another input";
       add(touch, "Its caller " + fate + ".", null);
       return Query.Clue.action(call.source(), call.parent());
-    }
-    // If the effect's own action was never touched, it is a person who ruled on the result.
-    if (touch.action().origin() instanceof Origin.Result result
-        && evidence.touch(Query.Repair.LATEST, result.action()) != null) {
-      add(
-          touch,
-          "It took a receiver's answer to an outside effect that has been compensated.",
-          null);
-      repair = Query.Repair.LATEST;
-      return Query.Clue.action(partition, result.action());
     }
     add(touch, "The ruling covers it.", null);
     return null;

@@ -12,6 +12,7 @@ public sealed interface OutboxCommand extends Command {
    * A person settles effects of one partition that await a decision: all of them, or none.
    * Repeating it under the same idempotency key changes nothing.
    *
+   * @param effects none to ask whether an order with this key has been carried out
    * @param answer for {@link Resolution#HAPPENED}, the receiver's JSON answer; otherwise empty
    * @param seen by effect id, the {@link Query.Open#seen} of the question that is being answered.
    *     An effect without one takes the word only if it has never asked anything else.

@@ -17,6 +17,7 @@ import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.Standing;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.model.view.Version;
 import dev.unpick.model.view.Why;
@@ -137,8 +138,11 @@ public sealed interface Query extends Command {
   /** Answered with {@link Queues}. */
   record ShowQueues() implements Query {}
 
-  /** The one query for the coordinator. Answered with {@link RepairWaits}. */
+  /** For the coordinator. Answered with {@link RepairWaits}. */
   record ShowRepairWaits(List<Long> repairs) implements Query {}
+
+  /** For the coordinator. Answered with {@link Stands}. */
+  record ShowStanding(String principal) implements Query {}
 
   /** An answer to a query. */
   sealed interface Answer extends Reply {}
@@ -175,6 +179,8 @@ public sealed interface Query extends Command {
 
   /** The unfinished repairs, and how long ago each that was asked about ended or had an order. */
   record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds) implements Answer {}
+
+  record Stands(Standing standing) implements Answer {}
 
   record Said(List<String> answers) implements Answer {}
 
@@ -251,12 +257,21 @@ public sealed interface Query extends Command {
    * @param repair the repair in which it goes on or ends; 0 for the last one that touched the clue
    * @param next null if it ends here
    * @param ruled whether it ends at a ruling, and not where history has expired
+   * @param answered set if that ruling is on a result, and so may have followed from another
    */
-  record Trail(List<Why.Step> steps, long repair, @Nullable Clue next, boolean ruled)
+  record Trail(
+      List<Why.Step> steps,
+      long repair,
+      @Nullable Clue next,
+      boolean ruled,
+      @Nullable Answered answered)
       implements Answer {}
 
   /** If {@code pending}, the leader has another release that is yet to be activated. */
   record ActiveCode(Releases.Activation activation, boolean pending) implements Answer {}
+
+  /** The action to whose outside effect a result answered, and the repairs that changed that. */
+  record Answered(Clue action, List<Long> repairs) {}
 
   record Versions(List<Version> items, @Nullable String next) implements Answer, Listing<Version> {}
 

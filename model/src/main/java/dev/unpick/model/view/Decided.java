@@ -5,9 +5,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A saved decision.
  *
- * @param count how many this call decided, which may be none if it was a retry
+ * @param count how many this call decided
  * @param repair the plan that took the verdicts, or the follow-up repair that applies them; null
  *     for outside effects, which need none
- * @param remaining how many of the group did not fit into one order
+ * @param remaining how many are left: they did not fit into one order, or into its earlier try
+ * @param repeated an earlier try under the same key had been saved, and its count is not known
  */
-public record Decided(long count, @Nullable Long repair, long remaining) {}
+public record Decided(long count, @Nullable Long repair, long remaining, boolean repeated) {}

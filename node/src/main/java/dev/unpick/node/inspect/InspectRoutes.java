@@ -175,6 +175,10 @@ public final class InspectRoutes {
             cluster.principals(
                 Objects.requireNonNullElse(in.optional("contains"), ""), in.range()));
     get(
+        "/v1/principals/standing",
+        INSPECT,
+        (cluster, in) -> cluster.standing(in.required("principal")));
+    get(
         "/v1/principals/activity",
         INSPECT,
         (cluster, in) ->

@@ -139,12 +139,13 @@ final class HostedGroups implements Groups {
   public CompletableFuture<List<ReplicaStatus>> status(int group) {
     return admin
         .surveyPatiently(group)
-        .thenApply(all -> {
-          all.stream()
-              .filter(status -> status.state() == State.LEADER)
-              .forEach(status -> leaders.confirm(group, status.node()));
-          return all;
-        });
+        .thenApply(
+            all -> {
+              all.stream()
+                  .filter(status -> status.state() == State.LEADER)
+                  .forEach(status -> leaders.confirm(group, status.node()));
+              return all;
+            });
   }
 
   @Override
@@ -269,10 +270,11 @@ final class HostedGroups implements Groups {
         .thenAcceptAsync(
             all ->
                 Balancer.bestSuccessor(own, all)
-                    .ifPresent(successor -> {
-                      replica.handOver(successor);
-                      Waiting.until(() -> successor.equals(replica.leader()), HANDOVER_LIMIT);
-                    }),
+                    .ifPresent(
+                        successor -> {
+                          replica.handOver(successor);
+                          Waiting.until(() -> successor.equals(replica.leader()), HANDOVER_LIMIT);
+                        }),
             WORKERS);
   }
 

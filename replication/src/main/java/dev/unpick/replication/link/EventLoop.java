@@ -81,10 +81,11 @@ final class EventLoop {
 
   /** Runs a last task, closes every channel, and returns when that is done. */
   void stop(Runnable last) {
-    execute(() -> {
-      stopped = true;
-      last.run();
-    });
+    execute(
+        () -> {
+          stopped = true;
+          last.run();
+        });
     try {
       thread.join();
     } catch (InterruptedException _) {

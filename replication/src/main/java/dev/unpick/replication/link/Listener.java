@@ -56,11 +56,12 @@ final class Listener {
   }
 
   void sweep(Consumer<String> heard) {
-    admitted.forEach((origin, inbound) -> {
-      if (inbound.connection.takeHeard()) {
-        heard.accept(origin.peer());
-      }
-    });
+    admitted.forEach(
+        (origin, inbound) -> {
+          if (inbound.connection.takeHeard()) {
+            heard.accept(origin.peer());
+          }
+        });
     warnedThisSweep = false;
     for (Inbound stranger : List.copyOf(strangers)) {
       if (++stranger.sweeps > HANDSHAKE_SWEEPS) {

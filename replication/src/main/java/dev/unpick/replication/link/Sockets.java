@@ -71,16 +71,17 @@ final class Sockets {
 
   /** Any thread may. The last argument hears why the connection failed, or later closed. */
   void dial(String peer, Consumer<Connection> connected, Consumer<String> lost) {
-    DIALERS.execute(() -> {
-      try {
-        SocketChannel channel = connect(peer);
-        if (!loop.execute(() -> begin(channel, connected, lost))) {
-          channel.close();
-        }
-      } catch (IOException e) {
-        loop.execute(() -> lost.accept(String.valueOf(e.getMessage())));
-      }
-    });
+    DIALERS.execute(
+        () -> {
+          try {
+            SocketChannel channel = connect(peer);
+            if (!loop.execute(() -> begin(channel, connected, lost))) {
+              channel.close();
+            }
+          } catch (IOException e) {
+            loop.execute(() -> lost.accept(String.valueOf(e.getMessage())));
+          }
+        });
   }
 
   private SocketChannel connect(String peer) throws IOException {

@@ -111,10 +111,11 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   void start() {
-    lock.step(() -> {
-      elections.suspect();
-      prover.tick();
-    });
+    lock.step(
+        () -> {
+          elections.suspect();
+          prover.tick();
+        });
   }
 
   boolean isClosed() {
@@ -122,18 +123,19 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   void tick() {
-    lock.step(() -> {
-      prover.tick();
-      elections.tick();
-      snapshotter.tick();
-      writes.tick();
-      applier.start(true);
-      if (followers != null) {
-        followers.tick();
-      }
-      handover.tick();
-      membership.tick();
-    });
+    lock.step(
+        () -> {
+          prover.tick();
+          elections.tick();
+          snapshotter.tick();
+          writes.tick();
+          applier.start(true);
+          if (followers != null) {
+            followers.tick();
+          }
+          handover.tick();
+          membership.tick();
+        });
   }
 
   void peerLost(String peer) {
@@ -143,33 +145,37 @@ final class RaftGroup implements ReplicatedLog {
   /** Responds once, on any thread. */
   void handle(String peer, Message request, Consumer<Message> respond) {
     Promises.Owed<Message> response = promises.owe(respond, GONE);
-    lock.step(() -> {
-      switch (request) {
-        case Message.Append append -> whenDurable(response, append(peer, append));
-        case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
-        case Message.AskStatus(boolean confirm) -> answerStatus(confirm, response);
-        case Message.ReadFile read -> snapshotter.serve(read, response::complete);
-        case Message.ChangeMembers(List<String> wanted) ->
-            lock.then(() -> {
-              var _ =
-                  changeMembers(wanted)
-                      .whenComplete((_, error) ->
-                          response.complete(
-                              error == null
-                                  ? new Message.Done()
-                                  : new Message.Refusal(String.valueOf(error.getMessage()))));
-            });
-        case Message.TakeOver order -> {
-          elections.takeOver(order);
-          whenDurable(response, new Message.Done());
-        }
-        case Message.CheckSnapshot() -> {
-          snapshotter.verify();
-          whenDurable(response, new Message.Done());
-        }
-        default -> whenDurable(response, new Message.Refusal("That is not a request"));
-      }
-    });
+    lock.step(
+        () -> {
+          switch (request) {
+            case Message.Append append -> whenDurable(response, append(peer, append));
+            case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
+            case Message.AskStatus(boolean confirm) -> answerStatus(confirm, response);
+            case Message.ReadFile read -> snapshotter.serve(read, response::complete);
+            case Message.ChangeMembers(List<String> wanted) ->
+                lock.then(
+                    () -> {
+                      var _ =
+                          changeMembers(wanted)
+                              .whenComplete(
+                                  (_, error) ->
+                                      response.complete(
+                                          error == null
+                                              ? new Message.Done()
+                                              : new Message.Refusal(
+                                                  String.valueOf(error.getMessage()))));
+                    });
+            case Message.TakeOver order -> {
+              elections.takeOver(order);
+              whenDurable(response, new Message.Done());
+            }
+            case Message.CheckSnapshot() -> {
+              snapshotter.verify();
+              whenDurable(response, new Message.Done());
+            }
+            default -> whenDurable(response, new Message.Refusal("That is not a request"));
+          }
+        });
   }
 
   @Override
@@ -187,13 +193,14 @@ final class RaftGroup implements ReplicatedLog {
   @Override
   public CompletableFuture<Boolean> confirmLeadership(long term) {
     CompletableFuture<Boolean> confirmed = promises.make(it -> it.complete(false));
-    lock.step(() -> {
-      if (followers != null && followers.term() == term) {
-        followers.confirm(confirmed);
-      } else {
-        lock.then(() -> confirmed.complete(false));
-      }
-    });
+    lock.step(
+        () -> {
+          if (followers != null && followers.term() == term) {
+            followers.confirm(confirmed);
+          } else {
+            lock.then(() -> confirmed.complete(false));
+          }
+        });
     return confirmed;
   }
 
@@ -232,11 +239,12 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public void standAgain(long term) {
-    lock.step(() -> {
-      if (consensus.leads() && consensus.term() == term) {
-        elections.stand();
-      }
-    });
+    lock.step(
+        () -> {
+          if (consensus.leads() && consensus.term() == term) {
+            elections.stand();
+          }
+        });
   }
 
   @Override
@@ -254,10 +262,11 @@ final class RaftGroup implements ReplicatedLog {
       throw new IllegalArgumentException(host.self() + " would not be a member of " + name);
     }
     LOG.warn("{}: resuming without {}, on an operator's word", name, gone);
-    lock.step(() -> {
-      membership.shrinkIfNoMajority(gone);
-      prover.excuse(gone);
-    });
+    lock.step(
+        () -> {
+          membership.shrinkIfNoMajority(gone);
+          prover.excuse(gone);
+        });
   }
 
   @Override
@@ -322,11 +331,12 @@ final class RaftGroup implements ReplicatedLog {
         consensus
             .node()
             .replicate(payload)
-            .whenComplete((_, error) -> {
-              if (error != null) {
-                lock.then(() -> slot.fail("This replica no longer leads"));
-              }
-            });
+            .whenComplete(
+                (_, error) -> {
+                  if (error != null) {
+                    lock.then(() -> slot.fail("This replica no longer leads"));
+                  }
+                });
   }
 
   private void committed(LogEntry entry) {

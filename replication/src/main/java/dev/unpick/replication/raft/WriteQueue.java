@@ -191,10 +191,11 @@ final class WriteQueue {
 
   private void afterSharing(Batch batch, Appends appends, boolean written) {
     if (written) {
-      lock.runTask(() -> {
-        disk.shared(appends.records, appends.last);
-        finish(batch, false);
-      });
+      lock.runTask(
+          () -> {
+            disk.shared(appends.records, appends.last);
+            finish(batch, false);
+          });
     } else {
       lock.step(() -> lock.inBackground(() -> write(batch)));
     }
@@ -209,16 +210,17 @@ final class WriteQueue {
   }
 
   private void finish(Batch batch, boolean quick) {
-    lock.step(() -> {
-      wasQuick = quick;
-      batch.durable = true;
-      batch.writes.clear();
-      batch.appends = null;
-      durableLast = Objects.requireNonNullElse(batch.last, durableLast);
-      running = null;
-      batch.waiters.forEach(Runnable::run);
-      batch.waiters.clear();
-    });
+    lock.step(
+        () -> {
+          wasQuick = quick;
+          batch.durable = true;
+          batch.writes.clear();
+          batch.appends = null;
+          durableLast = Objects.requireNonNullElse(batch.last, durableLast);
+          running = null;
+          batch.waiters.forEach(Runnable::run);
+          batch.waiters.clear();
+        });
   }
 
   private Batch add(GroupLock.Step write) {

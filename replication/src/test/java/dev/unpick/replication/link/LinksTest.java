@@ -175,14 +175,15 @@ class LinksTest {
     try (var _ = echo(tls);
         Links client = client("secret", tls)) {
       IntStream.range(0, 40)
-          .mapToObj(number ->
-              CompletableFuture.runAsync(
-                  () -> {
-                    byte[] body = new byte[number % 10 == 0 ? 3_000_000 : number * 1000];
-                    new Random(number).nextBytes(body);
-                    assertThat(ask(client, "server", body).join()).isEqualTo(body);
-                  },
-                  Thread::startVirtualThread))
+          .mapToObj(
+              number ->
+                  CompletableFuture.runAsync(
+                      () -> {
+                        byte[] body = new byte[number % 10 == 0 ? 3_000_000 : number * 1000];
+                        new Random(number).nextBytes(body);
+                        assertThat(ask(client, "server", body).join()).isEqualTo(body);
+                      },
+                      Thread::startVirtualThread))
           .toList()
           .forEach(CompletableFuture::join);
     }

@@ -213,9 +213,10 @@ class SimulationTest {
       }
       case 7 -> network.diskMillis.put(name, random.nextInt(300));
       case 8, 9 ->
-          running.forEach(each -> {
-            var _ = cluster.replicas.get(each).log.snapshot();
-          });
+          running.forEach(
+              each -> {
+                var _ = cluster.replicas.get(each).log.snapshot();
+              });
       case 10 -> replica.log.transferLeadership(pick(running));
       case 11 -> replica.log.standAgain(replica.term);
       case 12, 13 -> harmDisk(name);

@@ -308,6 +308,30 @@ class DecisionsTest {
   }
 
   @Test
+  void aRepeatedOrderSaysThatItHadBeenSavedAndAnotherThatNothingIsOpen() {
+    Teashop.spoil(test, 1);
+    Teashop.remark(test, "clerk", 0);
+    test.as("clerk").call(Teashop.REVIEW, new Teashop.Review("ann", 5000));
+    test.revoke("pricer");
+    List<DecisionGroup> groups = inspector.decisionGroups(DecisionFilter.OPEN);
+    assertThat(groups).extracting(DecisionGroup::outside).containsExactlyInAnyOrder(true, false);
+
+    for (DecisionGroup group : groups) {
+      var order =
+          DecisionOrder.ofGroup(group.outside() ? "leave" : "keep", "r", group.id())
+              .asSeen(group.seen());
+      Decided first = inspector.decide(order.withKey("once"));
+      test.finish(test.repairs().getLast());
+
+      assertThat(first.repeated()).isFalse();
+      assertThat(inspector.decide(order.withKey("once")))
+          .isEqualTo(new Decided(0, first.repair(), 0, true));
+      assertThatThrownBy(() -> inspector.decide(order.withKey("again")))
+          .hasMessageContaining("decided nothing");
+    }
+  }
+
+  @Test
   void anOutsideEffectWithNoCompensationIsResolvedByAPerson() {
     Teashop.spoil(test, 1);
     test.as("clerk").call(Teashop.REVIEW, new Teashop.Review("ann", 5000));
