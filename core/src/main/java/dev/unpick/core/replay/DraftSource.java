@@ -41,6 +41,7 @@ final class DraftSource implements Source {
   private final Revised stored;
   private final SerialGrant.Kind kind;
   private final List<SerialGrant> serials;
+  private RemoteValues.@Nullable Steady remotes;
   private @Nullable Map<RowRef, Reads.Local> readsByRow;
   private @Nullable Map<RowRef, Write> writesByRow;
 
@@ -60,7 +61,16 @@ final class DraftSource implements Source {
 
   /** For a run that is thrown away, and so takes no serial number. */
   DraftSource forThrowaway() {
-    return new DraftSource(view, stored, SerialGrant.Kind.PEEKED, serials);
+    var other = new DraftSource(view, stored, SerialGrant.Kind.PEEKED, serials);
+    other.remotes = remotes();
+    return other;
+  }
+
+  private RemoteValues.Steady remotes() {
+    if (remotes == null) {
+      remotes = setting.remote().steady();
+    }
+    return remotes;
   }
 
   @Override
@@ -149,7 +159,7 @@ final class DraftSource implements Source {
   @Override
   public Value remote(int partition, RowRef row, Position point, int cell) {
     Value recorded = published.remote(partition, row, point, cell);
-    Value value = setting.remote().at(partition, row, cell, point, recorded);
+    Value value = remotes().at(partition, row, cell, point, recorded);
     if (value == null) {
       var ask = new Message.Ask(position, row, Cells.bit(cell), point);
       view.bench.findings.add(new Finding.Send(partition, ask));

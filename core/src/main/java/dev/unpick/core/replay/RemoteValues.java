@@ -6,6 +6,7 @@ import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * What notices and answers have said about other partitions' cells: a step function for each.
  *
  * <p>The partition's thread changes it while workers read it. A worker may then see either value at
- * the read points that are being assigned, and their readers are visited again afterwards.
+ * the read points that are being assigned, and their readers are visited again afterwards. That
+ * visit trusts a draft whose reads still hold, so one judgement must not see both: it reads through
+ * a {@link Steady}.
  */
 public final class RemoteValues {
   private static final Said UNCHANGED = new Said(false, null);
@@ -45,7 +48,11 @@ public final class RemoteValues {
                     in.optional(Decoder::value)));
   }
 
-  private record Said(boolean changed, @Nullable Value value) {}
+  private record Said(boolean changed, @Nullable Value value) {
+    @Nullable Value or(@Nullable Value recorded) {
+      return changed ? value : recorded;
+    }
+  }
 
   private record Key(int partition, RowRef row, int cell) {
     // Written out: a record's own versions are slow until compiled, and a first repair is cold.
@@ -63,6 +70,40 @@ public final class RemoteValues {
     }
   }
 
+  private record Read(Key key, Position point) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Read that && key.equals(that.key) && point.equals(that.point);
+    }
+
+    @Override
+    public int hashCode() {
+      return key.hashCode() * 31 + point.hashCode();
+    }
+  }
+
+  /** A view for one thread, in which each value stays as it was first read. */
+  final class Steady {
+    private final Map<Read, Said> seen = new HashMap<>(4);
+
+    /** See {@link RemoteValues#at}. */
+    @Nullable Value at(
+        int partition, RowRef row, int cell, Position point, @Nullable Value recorded) {
+      var key = new Key(partition, row, cell);
+      var read = new Read(key, point);
+      Said said = seen.get(read);
+      if (said == null) {
+        said = said(key, point);
+        seen.put(read, said);
+      }
+      return said.or(recorded);
+    }
+  }
+
+  Steady steady() {
+    return new Steady();
+  }
+
   /**
    * The value at a read point, or null if its source must be asked.
    *
@@ -70,19 +111,23 @@ public final class RemoteValues {
    */
   public @Nullable Value at(
       int partition, RowRef row, int cell, Position point, @Nullable Value recorded) {
-    var step = floor(partition, row, cell, point);
-    return step == null || !step.getValue().changed ? recorded : step.getValue().value;
+    return said(new Key(partition, row, cell), point).or(recorded);
+  }
+
+  private Said said(Key key, Position point) {
+    var step = floor(key, point);
+    return step == null ? UNCHANGED : step.getValue();
   }
 
   /** Whether what was said about a read point took effect before the frontier. */
   public boolean isFinal(int partition, RowRef row, int cell, Position point, Position frontier) {
-    var step = floor(partition, row, cell, point);
+    var step = floor(new Key(partition, row, cell), point);
     return step != null && !frontier.isBefore(step.getKey());
   }
 
   /** Whether anything has been said about any of an assignment's read points. */
   public boolean mentions(Assignment other) {
-    var step = floor(other.partition, other.row, other.cell, other.last);
+    var step = floor(new Key(other.partition, other.row, other.cell), other.last);
     return step != null && (step.getValue().changed || other.first.isBefore(step.getKey()));
   }
 
@@ -102,9 +147,8 @@ public final class RemoteValues {
     }
   }
 
-  private Map.@Nullable Entry<Position, Said> floor(
-      int partition, RowRef row, int cell, Position point) {
-    var function = steps.isEmpty() ? null : steps.get(new Key(partition, row, cell));
+  private Map.@Nullable Entry<Position, Said> floor(Key key, Position point) {
+    var function = steps.isEmpty() ? null : steps.get(key);
     if (function == null) {
       return null;
     }

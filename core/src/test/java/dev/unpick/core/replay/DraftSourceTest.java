@@ -1,0 +1,100 @@
+package dev.unpick.core.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.Workers;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.sdk.Service;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The partition's thread takes a notice while a worker is in the middle of one judgement. */
+final class DraftSourceTest {
+  private static final RowRef LINE = new RowRef(0, "line");
+  private static final Position READ_AT = Position.after(10);
+  private static final Value CITED = Value.ofCount(948);
+  private static final Value OTHER = Value.ofCount(746);
+  private static final Reads READS =
+      Reads.NONE.citing(
+          List.of(
+              new Reads.Remote(1, LINE, READ_AT, Cells.bit(1), Cells.EMPTY.with(1, CITED), true)));
+
+  private final RemoteValues remote = new RemoteValues();
+
+  /** Otherwise the next visit would find that its reads hold, and keep the doubt. */
+  @Test
+  void aDoubtRecordsTheValueThatRaisedIt() {
+    tell(OTHER);
+    DraftSource source = beginJudgement();
+    assertThat(source.firstChange(READS)).isNotNull();
+
+    tell(CITED);
+    Reads recorded = source.refresh(READS);
+
+    assertThat(beginJudgement().firstChange(recorded)).isNotNull();
+  }
+
+  @Test
+  void aValueThatWasUnchangedStaysSoInATrialRunToo() {
+    DraftSource source = beginJudgement();
+    assertThat(source.firstChange(READS)).isNull();
+
+    tell(OTHER);
+
+    assertThat(source.forThrowaway().refresh(READS)).isEqualTo(READS);
+    assertThat(beginJudgement().firstChange(READS)).isNotNull();
+  }
+
+  private void tell(Value value) {
+    remote.assign(new RemoteValues.Assignment(1, LINE, 1, READ_AT, READ_AT, value));
+  }
+
+  private DraftSource beginJudgement() {
+    var store = new MemoryStore();
+    var catalog = new Catalog().add(Service.named("shop").build(), 1);
+    Parts parts = Parts.open(1, 1, catalog, Settings.defaults("test"), store, Workers.INLINE);
+    var setting =
+        new Setting(
+            1,
+            1,
+            1,
+            20,
+            catalog,
+            parts.schema(),
+            parts.executor(),
+            parts.code(),
+            parts.history(),
+            null,
+            remote,
+            Map.of(),
+            new BitSet(),
+            1,
+            true,
+            true);
+    var action =
+        new Action(
+            Position.live(20, 1),
+            20,
+            new Origin.Request("ann", List.of(), "", 0),
+            "line",
+            Action.EDIT,
+            1,
+            Run.refused(Run.Status.DONE, "{}", "", READS));
+    var view = new KeyView(new Workbench(setting, store), new KeyDraft("line", List.of()));
+    return new DraftSource(view, Revised.never(action), SerialGrant.Kind.ISSUED, List.of());
+  }
+}
