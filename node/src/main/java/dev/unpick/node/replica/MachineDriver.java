@@ -34,8 +34,11 @@ final class MachineDriver {
   private static final int COMMANDS_PER_MESSAGE_TURN = 8;
 
   private static final long BUSY_TICK_NANOS = 10_000_000;
-  private static final long IDLE_TICK_NANOS = 50_000_000;
+  private static final long IDLE_TICK_NANOS = 100_000_000;
   private static final long IDLE_AFTER_NANOS = 1_000_000_000;
+
+  /** Even an idle partition sends its report, but less often than this. */
+  private static final long IDLE_OUTPUT_NANOS = 250_000_000;
 
   /** What the driver needs of its replica. Callbacks come later, on the replica's thread. */
   interface Host {
@@ -81,6 +84,8 @@ final class MachineDriver {
   private boolean retiring;
   private long nextTickNanos = System.nanoTime();
   private long lastOutputNanos = System.nanoTime();
+  private long lastBusyNanos = System.nanoTime();
+  private long lastSliceNanos = System.nanoTime() - IDLE_AFTER_NANOS;
 
   MachineDriver(
       Machine machine,
@@ -104,10 +109,14 @@ final class MachineDriver {
     if (unsettled.size() >= MAX_UNSETTLED_DRAINS || unsettledBytes >= MAX_UNSETTLED_BYTES) {
       return BUSY_TICK_NANOS;
     }
+    long gathering = gatheringNanos(nowNanos);
+    if (gathering > 0) {
+      return gathering;
+    }
     long now = clock.micros();
     feed(now);
     if (nowNanos - nextTickNanos >= 0) {
-      boolean idle = nowNanos - lastOutputNanos > IDLE_AFTER_NANOS && tickets.isEmpty();
+      boolean idle = nowNanos - lastBusyNanos > IDLE_AFTER_NANOS && tickets.isEmpty();
       nextTickNanos = nowNanos + (idle ? IDLE_TICK_NANOS : BUSY_TICK_NANOS);
       if (!retiring) {
         machine.tick(now);
@@ -117,7 +126,9 @@ final class MachineDriver {
     }
     if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
       mayHaveWork = machine.work(now);
-      slices += mayHaveWork ? 1 : 0;
+      if (mayHaveWork) {
+        noteSlice();
+      }
       machine.hints().forEach(host::send);
       workedSinceDrain = true;
       undrained = true;
@@ -135,7 +146,7 @@ final class MachineDriver {
 
   void jobFinished() {
     mayHaveWork = true;
-    slices++;
+    noteSlice();
   }
 
   /** Stops ticks and repair, so that the log can come to rest for a handover. */
@@ -153,6 +164,26 @@ final class MachineDriver {
 
   void abandon(String reason) {
     tickets.giveUpAll(reason);
+  }
+
+  private void noteSlice() {
+    slices++;
+    lastSliceNanos = System.nanoTime();
+  }
+
+  /**
+   * How long to leave the machine alone. Nothing can leave before the next entry is due, and a few
+   * inputs cost far less together than each by itself on cold caches. A repair has work of its own.
+   * A look-up could leave sooner, which is worth a wake-up unless the machine is crowded.
+   */
+  private long gatheringNanos(long nowNanos) {
+    boolean eager =
+        retiring
+            || nowNanos - lastSliceNanos < IDLE_AFTER_NANOS
+            || !pacer.hasLightEntries()
+            || (machine.awaitsHint() && !pacer.isCrowded())
+            || Boolean.getBoolean("x.eager");
+    return eager ? 0 : nanosUntilDrain(nowNanos);
   }
 
   private long nanosUntilDrain(long nowNanos) {
@@ -220,6 +251,10 @@ final class MachineDriver {
       return;
     }
     long startNanos = System.nanoTime();
+    if (batch != null || startNanos - lastOutputNanos < IDLE_OUTPUT_NANOS) {
+      lastBusyNanos = startNanos;
+      nextTickNanos = startNanos + Math.min(nextTickNanos - startNanos, BUSY_TICK_NANOS);
+    }
     lastOutputNanos = startNanos;
     var drain = new Drain(ready.outputs());
     unsettled.add(drain);
@@ -271,6 +306,10 @@ final class MachineDriver {
       return 0;
     }
     long nowNanos = System.nanoTime();
+    long gathering = gatheringNanos(nowNanos);
+    if (gathering > 0) {
+      return gathering;
+    }
     if (undrained) {
       // Arrivals do not wake the thread now: they could not leave before the next drain anyway.
       // A hint is the exception, since what it causes leaves at once.

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Applier {
   // A follower applies small entries several at a time, which saves waking two threads for each.
-  private static final int MAX_HELD_ENTRIES = 8;
-  private static final int MAX_HELD_BYTES = 128 << 10;
+  private static final int MAX_HELD_ENTRIES = 32;
+  private static final int MAX_HELD_TICKS = 3;
+  private static final int MAX_HELD_BYTES = 256 << 10;
 
   private final GroupLock lock;
   private final ReplicaDisk disk;
@@ -31,6 +32,7 @@ final class Applier {
   private final Deque<Object> queue = new ArrayDeque<>();
 
   private long heldBytes;
+  private int heldTicks;
   private boolean urgent;
   private boolean running;
   private volatile long overtakenIndex;
@@ -73,14 +75,18 @@ final class Applier {
   /** Replaces the state, and closes the snapshot. The entries that wait are no longer on disk. */
   void load(Snapshots.Snapshot snapshot) {
     overtakenIndex = snapshot.seal().last().index();
-    call(
-        () -> {
-          try (snapshot) {
-            listener.loadSnapshot(snapshot.folder(), true);
-            members = snapshot.seal().members();
-            applied = snapshot.seal().last();
-          }
-        });
+    call(() -> {
+      try (snapshot) {
+        listener.loadSnapshot(snapshot.folder(), true);
+        members = snapshot.seal().members();
+        applied = snapshot.seal().last();
+      }
+    });
+  }
+
+  /** Inside a step. */
+  synchronized void tick() {
+    start(!queue.isEmpty() && ++heldTicks >= MAX_HELD_TICKS);
   }
 
   /** Inside a step: starts on the queue, if enough has gathered or it has waited long enough. */
@@ -113,6 +119,7 @@ final class Applier {
         running = false;
         urgent = false;
         heldBytes = 0;
+        heldTicks = 0;
         return null;
       }
       if (mayBlock || isOwnProposal(queue.peek())) {

@@ -39,7 +39,7 @@ final class Followers {
 
   private static final int MAX_APPEND_BYTES = 1 << 20;
 
-  private static final int MAX_SPARED_ENTRIES = 16;
+  private static final int MAX_SPARED_ENTRIES = 32;
 
   /** Stands for MicroRaft's flow control number in a request that MicroRaft did not make. */
   private static final long OWN_REQUEST = 0;
@@ -155,7 +155,9 @@ final class Followers {
       follower.ticksSinceHeard++;
       boolean isQuiet = ++follower.ticksSinceSent > 1;
       if (follower.spared) {
-        catchUp(follower);
+        if (follower.ticksSinceSent >= HEARTBEAT_TICKS) {
+          catchUp(follower);
+        }
       } else if (follower.stalled
           || follower.ticksSinceSent >= HEARTBEAT_TICKS
           || (isQuiet && follower.toldCommitIndex < consensus.state().commitIndex())) {
@@ -234,9 +236,8 @@ final class Followers {
         && consensus.state().commitIndex() >= last - 1
         && !commitsOnHalf()
         && !writes.isCacheHalfFull()
-        && isMajority(
-            other ->
-                !other.equals(spare) && !other.stalled && !other.spared && other.sentIndex >= last);
+        && isMajority(other ->
+            !other.equals(spare) && !other.stalled && !other.spared && other.sentIndex >= last);
   }
 
   private void catchUp(Follower follower) {
@@ -257,18 +258,16 @@ final class Followers {
       send(follower, request, cached);
       return;
     }
-    lock.inBackground(
-        () -> {
-          List<byte[]> read = gather(entries, this::read);
-          lock.step(
-              () -> {
-                if (isCurrent() && !read.isEmpty()) {
-                  send(follower, request, read);
-                } else {
-                  follower.stalled = true;
-                }
-              });
-        });
+    lock.inBackground(() -> {
+      List<byte[]> read = gather(entries, this::read);
+      lock.step(() -> {
+        if (isCurrent() && !read.isEmpty()) {
+          send(follower, request, read);
+        } else {
+          follower.stalled = true;
+        }
+      });
+    });
   }
 
   /** As many records from the start as can be had, and as fit into one request. */
