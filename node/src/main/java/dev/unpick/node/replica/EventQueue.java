@@ -5,7 +5,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
@@ -16,20 +15,20 @@ final class EventQueue {
   private static final int MAX_ENTRY_BYTES = 4 << 20;
   private static final int MIN_ENTRY_BYTES = 1024;
 
-  private final Thread owner;
+  private final Runnable wake;
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final Queue<CompletableFuture<?>> calls = new ConcurrentLinkedQueue<>();
   private final Semaphore room = new Semaphore(MAX_ENTRY_BYTES);
   private volatile boolean closed;
 
-  EventQueue(Thread owner) {
-    this.owner = owner;
+  EventQueue(Runnable wake) {
+    this.wake = wake;
   }
 
   void post(Runnable event) {
     if (!closed) {
       events.add(event);
-      LockSupport.unpark(owner);
+      wake.run();
     }
   }
 
@@ -38,11 +37,10 @@ final class EventQueue {
     int weight = Math.clamp(bytes, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
     if (!closed) {
       room.acquireUninterruptibly(weight);
-      post(
-          () -> {
-            room.release(weight);
-            event.run();
-          });
+      post(() -> {
+        room.release(weight);
+        event.run();
+      });
     }
   }
 

@@ -57,6 +57,7 @@ final class HostedGroups implements Groups {
   private final ScheduledExecutorService upkeep =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().name("replica-upkeep-", 0).daemon().factory());
+  private final ReplicaThreads threads = ReplicaThreads.forThisMachine();
   private final FileChannel folderLock;
   private final Links links;
   private final Leaders leaders;
@@ -192,7 +193,8 @@ final class HostedGroups implements Groups {
     links.close();
     replicas.values().forEach(Replica::stop);
     long start = System.nanoTime();
-    try (folderLock) {
+    try (folderLock;
+        threads) {
       for (Replica replica : replicas.values()) {
         if (!replica.awaitStop(StopLimits.REPLICAS.minusNanos(System.nanoTime() - start))) {
           LOG.warn("A replica's thread did not stop");
@@ -214,7 +216,9 @@ final class HostedGroups implements Groups {
           placement.nodesOf(group).contains(links.self())
               || Files.exists(GroupsConfig.replicaFolder(services.config().data(), group));
       if (belongsHere && !replicas.containsKey(group)) {
-        var replica = new Replica(group, services, () -> placement.nodesOf(group));
+        boolean leads = placement.nodesOf(group).getFirst().equals(links.self());
+        var replica =
+            new Replica(group, services, () -> placement.nodesOf(group), threads.assign(leads));
         replicas.put(group, replica);
         replica.start();
       }

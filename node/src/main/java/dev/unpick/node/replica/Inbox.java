@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** What waits for a leader's thread. Any thread adds. It takes nothing unless it is open. */
@@ -19,7 +18,7 @@ final class Inbox {
   private static final long MAX_COMMAND_BYTES = 32 << 20;
   private static final long MAX_MESSAGE_BYTES = 32 << 20;
 
-  private final Thread owner;
+  private final Runnable owner;
   private final Deque<Request> requests = new ArrayDeque<>();
   private final Deque<byte[]> messages = new ArrayDeque<>();
   private int commands;
@@ -29,7 +28,8 @@ final class Inbox {
   private boolean takesRequests;
   private boolean wakeOwner;
 
-  Inbox(Thread owner) {
+  /** The argument wakes the owner. */
+  Inbox(Runnable owner) {
     this.owner = owner;
   }
 
@@ -117,7 +117,7 @@ final class Inbox {
   private void wake() {
     if (wakeOwner) {
       wakeOwner = false;
-      LockSupport.unpark(owner);
+      owner.run();
     }
   }
 }

@@ -181,8 +181,7 @@ final class MachineDriver {
         retiring
             || nowNanos - lastSliceNanos < IDLE_AFTER_NANOS
             || !pacer.hasLightEntries()
-            || (machine.awaitsHint() && !pacer.isCrowded())
-            || Boolean.getBoolean("x.eager");
+            || (machine.awaitsHint() && !pacer.isCrowded());
     return eager ? 0 : nanosUntilDrain(nowNanos);
   }
 

@@ -62,15 +62,8 @@ final class Pacer {
 
   /** Zero or less if an entry may go out now. One with repair in it yields less. */
   long nanosUntilDue(long nowNanos, boolean repairing) {
-    long due = paidUntilNanos + gapNanos(repairing);
-    if (GRID) {
-      due = Math.floorDiv(due + OFF, usualGapNanos) * usualGapNanos - OFF;
-    }
-    return due - nowNanos;
+    return paidUntilNanos + gapNanos(repairing) - nowNanos;
   }
-
-  static final boolean GRID = Boolean.getBoolean("x.grid");
-  static final long OFF = java.util.concurrent.ThreadLocalRandom.current().nextLong(10_000_000);
 
   /** Whether an entry costs more than the inputs that it carries. */
   boolean hasLightEntries() {
@@ -79,7 +72,7 @@ final class Pacer {
 
   /** Whether the machine's cores are worth more than a few milliseconds of latency. */
   boolean isCrowded() {
-    return usualGapNanos > CROWDED_GAP_NANOS / 2 || Boolean.getBoolean("x.crowded");
+    return usualGapNanos > CROWDED_GAP_NANOS / 2;
   }
 
   /** Notes an entry, with the commands and messages in it. */
@@ -87,9 +80,7 @@ final class Pacer {
     long gap = gapNanos(repairing);
     // One that was full has not waited, and leaves no debt.
     paidUntilNanos =
-        nowNanos
-            + Math.clamp(
-                paidUntilNanos + gap - nowNanos, -SAVED_ENTRIES * gap, GRID ? usualGapNanos : 0);
+        nowNanos + Math.clamp(paidUntilNanos + gap - nowNanos, -SAVED_ENTRIES * gap, 0);
     meanGapNanos += (nowNanos - lastNanos - meanGapNanos) / SMOOTHING;
     meanInputs += (Math.max(1, inputs) - meanInputs) / SMOOTHING;
     lastNanos = nowNanos;

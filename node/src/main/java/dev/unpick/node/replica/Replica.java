@@ -3,7 +3,6 @@ package dev.unpick.node.replica;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.replica.ReplicaStatus.State;
-import dev.unpick.node.services.Fuel;
 import dev.unpick.node.transport.LocalReplica;
 import dev.unpick.node.transport.ReplySink;
 import dev.unpick.replication.CorruptionException;
@@ -16,7 +15,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread of one replica, which keeps it running. After a failure, such as a full disk, it opens
- * the same files again. If they are damaged it starts empty, and the group's leader refills it.
+ * Keeps one replica running. After a failure, such as a full disk, it opens the same files again.
+ * If they are damaged it starts empty, and the group's leader refills it.
  */
 final class Replica implements LocalReplica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -39,10 +37,14 @@ final class Replica implements LocalReplica {
   private final int group;
   private final Services services;
   private final Supplier<List<String>> placedOn;
+
+  /** It opens and closes the files. In between, the work is done in the slot. */
   private final Thread thread;
+
+  private final ReplicaThreads.Slot slot;
   private final Inbox inbox;
   private final Stall stall;
-  private final AtomicLong turns = new AtomicLong();
+
   private volatile @Nullable RunningReplica running;
   private volatile @Nullable String failure;
   private String lastLogged = "";
@@ -50,13 +52,14 @@ final class Replica implements LocalReplica {
   private volatile boolean stopped;
   private volatile boolean removed;
 
-  Replica(int group, Services services, Supplier<List<String>> placedOn) {
+  Replica(int group, Services services, Supplier<List<String>> placedOn, ReplicaThreads.Slot slot) {
+    this.slot = slot;
     this.group = group;
     this.services = services;
     this.placedOn = placedOn;
-    thread = Fuel.thread("replica-" + group, this::run);
-    inbox = new Inbox(thread);
-    stall = new Stall(thread);
+    thread = Thread.ofVirtual().name("group-" + group).unstarted(this::run);
+    inbox = new Inbox(slot::wake);
+    stall = new Stall(slot.thread());
   }
 
   void start() {
@@ -132,6 +135,7 @@ final class Replica implements LocalReplica {
   void stop() {
     stopped = true;
     LockSupport.unpark(thread);
+    slot.wake();
     RunningReplica current = running;
     if (current != null && stall.problem() != null) {
       current.abandon();
@@ -163,20 +167,19 @@ final class Replica implements LocalReplica {
             services
                 .survey()
                 .apply(group)
-                .thenAccept(
-                    all -> {
-                      balancer.successor(own, nodes.getFirst(), all).ifPresent(this::handOver);
-                      if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
-                        current.activate();
-                      }
-                      if (current != null && rotted && Balancer.canSpare(own, all)) {
-                        current.giveUp();
-                      }
-                      if (!placedHere && balancer.hasBeenRemoved(own, all)) {
-                        removed = true;
-                        stop();
-                      }
-                    });
+                .thenAccept(all -> {
+                  balancer.successor(own, nodes.getFirst(), all).ifPresent(this::handOver);
+                  if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
+                    current.activate();
+                  }
+                  if (current != null && rotted && Balancer.canSpare(own, all)) {
+                    current.giveUp();
+                  }
+                  if (!placedHere && balancer.hasBeenRemoved(own, all)) {
+                    removed = true;
+                    stop();
+                  }
+                });
       }
     } catch (RuntimeException e) {
       LOG.warn("group-{}: upkeep failed", group, e);
@@ -185,7 +188,7 @@ final class Replica implements LocalReplica {
 
   private void watchForStall() {
     boolean wasStuck = stall.problem() != null;
-    stall.look(turns.getAcquire());
+    stall.look(slot.rounds());
     if (!wasStuck && stall.problem() != null) {
       LOG.error("group-{}: {}. Restart this node", group, stall.problem());
     }
@@ -198,15 +201,12 @@ final class Replica implements LocalReplica {
 
   private void run() {
     while (!stopped) {
-      try (var replica = new RunningReplica(group, services, inbox)) {
+      try (var replica = new RunningReplica(group, services, inbox, slot::wake)) {
         try {
           replica.open(placedOn.get());
           running = replica;
           failure = null;
-          while (!stopped) {
-            replica.turn();
-            turns.setRelease(turns.getPlain() + 1);
-          }
+          slot.run(() -> stopped ? ReplicaThreads.DONE : replica.turn());
         } finally {
           running = null;
         }

@@ -27,7 +27,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A replica from the opening of its files until it stops or fails. It applies the log to the store,
- * and leads when elected. The thread that creates it owns it; the log's threads only post events.
+ * and leads when elected. One thread at a time owns it; the log's threads only post events.
  */
 final class RunningReplica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
@@ -48,7 +47,7 @@ final class RunningReplica implements AutoCloseable {
   private final int group;
   private final Services services;
   private final Inbox inbox;
-  private final EventQueue events = new EventQueue(Thread.currentThread());
+  private final EventQueue events;
   private final ReplicaStore store;
   private final Leadership leadership;
   private final long snapshotBytes;
@@ -61,7 +60,8 @@ final class RunningReplica implements AutoCloseable {
   private long bytesSinceSnapshot;
   private long snapshotNotBeforeNanos = System.nanoTime();
 
-  RunningReplica(int group, Services services, Inbox inbox) {
+  RunningReplica(int group, Services services, Inbox inbox, Runnable wake) {
+    events = new EventQueue(wake);
     this.group = group;
     this.services = services;
     this.inbox = inbox;
@@ -101,15 +101,13 @@ final class RunningReplica implements AutoCloseable {
     }
   }
 
-  /** Runs events and the leader's work, and then sleeps until there is more. */
-  void turn() {
+  /** Runs events and the leader's work. Returns the nanoseconds until more is due. */
+  long turn() {
     for (int i = 0; i < ReplicatedLog.MAX_PROPOSALS && events.runNext(); i++) {
       snapshotIfDue();
     }
     long sleep = leadership.step();
-    if (sleep > 0 && events.isEmpty()) {
-      LockSupport.parkNanos(sleep);
-    }
+    return events.isEmpty() ? Math.max(0, sleep) : 0;
   }
 
   int group() {
@@ -150,10 +148,9 @@ final class RunningReplica implements AutoCloseable {
 
   /** Any thread may have a replica that has rotted stop as damaged, and so be rebuilt. */
   void giveUp() {
-    post(
-        () -> {
-          throw Objects.requireNonNull(rot.found());
-        });
+    post(() -> {
+      throw Objects.requireNonNull(rot.found());
+    });
   }
 
   /** Returns the entry's size. One of the callbacks follows, on this thread. */
@@ -166,14 +163,13 @@ final class RunningReplica implements AutoCloseable {
         new ReplicatedLog.Proposal() {
           @Override
           public void committed(long index) {
-            post(
-                () -> {
-                  if (apply(index, entry, size)) {
-                    applied.run();
-                  } else {
-                    failed.accept("An earlier batch was lost");
-                  }
-                });
+            post(() -> {
+              if (apply(index, entry, size)) {
+                applied.run();
+              } else {
+                failed.accept("An earlier batch was lost");
+              }
+            });
           }
 
           @Override
@@ -297,11 +293,10 @@ final class RunningReplica implements AutoCloseable {
 
     @Override
     public void leadershipStarted(long term) {
-      post(
-          () -> {
-            understudy.stop();
-            leadership.start(term);
-          });
+      post(() -> {
+        understudy.stop();
+        leadership.start(term);
+      });
     }
 
     @Override
@@ -343,10 +338,9 @@ final class RunningReplica implements AutoCloseable {
 
     @Override
     public void failed(Exception cause) {
-      post(
-          () -> {
-            throw new IllegalStateException(cause.getMessage(), cause);
-          });
+      post(() -> {
+        throw new IllegalStateException(cause.getMessage(), cause);
+      });
     }
   }
 }

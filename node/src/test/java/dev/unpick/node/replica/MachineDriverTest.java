@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class MachineDriverTest {
-  private final Inbox inbox = new Inbox(Thread.currentThread());
+  private final Inbox inbox = new Inbox(() -> {});
   private final Recorder machine = new Recorder();
 
   @Test
