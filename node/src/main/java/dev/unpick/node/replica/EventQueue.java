@@ -37,10 +37,11 @@ final class EventQueue {
     int weight = Math.clamp(bytes, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
     if (!closed) {
       room.acquireUninterruptibly(weight);
-      post(() -> {
-        room.release(weight);
-        event.run();
-      });
+      post(
+          () -> {
+            room.release(weight);
+            event.run();
+          });
     }
   }
 

@@ -167,19 +167,20 @@ final class Replica implements LocalReplica {
             services
                 .survey()
                 .apply(group)
-                .thenAccept(all -> {
-                  balancer.successor(own, nodes.getFirst(), all).ifPresent(this::handOver);
-                  if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
-                    current.activate();
-                  }
-                  if (current != null && rotted && Balancer.canSpare(own, all)) {
-                    current.giveUp();
-                  }
-                  if (!placedHere && balancer.hasBeenRemoved(own, all)) {
-                    removed = true;
-                    stop();
-                  }
-                });
+                .thenAccept(
+                    all -> {
+                      balancer.successor(own, nodes.getFirst(), all).ifPresent(this::handOver);
+                      if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
+                        current.activate();
+                      }
+                      if (current != null && rotted && Balancer.canSpare(own, all)) {
+                        current.giveUp();
+                      }
+                      if (!placedHere && balancer.hasBeenRemoved(own, all)) {
+                        removed = true;
+                        stop();
+                      }
+                    });
       }
     } catch (RuntimeException e) {
       LOG.warn("group-{}: upkeep failed", group, e);

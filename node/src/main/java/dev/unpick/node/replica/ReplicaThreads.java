@@ -125,9 +125,10 @@ final class ReplicaThreads implements AutoCloseable {
           dueNanos = System.nanoTime() + sleep;
         }
       } catch (RuntimeException | Error e) {
-        finish(() -> {
-          throw e;
-        });
+        finish(
+            () -> {
+              throw e;
+            });
       }
     }
 

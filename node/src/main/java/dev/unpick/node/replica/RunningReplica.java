@@ -148,9 +148,10 @@ final class RunningReplica implements AutoCloseable {
 
   /** Any thread may have a replica that has rotted stop as damaged, and so be rebuilt. */
   void giveUp() {
-    post(() -> {
-      throw Objects.requireNonNull(rot.found());
-    });
+    post(
+        () -> {
+          throw Objects.requireNonNull(rot.found());
+        });
   }
 
   /** Returns the entry's size. One of the callbacks follows, on this thread. */
@@ -163,13 +164,14 @@ final class RunningReplica implements AutoCloseable {
         new ReplicatedLog.Proposal() {
           @Override
           public void committed(long index) {
-            post(() -> {
-              if (apply(index, entry, size)) {
-                applied.run();
-              } else {
-                failed.accept("An earlier batch was lost");
-              }
-            });
+            post(
+                () -> {
+                  if (apply(index, entry, size)) {
+                    applied.run();
+                  } else {
+                    failed.accept("An earlier batch was lost");
+                  }
+                });
           }
 
           @Override
@@ -293,10 +295,11 @@ final class RunningReplica implements AutoCloseable {
 
     @Override
     public void leadershipStarted(long term) {
-      post(() -> {
-        understudy.stop();
-        leadership.start(term);
-      });
+      post(
+          () -> {
+            understudy.stop();
+            leadership.start(term);
+          });
     }
 
     @Override
@@ -338,9 +341,10 @@ final class RunningReplica implements AutoCloseable {
 
     @Override
     public void failed(Exception cause) {
-      post(() -> {
-        throw new IllegalStateException(cause.getMessage(), cause);
-      });
+      post(
+          () -> {
+            throw new IllegalStateException(cause.getMessage(), cause);
+          });
     }
   }
 }

@@ -33,22 +33,25 @@ class ReplicaThreadsTest {
       var asleep = new Semaphore(0);
       Runnable sleep =
           () ->
-              sleeper.run(() -> {
-                asleep.release();
-                return turns.incrementAndGet() == 2
-                    ? ReplicaThreads.DONE
-                    : TimeUnit.DAYS.toNanos(1);
-              });
+              sleeper.run(
+                  () -> {
+                    asleep.release();
+                    return turns.incrementAndGet() == 2
+                        ? ReplicaThreads.DONE
+                        : TimeUnit.DAYS.toNanos(1);
+                  });
       var ended = CompletableFuture.runAsync(sleep, Thread::startVirtualThread);
       asleep.acquireUninterruptibly();
 
       var failure = new StackOverflowError();
-      assertThatThrownBy(() ->
-              threads
-                  .assign(false)
-                  .run(() -> {
-                    throw failure;
-                  }))
+      assertThatThrownBy(
+              () ->
+                  threads
+                      .assign(false)
+                      .run(
+                          () -> {
+                            throw failure;
+                          }))
           .isSameAs(failure);
       assertThat(turns).hasValue(1);
 

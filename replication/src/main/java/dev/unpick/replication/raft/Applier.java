@@ -75,13 +75,14 @@ final class Applier {
   /** Replaces the state, and closes the snapshot. The entries that wait are no longer on disk. */
   void load(Snapshots.Snapshot snapshot) {
     overtakenIndex = snapshot.seal().last().index();
-    call(() -> {
-      try (snapshot) {
-        listener.loadSnapshot(snapshot.folder(), true);
-        members = snapshot.seal().members();
-        applied = snapshot.seal().last();
-      }
-    });
+    call(
+        () -> {
+          try (snapshot) {
+            listener.loadSnapshot(snapshot.folder(), true);
+            members = snapshot.seal().members();
+            applied = snapshot.seal().last();
+          }
+        });
   }
 
   /** Inside a step. */

@@ -236,8 +236,9 @@ final class Followers {
         && consensus.state().commitIndex() >= last - 1
         && !commitsOnHalf()
         && !writes.isCacheHalfFull()
-        && isMajority(other ->
-            !other.equals(spare) && !other.stalled && !other.spared && other.sentIndex >= last);
+        && isMajority(
+            other ->
+                !other.equals(spare) && !other.stalled && !other.spared && other.sentIndex >= last);
   }
 
   private void catchUp(Follower follower) {
@@ -258,16 +259,18 @@ final class Followers {
       send(follower, request, cached);
       return;
     }
-    lock.inBackground(() -> {
-      List<byte[]> read = gather(entries, this::read);
-      lock.step(() -> {
-        if (isCurrent() && !read.isEmpty()) {
-          send(follower, request, read);
-        } else {
-          follower.stalled = true;
-        }
-      });
-    });
+    lock.inBackground(
+        () -> {
+          List<byte[]> read = gather(entries, this::read);
+          lock.step(
+              () -> {
+                if (isCurrent() && !read.isEmpty()) {
+                  send(follower, request, read);
+                } else {
+                  follower.stalled = true;
+                }
+              });
+        });
   }
 
   /** As many records from the start as can be had, and as fit into one request. */

@@ -123,18 +123,19 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   void tick() {
-    lock.step(() -> {
-      prover.tick();
-      elections.tick();
-      snapshotter.tick();
-      writes.tick();
-      applier.tick();
-      if (followers != null) {
-        followers.tick();
-      }
-      handover.tick();
-      membership.tick();
-    });
+    lock.step(
+        () -> {
+          prover.tick();
+          elections.tick();
+          snapshotter.tick();
+          writes.tick();
+          applier.tick();
+          if (followers != null) {
+            followers.tick();
+          }
+          handover.tick();
+          membership.tick();
+        });
   }
 
   void peerLost(String peer) {
