@@ -2,8 +2,6 @@ package dev.unpick.core.history;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.api.Caller;
-import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
@@ -27,14 +25,6 @@ public record Add(RowRef row, int cell, long amount) {
       adds.add(new Add(write.row(), cell, write.values().get(cell).count()));
     }
     return adds;
-  }
-
-  /** The adds of a run that a person or an agent asked for, and so may have meant as a fix. */
-  public static List<Add> requested(Origin origin, Run run) {
-    return origin instanceof Origin.Request request
-            && !request.principal().equals(Caller.EFFECTS.principal())
-        ? of(run)
-        : List.of();
   }
 
   public Add opposite() {

@@ -58,8 +58,8 @@ public final class Postings {
     for (Reads.Guard guard : action.run().reads().guards()) {
       postings.add(guard, rows.get(guard.row()).get(guard.cell()));
     }
-    for (Add add : Add.requested(action.origin(), action.run())) {
-      postings.add(Terms.requested(add), Terms.PRESENT);
+    for (Fix fix : Fix.of(action)) {
+      postings.add(fix.term(), fix.way().mask());
     }
     switch (action.origin()) {
       case Origin.Request request -> {

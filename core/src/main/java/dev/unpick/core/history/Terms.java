@@ -59,8 +59,8 @@ public final class Terms {
     return Hashes.of(parent.hash(), index);
   }
 
-  /** The requests whose first runs added one amount to one counter. */
-  public static long requested(Add add) {
+  /** The first runs that added one amount to one counter, by each {@link Fix.Way}. */
+  public static long added(Add add) {
     return Hashes.of(Hashes.of(row(add.row()), Long.SIZE + add.cell()), add.amount());
   }
 

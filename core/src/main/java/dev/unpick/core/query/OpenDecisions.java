@@ -227,7 +227,7 @@ final class OpenDecisions {
         Long.toHexString(open.fingerprint()));
   }
 
-  /** A request that may be a fix by hand counts as having read the counters that it added to. */
+  /** An action that may be a fix by hand counts as having read the counters that it added to. */
   private static Reads seenBy(Touch touch, Run saw) {
     if (doubt(touch).cause() != Doubt.Cause.FIXED_BY_HAND) {
       return saw.reads();

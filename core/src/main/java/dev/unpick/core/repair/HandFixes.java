@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.history.Add;
+import dev.unpick.core.history.Fix;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Postings;
 import dev.unpick.core.history.Terms;
@@ -12,6 +13,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.core.upgrade.EarlierAdds;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
@@ -27,34 +29,40 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pairs each add that an epoch takes back with one later request that added its exact opposite.
- * Such a request may have been a fix by hand, so it counts as having read its counters.
+ * Pairs each add that an epoch takes back with later actions that added its exact opposite. Such an
+ * action may have been a fix by hand, so it counts as having read its counters.
  *
- * <p>An add that is taken back is a debt, and each such request pays one if any is open before it.
- * Requests are found by their amounts, so a counter's other adds cost nothing.
+ * <p>An add that is taken back is a debt, and so are its counter's {@link Totals}. Each such action
+ * pays one, if any before it is still open for its {@link Fix.Way}. Actions are found by their
+ * amounts, so a counter's other adds cost nothing.
  */
-final class HandFixes {
+final class HandFixes implements Totals.Debts {
   private static final long PAIRED = 1;
   private static final long OUTDATED = 2;
+
+  /** Not sales: a counter's totals take so many small values that its sales would match them. */
+  private static final long TOTAL_WAYS = Fix.Way.REQUEST.mask() | Fix.Way.CALL.mask();
 
   private final Parts parts;
   private final History history;
   private final OpenKeys keys;
   private final RepairQueue queue;
   private final EarlierAdds earlier;
+  private final Totals totals;
   private final Register<Boolean> hasDebts;
 
-  /** Listed under the term of the requests that pay them, like the payments. */
+  /** Listed under the term of the actions that pay them, and with the ways in which they may. */
   private final Timelines<Long, Boolean> debts;
 
-  /** With the number of debts that each leaves open. */
+  /** By term and way, with the number of debts that each leaves open. */
   private final Timelines<Long, Long> payments;
 
-  /** The requests that are paired, and those whose pairing has to be worked out again. */
-  private final Timelines<Boolean, Boolean> requests;
+  /** The actions that are paired, and those whose pairing has to be worked out again. */
+  private final Timelines<Boolean, Boolean> payers;
 
   private final Map<Position, Trigger.Read> pairings = new ConcurrentHashMap<>();
 
@@ -65,17 +73,18 @@ final class HandFixes {
     history = parts.history();
     Staging staging = parts.staging();
     earlier = new EarlierAdds(parts, space, this::book);
+    totals = new Totals(staging, space, this);
     hasDebts = staging.register(space, '7', Epoch.FLAG, false);
     debts = new Timelines<>(staging, space, '8', Encoder::fixed, Timelines.NO_VALUE);
     payments = new Timelines<>(staging, space, '3', Encoder::fixed, Codec.NUMBER);
-    requests = new Timelines<>(staging, space, '4', Encoder::flag, Timelines.NO_VALUE);
+    payers = new Timelines<>(staging, space, '4', Encoder::flag, Timelines.NO_VALUE);
     for (var at = next(Position.START, PAIRED); !at.equals(Position.END); at = next(at, PAIRED)) {
-      Action request = request(at);
-      share(at, request == null ? null : cause(request));
+      Action payer = action(at);
+      share(at, payer == null ? null : cause(payer));
     }
   }
 
-  /** For jobs. A request whose pairing changes is queued, so one that saw the old is corrected. */
+  /** For jobs. An action whose pairing changes is queued, so one that saw the old is corrected. */
   Map<Position, Trigger.Read> pairings() {
     return pairings;
   }
@@ -89,20 +98,45 @@ final class HandFixes {
       hasDebts.set(true);
     }
     for (Add add : found.adds()) {
-      Add fix = add.opposite();
-      if (found.cancelled()) {
-        debts.put(Terms.requested(fix), found.position(), Terms.PRESENT, true);
-      } else {
-        debts.remove(Terms.requested(fix), found.position());
-      }
-      outdateNext(fix, found.position());
+      owe(add.opposite(), Fix.Way.ANY, found.position(), found.cancelled());
+      totals.book(add.opposite(), found.position(), found.cancelled());
     }
+  }
+
+  @Override
+  public void owe(Add fix, Position position, boolean owed) {
+    owe(fix, TOTAL_WAYS, position, owed);
+  }
+
+  private void owe(Add fix, long ways, Position position, boolean owed) {
+    long term = Terms.added(fix);
+    if (owed) {
+      debts.put(term, position, ways, true);
+    } else {
+      debts.remove(term, position);
+    }
+    if (history.next(term, ways, position) != null) {
+      for (Fix.Way way : Fix.Way.values()) {
+        outdateNext(new Fix(fix, way), position);
+      }
+    }
+  }
+
+  @Override
+  public boolean wasMade(Add add, Position after, Position before) {
+    Function<Position, @Nullable Position> step =
+        at -> {
+          Position next = history.next(Terms.added(add), TOTAL_WAYS, at);
+          return next != null && next.isBefore(before) ? next : null;
+        };
+    return find(fix -> fix.add().equals(add) && (fix.way().mask() & TOTAL_WAYS) != 0, after, step)
+        != null;
   }
 
   /** A live action has been committed. An idle partition has published all that it could meet. */
   void ran(Action action, BooleanSupplier active) {
-    List<Add> adds = hasDebts.get() ? Add.requested(action.origin(), action.run()) : List.of();
-    if (adds.stream().anyMatch(add -> !debts.isEmpty(Terms.requested(add)))
+    List<Fix> fixes = hasDebts.get() ? Fix.of(action) : List.of();
+    if (fixes.stream().anyMatch(fix -> !debts.isEmpty(fix.term()))
         && pair(action)
         && active.getAsBoolean()) {
       queue.add(action.key(), action.position(), Visit.PLAIN);
@@ -115,11 +149,13 @@ final class HandFixes {
   }
 
   private Position firstOutdated() {
-    return next(Position.START, OUTDATED);
+    return hasDebts.get()
+        ? Position.min(totals.lowMark(), next(Position.START, OUTDATED))
+        : Position.END;
   }
 
   /**
-   * Pairs some requests, and says if it did. Debts may still come until drafting has reached one.
+   * Pairs some actions, and says if it did. Debts may still come until drafting has reached one.
    */
   boolean work(int limit, Position draftedBefore) {
     if (earlier.work(limit)) {
@@ -130,32 +166,39 @@ final class HandFixes {
     }
     for (int done = 0; done < limit && !firstOutdated().equals(Position.END); done++) {
       Position position = firstOutdated();
-      Action request = request(position);
-      if (request == null) {
-        requests.remove(true, position);
-      } else if (pair(request)) {
-        OpenKey key = keys.open(request.key());
-        key.indexed(position, parts.staging().openBatch());
-        queue.add(key, position, Visit.PLAIN, false);
+      if (position.equals(totals.lowMark())) {
+        totals.step();
+      } else {
+        pairAgain(position);
       }
     }
     return true;
   }
 
-  /** Lets a request pay what is open before it, and returns whether its pairing has changed. */
-  private boolean pair(Action request) {
-    Position position = request.position();
-    List<Add> adds = Add.requested(request.origin(), request.run());
-    adds.forEach(add -> pay(add, position));
-    Trigger.Read cause = cause(request);
+  private void pairAgain(Position position) {
+    Action payer = action(position);
+    if (payer == null) {
+      payers.remove(true, position);
+    } else if (pair(payer)) {
+      OpenKey key = keys.open(payer.key());
+      key.indexed(position, parts.staging().openBatch());
+      queue.add(key, position, Visit.PLAIN, false);
+    }
+  }
+
+  /** Lets an action pay what is open before it, and returns whether its pairing has changed. */
+  private boolean pair(Action payer) {
+    Position position = payer.position();
+    List<Fix> fixes = Fix.of(payer);
+    fixes.forEach(fix -> pay(fix, position));
+    Trigger.Read cause = cause(payer);
     if (cause != null) {
-      requests.put(true, position, PAIRED, true);
-      var counters = adds.stream().map(add -> add.read(Cells.EMPTY)).toList();
-      Run reader =
-          request.run().withReads("", new Reads(counters, List.of(), List.of(), List.of()));
-      history.index(position, Postings.added(request, reader, _ -> Value.Missing.ABSENT));
-    } else if (requests.get(true, position) != null) {
-      requests.remove(true, position);
+      payers.put(true, position, PAIRED, true);
+      var counters = Add.of(payer.run()).stream().map(add -> add.read(Cells.EMPTY)).toList();
+      Run reader = payer.run().withReads("", new Reads(counters, List.of(), List.of(), List.of()));
+      history.index(position, Postings.added(payer, reader, _ -> Value.Missing.ABSENT));
+    } else {
+      payers.remove(true, position);
     }
     return share(position, cause);
   }
@@ -165,77 +208,81 @@ final class HandFixes {
     return !Objects.equals(old, cause);
   }
 
-  private void pay(Add add, Position position) {
-    long term = Terms.requested(add);
-    long open = openBefore(add, position);
-    if (Math.max(0, open - 1) != leftOpen(term, position)) {
-      outdateNext(add, position);
+  private void pay(Fix fix, Position position) {
+    long open = openBefore(fix, position);
+    if (Math.max(0, open - 1) != leftOpen(fix, position)) {
+      outdateNext(fix, position);
     }
     if (open > 0) {
-      payments.put(term, position, Terms.PRESENT, open - 1);
-    } else if (payments.get(term, position) != null) {
-      payments.remove(term, position);
+      payments.put(account(fix), position, Terms.PRESENT, open - 1);
+    } else {
+      payments.remove(account(fix), position);
     }
   }
 
-  /** The change behind a debt that a request pays, or null if it pays none. */
-  private Trigger.@Nullable Read cause(Action request) {
-    for (Add add : Add.requested(request.origin(), request.run())) {
-      long term = Terms.requested(add);
-      var debt = debts.previous(term, request.position(), Terms.PRESENT);
-      if (debt != null && payments.get(term, request.position()) != null) {
+  private static long account(Fix fix) {
+    return Hashes.of(fix.term(), fix.way().mask());
+  }
+
+  /** The change behind a debt that an action pays, or null if it pays none. */
+  private Trigger.@Nullable Read cause(Action payer) {
+    for (Fix fix : Fix.of(payer)) {
+      var debt = debts.previous(fix.term(), payer.position(), fix.way().mask());
+      if (debt != null && payments.get(account(fix), payer.position()) != null) {
+        Add add = fix.add();
         return new Trigger.Read(parts.id(), add.row(), add.cell(), debt.position().successor());
       }
     }
     return null;
   }
 
-  private long openBefore(Add add, Position position) {
-    long term = Terms.requested(add);
-    if (debts.previous(term, position, Terms.PRESENT) == null) {
+  private long openBefore(Fix fix, Position position) {
+    long term = fix.term();
+    long way = fix.way().mask();
+    if (debts.previous(term, position, way) == null) {
       return 0;
     }
-    Position previous = find(add, position, at -> history.previous(term, Terms.PRESENT, at));
-    long open = previous == null ? 0 : leftOpen(term, previous);
-    // A request pays by its first run, and may itself owe the same amount by a later one.
-    var debt = debts.ceiling(term, previous == null ? Position.START : previous, Terms.PRESENT);
+    Position previous = find(fix::equals, position, at -> history.previous(term, way, at));
+    long open = previous == null ? 0 : leftOpen(fix, previous);
+    // An action pays by its first run, and may itself owe the same amount by a later one.
+    var debt = debts.ceiling(term, previous == null ? Position.START : previous, way);
     for (; debt != null && debt.position().isBefore(position); open++) {
-      debt = debts.next(term, debt.position(), Terms.PRESENT);
+      debt = debts.next(term, debt.position(), way);
     }
     return open;
   }
 
-  private long leftOpen(long term, Position position) {
-    var payment = payments.get(term, position);
+  private long leftOpen(Fix fix, Position position) {
+    var payment = payments.get(account(fix), position);
     return payment == null ? 0 : payment.value();
   }
 
-  private void outdateNext(Add add, Position after) {
-    Position next = find(add, after, at -> history.next(Terms.requested(add), Terms.PRESENT, at));
+  private void outdateNext(Fix fix, Position after) {
+    Position next = find(fix::equals, after, at -> history.next(fix.term(), fix.way().mask(), at));
     if (next != null) {
-      requests.put(true, next, OUTDATED | (pairings.containsKey(next) ? PAIRED : 0), true);
+      payers.put(true, next, OUTDATED | (pairings.containsKey(next) ? PAIRED : 0), true);
     }
   }
 
-  /** The nearest request that made an add, going one way through the index's hints. */
+  /** The nearest action that made an add, going one way through the index's hints. */
   private @Nullable Position find(
-      Add add, Position from, Function<Position, @Nullable Position> step) {
+      Predicate<Fix> wanted, Position from, Function<Position, @Nullable Position> step) {
     for (Position at = step.apply(from); at != null; at = step.apply(at)) {
-      Action request = request(at);
-      if (request != null && Add.requested(request.origin(), request.run()).contains(add)) {
+      Action action = action(at);
+      if (action != null && Fix.of(action).stream().anyMatch(wanted)) {
         return at;
       }
     }
     return null;
   }
 
-  private @Nullable Action request(Position position) {
+  private @Nullable Action action(Position position) {
     Revised stored = history.get(position);
     return stored == null ? null : stored.action();
   }
 
   private Position next(Position after, long mask) {
-    var item = hasDebts.get() ? requests.next(true, after, mask) : null;
+    var item = hasDebts.get() ? payers.next(true, after, mask) : null;
     return item == null ? Position.END : item.position();
   }
 }

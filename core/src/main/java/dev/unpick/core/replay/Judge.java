@@ -86,6 +86,7 @@ final class Judge {
 
   /**
    * Asks if the action would add the same again, to a counter that is not as its author found it.
+   * Its replay counts meanwhile, since it may be an everyday action whose price was wrong too.
    */
   private @Nullable Revision unlessFixedByHand(@Nullable Revision replayed) {
     Revision outcome = Objects.requireNonNullElse(replayed, published);
@@ -103,13 +104,16 @@ final class Judge {
         if (!right.equals(found)) {
           blamed = new Trigger.Read(setting.partition(), add.row(), add.cell(), action.position());
           var counter = List.of(add.read(Cells.EMPTY.with(add.cell(), right)));
-          return doubt(
+          Run run = outcome.run();
+          return question(
               Doubt.Cause.FIXED_BY_HAND,
-              ("It added %d to %s, which may have been to make up for an add that is now taken"
+              ("It added %d to %s, which may have been to make up for adds that are now taken"
                       + " back. If so, undo it, or the correction counts twice")
                   .formatted(add.amount(), subject()),
-              outcome.run().input(),
-              outcome.run().reads().plus(new Reads(counter, List.of(), List.of(), List.of())));
+              withoutImages(run)
+                  .withReads(
+                      run.input(),
+                      run.reads().plus(new Reads(counter, List.of(), List.of(), List.of()))));
         }
       }
     }
@@ -325,16 +329,22 @@ final class Judge {
             .refresh(withCitations(last.reads(), citations()))
             .plus(attempted)
             .plus(new Reads(existence, List.of(), List.of(), List.of()));
-    Run results = last.withWrites(writes).withReads(input, reads);
+    return question(cause, detail, last.withWrites(writes).withReads(input, reads));
+  }
+
+  private Revision question(Doubt.Cause cause, String detail, Run results) {
     long seen = Doubt.seenOf(results);
     boolean kept = keeps(seen);
+    Reads reads = results.reads();
     Reads answered = kept ? null : answeredEarlier(cause, results);
     if (answered != null) {
       kept = true;
       reads = reads.plus(answered);
-      results = results.withReads(input, reads);
     }
-    Run run = last.isCancelled() ? Run.refused(Run.Status.FAILED, input, detail, reads) : results;
+    Run run =
+        results.isCancelled()
+            ? Run.refused(Run.Status.FAILED, results.input(), detail, reads)
+            : results.withReads(results.input(), reads);
     return revision(
         kept ? KeptWrites.kept(run) : run, new Doubt(cause, subject(), detail, seen, kept), false);
   }
@@ -365,9 +375,12 @@ final class Judge {
   }
 
   private static long seenOnceKept(Run run) {
-    List<Write> writes = KeptWrites.kept(run).writes();
-    return Doubt.seenOf(
-        run.withWrites(writes.stream().map(write -> write.withBefore(Cells.EMPTY)).toList()));
+    return Doubt.seenOf(withoutImages(KeptWrites.kept(run)));
+  }
+
+  private static Run withoutImages(Run run) {
+    return run.withWrites(
+        run.writes().stream().map(write -> write.withBefore(Cells.EMPTY)).toList());
   }
 
   /** Whoever replaces an input vouches for it, so nothing is cited any more. */

@@ -15,7 +15,7 @@ import java.util.Map;
  * the remote values and the pairings.
  *
  * @param through the store has every action up to this clock value
- * @param pairings by request, an add that is taken back, of which it added the opposite
+ * @param pairings by action, an add that is taken back, of which it added the opposite
  * @param readTables by table, whether another action may hold a read of it, and so be owed notices
  * @param trustsReads whether history's recorded reads are what history has at their positions. Only
  *     a repair that an earlier release has half published leaves them otherwise

@@ -1,6 +1,7 @@
 package dev.unpick.core.upgrade;
 
 import dev.unpick.core.history.Add;
+import dev.unpick.core.history.Fix;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
@@ -22,9 +23,9 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Format 1 did not index requests by the amounts that they added. When an epoch takes back an add
- * of that time, this indexes the counter's later requests, and only then passes the finding on. So
- * pairing never sees a debt without the requests that could pay it.
+ * Format 1 did not index actions by the amounts that they added. When an epoch takes back an add of
+ * that time, this indexes the counter's later adds, and only then passes the finding on. So pairing
+ * never sees a debt without the actions that could pay it.
  *
  * <p>A counter is walked backwards from the upgrade, once in an epoch however many debts it has.
  */
@@ -117,9 +118,9 @@ public final class EarlierAdds {
   private void index(Counter counter, Position position) {
     Action action = history.live(position);
     if (action != null) {
-      for (Add add : Add.requested(action.origin(), action.run())) {
-        if (counter.equals(new Counter(add))) {
-          history.index(position, new long[] {Terms.requested(add), Terms.PRESENT});
+      for (Fix fix : Fix.of(action)) {
+        if (counter.equals(new Counter(fix.add()))) {
+          history.index(position, new long[] {fix.term(), fix.way().mask()});
         }
       }
     }

@@ -8,10 +8,12 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.WholeRevisions;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +28,14 @@ final class Deployed {
   record Choice(@Nullable Handler<?> handler, Presence presence) {}
 
   private final Catalog catalog;
+  private final List<Store> stores;
   private final List<List<Activation>> activations = new ArrayList<>();
   private final List<Long> numberedThrough = new ArrayList<>();
   private final BiFunction<Long, Long, Presence> copies;
 
   Deployed(Catalog catalog, List<Store> stores, BiFunction<Long, Long, Presence> copies) {
     this.catalog = catalog;
+    this.stores = stores;
     this.copies = copies;
     for (Store store : stores) {
       byte[] recorded = store.get(Spaces.META, new byte[] {Releases.TAG});
@@ -49,6 +53,15 @@ final class Deployed {
     return clock == 0
         && subject.action().version() != 0
         && subject.action().position().clock() <= numberedThrough.get(subject.partition() - 1);
+  }
+
+  /** Whether release 0.3.0 published its latest revision. */
+  boolean wasRevisedBeforeUpgrade(Subject subject) {
+    if (subject.id().position().clock() > numberedThrough.get(subject.partition() - 1)) {
+      return false;
+    }
+    Revised old = WholeRevisions.get(stores.get(subject.partition() - 1), subject.id().position());
+    return old != null && old.revisions().size() == subject.recorded().revisions().size();
   }
 
   private Activation at(int partition, long clock) {

@@ -1,8 +1,10 @@
 package dev.unpick.lab.oracle;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Caller;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revision;
@@ -11,24 +13,51 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the requests that may have put a counter right by hand. Pairing belongs to one repair, so
- * it is replayed for the last, and taken from the record for earlier ones.
+ * Finds the actions that may have put a counter right by hand. Pairing belongs to one repair, so it
+ * is replayed for the last, and taken from the record for earlier ones.
  */
 final class HandFixes {
-  private record Amount(int partition, RowRef row, int cell, long added) {}
+  private static final int SUMMED_ADDS = 1000;
+
+  private record Amount(int partition, RowRef row, int cell, long added) {
+    Amount of(long other) {
+      return new Amount(partition, row, cell, other);
+    }
+  }
+
+  private enum Way {
+    SALE,
+    OTHER_REQUEST,
+    CALL
+  }
+
+  private record Debt(Amount amount, Way way) {}
+
+  /** What would make up for all that is taken back, and for that since a total was last added. */
+  private static final class Totals {
+    int adds;
+    long all;
+    long recent;
+    @Nullable ActionId fixedBy;
+  }
 
   private final World world;
   private final Rulings rulings;
+  private final Deployed deployed;
 
   /** How often the last repair has taken back the opposite of each amount, less what was paired. */
-  private final Map<Amount, Integer> owed = new HashMap<>();
+  private final Map<Debt, Integer> owed = new HashMap<>();
 
-  HandFixes(World world, Rulings rulings) {
+  private final Map<Amount, Totals> totalsByCounter = new HashMap<>();
+
+  HandFixes(World world, Rulings rulings, Deployed deployed) {
+    this.deployed = deployed;
     this.world = world;
     this.rulings = rulings;
   }
@@ -45,25 +74,10 @@ final class HandFixes {
     }
     boolean undone =
         new Ruling.Verdict(subject.id(), Ruling.Choice.UNDO, "", 0).equals(latest.verdict());
-    if (latest.run().isCancelled() && !undone) {
-      for (Amount amount : amounts(subject, subject.earlier().current())) {
-        owed.merge(
-            new Amount(amount.partition, amount.row, amount.cell, -amount.added), 1, Integer::sum);
-      }
+    if (latest.run().isCancelled() && !undone && !deployed.wasRevisedBeforeUpgrade(subject)) {
+      amounts(subject, subject.earlier().current()).forEach(amount -> takeBack(subject, amount));
     }
     return paired || asks(subject.earlier().latest());
-  }
-
-  /**
-   * Whether an earlier repair ended the question. It went by the counter of its time, which its
-   * revision does not record, so only the check of that repair can judge it.
-   */
-  boolean wasDroppedEarlier(Subject subject) {
-    Revision latest = subject.recorded().latest();
-    return latest != null
-        && !rulings.isLast(latest.repair())
-        && !asks(latest)
-        && asks(subject.earlier().latest());
   }
 
   /** Whether a run repeats a first run's add, to a counter that is not as that found it. */
@@ -82,17 +96,62 @@ final class HandFixes {
     return false;
   }
 
+  /** Owes the opposite of an add, and of its counter's totals up to it. */
+  private void takeBack(Subject subject, Amount amount) {
+    Totals totals = totalsByCounter.computeIfAbsent(amount.of(0), _ -> new Totals());
+    var debts = new HashSet<>(List.of(-amount.added));
+    if (++totals.adds <= SUMMED_ADDS) {
+      totals.all -= amount.added;
+      boolean fixed = totals.fixedBy != null && !totals.fixedBy.equals(subject.id());
+      totals.recent = (fixed ? 0 : totals.recent) - amount.added;
+      totals.fixedBy = null;
+      debts.add(totals.all);
+      debts.add(totals.recent);
+    }
+    for (long debt : debts) {
+      for (Way way : Way.values()) {
+        if (way != Way.SALE || debt == -amount.added) {
+          owed.merge(new Debt(amount.of(debt), way), 1, Integer::sum);
+        }
+      }
+    }
+  }
+
   private boolean pays(Subject subject) {
     boolean pays = false;
-    if (!owed.isEmpty()
-        && subject.action().origin() instanceof Origin.Request request
-        && !request.principal().equals(Caller.EFFECTS.principal())) {
-      for (Amount amount : amounts(subject, subject.action().run())) {
-        pays |= owed.containsKey(amount);
-        owed.computeIfPresent(amount, (_, count) -> count == 1 ? null : count - 1);
+    for (Amount amount :
+        totalsByCounter.isEmpty() ? List.<Amount>of() : amounts(subject, subject.action().run())) {
+      Totals totals = totalsByCounter.get(amount.of(0));
+      Way way = wayOf(subject.action(), amount);
+      if (totals != null && way != null) {
+        if (totals.fixedBy == null
+            && way != Way.SALE
+            && (amount.added == totals.all || amount.added == totals.recent)) {
+          totals.fixedBy = subject.id();
+        }
+        var debt = new Debt(amount, way);
+        pays |= owed.containsKey(debt);
+        owed.computeIfPresent(debt, (_, count) -> count == 1 ? null : count - 1);
       }
     }
     return pays;
+  }
+
+  /** Null if nobody can have meant the add as a fix. */
+  private static @Nullable Way wayOf(Action action, Amount amount) {
+    boolean sale =
+        amount.added < 0
+            && action.run().reads().guards().stream()
+                .anyMatch(
+                    it ->
+                        it.floor() > 0 && it.cell() == amount.cell && it.row().equals(amount.row));
+    return switch (action.origin()) {
+      case Origin.Request request when request.principal().equals(Caller.EFFECTS.principal()) ->
+          null;
+      case Origin.Request _ -> sale ? Way.SALE : Way.OTHER_REQUEST;
+      case Origin.Called _ -> sale ? null : Way.CALL;
+      case Origin.Result _ -> null;
+    };
   }
 
   private static boolean asks(@Nullable Revision revision) {

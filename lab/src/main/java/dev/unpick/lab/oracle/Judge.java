@@ -35,7 +35,7 @@ final class Judge {
     this.rulings = rulings;
     this.deployed = deployed;
     this.thorough = thorough;
-    handFixes = new HandFixes(world, rulings);
+    handFixes = new HandFixes(world, rulings, deployed);
   }
 
   /** Call it once for each action, in the order of its partition. */
@@ -47,7 +47,8 @@ final class Judge {
         && replayed.cause() == null
         && (verdict == null || verdict.input().isEmpty())
         && handFixes.addsToChangedCounter(subject, replayed.run())) {
-      return doubt(subject, Cause.FIXED_BY_HAND, replayed.run().input());
+      boolean kept = isKeptAgain(subject, Cause.FIXED_BY_HAND, replayed.run());
+      return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, kept, false, false);
     }
     return replayed.cause() == null ? withQuestionAboutRows(subject, replayed) : replayed;
   }
@@ -116,7 +117,7 @@ final class Judge {
     Revision previous = subject.earlier().standing();
     if (previous.doubt() != null
         && !previous.restoresIncompleteRow()
-        && !handFixes.wasDroppedEarlier(subject)
+        && previous.doubt().cause() != Cause.FIXED_BY_HAND
         && !isRecoded(subject)
         && isKept(subject, previous, input)) {
       return new Judgement(

@@ -66,6 +66,108 @@ class HandFixTest extends Scenario {
   }
 
   @Test
+  void oneFixOfSeveralAddsIsAskedAbout() {
+    add(a, -10);
+    add(a, -20);
+    add(b, -5);
+    add(a, -3);
+    ActionId fix = add(h, 33);
+
+    unpick.revoke("A");
+
+    assertThat(asked()).containsExactly(fix);
+    unpick.decide(unpick.decisions().getFirst().undo());
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+  }
+
+  @Test
+  void soIsEachMorningsFixOfTheNightsAdds_alsoWhileTheAgentGoesOn() {
+    add(a, -10);
+    add(a, -20);
+    ActionId monday = add(h, 30);
+    add(a, -5);
+    add(a, -6);
+    add(a, -1);
+    ActionId tuesday = add(h, 11);
+
+    unpick.revoke("A");
+
+    assertThat(asked()).containsExactly(monday, tuesday);
+  }
+
+  @Test
+  void aFixOfAddsThatCameByCallsAndByRequestsIsAskedAbout() {
+    a.call(Shop.ORDER_TAKE, new Amount("tea", 10));
+    add(a, -20);
+    a.call(Shop.ORDER_TAKE, new Amount("tea", 4));
+    ActionId fix = add(h, 34);
+
+    unpick.revoke("A");
+
+    assertThat(asked()).containsExactly(fix);
+  }
+
+  @Test
+  void aFixThroughACallIsAskedAbout() {
+    add(a, -30);
+    h.call(Shop.ORDER_TAKE, new Amount("tea", -30));
+
+    unpick.revoke("A");
+
+    assertThat(asked()).hasSize(1);
+    unpick.decide(unpick.decisions().getFirst().undo());
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(100);
+  }
+
+  @Test
+  void aSaleThroughACallIsNotAskedAbout() {
+    add(a, 1);
+    b.call(Shop.ORDER_SALE, new Amount("tea", 1));
+
+    unpick.revoke("A");
+
+    assertThat(asked()).isEmpty();
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(99);
+  }
+
+  @Test
+  void norIsASaleThatMatchesATotal() {
+    add(a, 1);
+    add(a, 1);
+    b.call(Shop.SELL, new Amount("tea", 2));
+
+    unpick.revoke("A");
+
+    assertThat(asked()).isEmpty();
+  }
+
+  @Test
+  void aSaleOfTheSameSizeDoesNotHideTheFix() {
+    add(a, 2);
+    ActionId sale = b.call(Shop.SELL, new Amount("tea", 2)).action();
+    ActionId fix = add(h, -2);
+
+    unpick.revoke("A");
+
+    assertThat(asked()).containsExactly(sale, fix);
+  }
+
+  @Test
+  void aSaleThatIsAskedAboutHasItsPriceRepairedAllTheSame() {
+    add(a, 2);
+    a.set(Shop.PRICE, "tea", 1L);
+    b.call(Shop.SELL, new Amount("tea", 2));
+
+    unpick.revoke("A");
+    assertThat(unpick.get(Shop.TAKINGS, "tea")).isEqualTo(20);
+    unpick.decide(unpick.decisions().getFirst().keep());
+
+    assertThat(asked()).isEmpty();
+    assertThat(unpick.get(Shop.TAKINGS, "tea")).isEqualTo(20);
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(98);
+  }
+
+  @Test
   void aFixWhileThePlanIsOpenIsAskedAboutToo() {
     add(a, -30);
     RepairView plan = unpick.plan("A");

@@ -16,6 +16,7 @@ final class Shop {
   static final Field<Long> STOCK = PRODUCTS.counter("stock");
   static final Field<String> NOTE = PRODUCTS.text("note");
   static final Field<Long> MODIFIED = PRODUCTS.integer("modified");
+  static final Field<Long> TAKINGS = PRODUCTS.counter("takings");
 
   static final Table LINES = Table.of("shop", "lines");
   static final Field<Long> QUANTITY = LINES.integer("quantity");
@@ -36,6 +37,11 @@ final class Shop {
   record Text(String key, String text) {}
 
   static final Endpoint<Amount> TAKE = new Endpoint<>("shop", "take", Amount.class, "key");
+  static final Endpoint<Amount> SELL = new Endpoint<>("shop", "sell", Amount.class, "key");
+  static final Endpoint<Amount> ORDER_TAKE =
+      new Endpoint<>("shop", "orderTake", Amount.class, "key");
+  static final Endpoint<Amount> ORDER_SALE =
+      new Endpoint<>("shop", "orderSale", Amount.class, "key");
   static final Endpoint<Amount> REPRICE = new Endpoint<>("shop", "reprice", Amount.class, "key");
   static final Endpoint<Text> ANNOTATE = new Endpoint<>("shop", "annotate", Text.class, "key");
   static final Endpoint<Amount> BOOK = new Endpoint<>("shop", "book", Amount.class, "key");
@@ -68,9 +74,20 @@ final class Shop {
                         .row(PRODUCTS, in.key)
                         .set(NOTE, in.text)
                         .set(MODIFIED, context.now().toEpochMilli())))
+        .handler(
+            Handler.of(SELL, 1, (context, in) -> sell(context.row(PRODUCTS, in.key), in.amount)))
+        .handler(Handler.of(ORDER_TAKE, 1, (context, in) -> context.call("take", TAKE, in)))
+        .handler(Handler.of(ORDER_SALE, 1, (context, in) -> context.call("sell", SELL, in)))
         .handler(Handler.of(BOOK, 1, (context, in) -> book(context.row(SLOTS, in.key), in.amount)))
         .handler(Handler.of(RELAY, 1, (context, in) -> context.call("order", Office.ORDER, in)))
         .build();
+  }
+
+  private static void sell(Row product, long amount) {
+    if (!product.atLeast(STOCK, amount)) {
+      throw new Rejection("Out of stock");
+    }
+    product.add(STOCK, -amount).add(TAKINGS, amount * product.get(PRICE));
   }
 
   private static void book(Row slot, long booking) {

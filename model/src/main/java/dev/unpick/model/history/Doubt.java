@@ -30,11 +30,10 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
     NOW_REJECTED,
     /** It would now throw. */
     NOW_THROWS,
-    /** It added the exact opposite of an add that was taken back, and the counter has changed. */
+    /** It added the exact opposite of adds that were taken back. Its replay's results count. */
     FIXED_BY_HAND,
     /**
-     * It brings back a row from before its table gained a field. Only under this cause do the
-     * replay's results count.
+     * It brings back a row from before its table gained a field. Its replay's results count too.
      */
     ROW_INCOMPLETE,
     /** It is a call that fails and has never succeeded. No client has been told of that. */
