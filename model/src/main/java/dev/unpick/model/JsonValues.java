@@ -23,10 +23,15 @@ public final class JsonValues {
       Value value = cells.get(field.number());
       if (Cells.has(mask, field.number())
           && (!value.equals(ABSENT) || field.type() == Field.Type.COUNTER)) {
-        fields.set(field.name(), value.equals(ABSENT) ? NODES.numberNode(0L) : toJson(value));
+        fields.set(field.name(), toJson(field, value));
       }
     }
     return fields;
+  }
+
+  /** A field's value as JSON. A counter at 0 is stored as absent, and is a number all the same. */
+  public static JsonNode toJson(Field<?> field, Value value) {
+    return field.type() == Field.Type.COUNTER ? NODES.numberNode(value.count()) : toJson(value);
   }
 
   /** A value as JSON, with null for an absent one. Bytes are Base64. */

@@ -45,23 +45,7 @@ final class TestNode implements LogListener, AutoCloseable {
 
   /** Completes with whether the entry committed. */
   CompletableFuture<Boolean> propose(long term, String entry) {
-    var outcome = new CompletableFuture<Boolean>();
-    log.propose(
-        term,
-        entry.getBytes(UTF_8),
-        new ReplicatedLog.Proposal() {
-          @Override
-          public void committed(long index) {
-            entries.add(entry);
-            outcome.complete(true);
-          }
-
-          @Override
-          public void failed(String reason) {
-            outcome.complete(false);
-          }
-        });
-    return outcome;
+    return TextEntries.propose(log, term, entry, () -> entries.add(entry));
   }
 
   /** What an entry's file is called while it is being fetched. */

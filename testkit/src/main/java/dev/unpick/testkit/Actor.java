@@ -64,7 +64,7 @@ public final class Actor {
 
   public <T> Reply.Done set(Field<T> field, String key, @Nullable T value) {
     ObjectNode fields = Json.MAPPER.createObjectNode();
-    fields.set(field.name(), JsonValues.toJson(Value.of(field, value)));
+    fields.set(field.name(), JsonValues.toJson(field, Value.of(field, value)));
     return edit(EditInput.Kind.SET, field.table(), key, fields);
   }
 

@@ -2,38 +2,15 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.model.api.Caller;
-import dev.unpick.model.api.Command;
-import dev.unpick.sdk.Endpoint;
-import dev.unpick.sdk.Field;
-import dev.unpick.sdk.Handler;
-import dev.unpick.sdk.Service;
-import dev.unpick.sdk.Table;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** An idempotency key lasts its 24 hours, whatever the clocks say. */
-final class WrongClockTest {
-  record Deposit(String id) {}
-
-  private final Table account = Table.of("bank", "account");
-  private final Field<Long> balance = account.counter("balance");
-  private final Endpoint<Deposit> deposit = new Endpoint<>("bank", "deposit", Deposit.class, "id");
-  private final TestCluster unpick =
-      TestCluster.of(
-          Service.named("bank")
-              .tables(account)
-              .handler(
-                  Handler.of(
-                      deposit, 1, (context, in) -> context.row(account, in.id()).add(balance, 100)))
-              .build());
-
+final class WrongClockTest extends OneAccount {
   @BeforeEach
   void openTheAccount() {
-    unpick.as("ann").insert(account, "a", Map.of());
+    open(0);
   }
 
   @Test
@@ -72,10 +49,7 @@ final class WrongClockTest {
   }
 
   private void add100() {
-    MemoryCluster cluster = unpick.cluster();
-    cluster.call(
-        cluster.partitionOf("bank", "a"),
-        new Command.Invoke(Caller.of("ann"), "one-key", "deposit", "{\"id\":\"a\"}", List.of()));
+    unpick.cluster().call(partition, request("ann", "one-key", "{\"id\":\"a\",\"amount\":100}"));
   }
 
   private void restart(Duration ahead) {

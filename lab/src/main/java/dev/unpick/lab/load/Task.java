@@ -70,7 +70,7 @@ public record Task(String principal, @Nullable RowName basis, Write write, boole
 
   public static <T> Task set(String principal, Field<T> field, String key, T value) {
     ObjectNode fields = Json.MAPPER.createObjectNode();
-    fields.set(field.name(), JsonValues.toJson(Value.of(field, value)));
+    fields.set(field.name(), JsonValues.toJson(field, Value.of(field, value)));
     return edit(principal, EditInput.Kind.SET, field.table(), key, fields);
   }
 

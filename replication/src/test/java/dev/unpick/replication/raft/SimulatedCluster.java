@@ -9,7 +9,7 @@ import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AppenderBase;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.PeerSnapshot;
-import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.TextEntries;
 import dev.unpick.replication.disk.SharedLog;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -148,24 +148,14 @@ final class SimulatedCluster implements AutoCloseable {
     CompletableFuture<Boolean> write() {
       String entry = "entry " + ++entries;
       long proposedIn = term;
-      var result = new CompletableFuture<Boolean>();
-      log.propose(
+      return TextEntries.propose(
+          log,
           term,
-          entry.getBytes(UTF_8),
-          new ReplicatedLog.Proposal() {
-            @Override
-            public void committed(long index) {
-              latestCommittingTerm = Math.max(latestCommittingTerm, proposedIn);
-              take(entry);
-              result.complete(true);
-            }
-
-            @Override
-            public void failed(String reason) {
-              result.complete(false);
-            }
+          entry,
+          () -> {
+            latestCommittingTerm = Math.max(latestCommittingTerm, proposedIn);
+            take(entry);
           });
-      return result;
     }
 
     void confirm() {
