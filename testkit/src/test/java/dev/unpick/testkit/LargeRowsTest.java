@@ -7,6 +7,7 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.model.view.Page;
@@ -18,6 +19,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +83,12 @@ final class LargeRowsTest {
     }
   }
 
+  private static long liveBytes() {
+    var memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
+  }
+
   private static void translate(Context context, Job job) {
     for (Row row : context.scan(DOC, "shelf/", (int) job.count())) {
       int length = job.first() == 0 ? CHARS : row.get(BODY).length();
@@ -125,6 +133,19 @@ final class LargeRowsTest {
               sentBytes += message.length;
               largestMessage = Math.max(largestMessage, message.length);
             });
+  }
+
+  @Test
+  void aDraftDoesNotKeepTheRowsThatItsReplayHasWeighed() {
+    unpick.as("bot").delete(DOC, doc(0));
+    unpick.as("ann").call(PAGINATE, new Job("shelf", 0, 80));
+    long before = liveBytes();
+
+    RepairView plan = unpick.plan("bot");
+
+    assertThat(liveBytes() - before).isLessThan(ROWS * CHARS / 4);
+    unpick.apply(plan);
+    assertThat(unpick.get(PAGES, doc(0))).isEqualTo(7);
   }
 
   @Test

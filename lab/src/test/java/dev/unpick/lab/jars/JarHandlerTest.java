@@ -14,9 +14,12 @@ import dev.unpick.core.Settings;
 import dev.unpick.core.exec.Watched;
 import dev.unpick.lab.jars.library.Seeds;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Archive;
 import dev.unpick.node.services.Fuel;
 import dev.unpick.node.services.ServiceJar;
 import dev.unpick.sdk.Service;
+import dev.unpick.testkit.Group;
 import dev.unpick.testkit.RefusedException;
 import dev.unpick.testkit.TestCluster;
 import java.io.IOException;
@@ -146,6 +149,26 @@ final class JarHandlerTest {
             assertFails(shop, deepest + 1, "nesting 20000 calls");
             assertThat(sell(shop, deepest)).isEqualTo(deepest);
             shop.as("ann").delete(TILL, "front");
+          }
+        });
+  }
+
+  @Test
+  void theRowsAtWhichARecursionFailedAreStillThere() {
+    inShop(
+        "tree",
+        shop -> {
+          sell(shop, 21_000);
+          Group partition = shop.cluster().partitionOf("shop", "front");
+          partition.restart();
+
+          assertThatThrownBy(() -> sell(shop, 0)).isInstanceOf(RefusedException.class);
+
+          Run failed = new Archive(partition.store()).actions(0, 10).getLast().run();
+          int depth = failed.reads().rows().size();
+          assertThat(depth).isGreaterThan(1000);
+          for (int level = depth - 2; level <= depth + 2; level++) {
+            assertThat(shop.get(TOTAL, "front/" + level)).isEqualTo(1000);
           }
         });
   }

@@ -87,6 +87,8 @@ public final class Tills implements ServiceProvider {
       case "property" -> (context, count) -> price(context) * count + Property.surcharge();
       case "ordered" -> (_, _) -> digits(Set.of(4, 7, 1, 8, 3, 6, 2, 5), Map.of(2, 0, 9, 0, 1, 0));
       case "nested" -> (context, count) -> Deep.sum(context, count);
+      case "tree" ->
+          (context, count) -> count > 0 ? Deep.plant(context, count) : Deep.climb(context, 0);
       case "swallowed" -> (_, count) -> Deep.swallowed(count);
       case "pattern" -> (_, count) -> "a".repeat((int) count).matches("(a|bc)*") ? count : -1;
       case "scan" -> Deep::overLargeRows;
@@ -226,6 +228,18 @@ public final class Tills implements ServiceProvider {
           ? 0
           : (context.row(TILL, context.key() + "/" + levels).exists() ? 0 : 1)
               + sum(context, levels - 1);
+    }
+
+    static long plant(Context context, long rows) {
+      for (long row = 0; row < rows; row++) {
+        context.row(TILL, context.key() + "/" + row).insert().set(TOTAL, 1000L);
+      }
+      return rows;
+    }
+
+    static long climb(Context context, long level) {
+      Row row = context.row(TILL, context.key() + "/" + level);
+      return row.exists() ? row.get(TOTAL) + climb(context, level + 1) : 0;
     }
 
     static long overLargeRows(Context context, long rounds) {
