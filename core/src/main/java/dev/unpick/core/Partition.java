@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.core.live.LookAhead;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.feed.ChangeLog;
@@ -45,6 +46,7 @@ final class Partition implements Machine, Outbox.Host {
   private final Repairs repairs;
   private final Liaison liaison;
   private final Lookups lookups;
+  private final LookAhead lookAhead;
   private final Reading reading;
   private final Requests requests;
   private final Inbox inbox;
@@ -64,7 +66,8 @@ final class Partition implements Machine, Outbox.Host {
     repairs = new Repairs(parts, outbox);
     lookups = new Lookups(parts, repairs);
     reading = new Reading(parts, repairs);
-    var runner = new Runner(parts, repairs, lookups, outbox);
+    lookAhead = new LookAhead(parts);
+    var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox);
     liaison = new Liaison(parts, repairs, outbox);
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
@@ -173,6 +176,8 @@ final class Partition implements Machine, Outbox.Host {
         case Frame.Ack ack -> repairs.receive(from, ack, now);
         case Frame.Hint hint -> repairs.receive(from, hint, now);
         case Frame.Fetch fetch -> reading.serve(from, fetch, now);
+        case Frame.Peek peek -> reading.serve(from, peek, now);
+        case Frame.Preview preview -> lookAhead.receive(from, preview);
         case Frame.Fetched fetched -> lookups.receive(fetched, now);
         case Frame.Control control -> {
           liaison.obey(ControlCodec.DIRECTIVE.decode(control.bytes()), now);
@@ -199,6 +204,7 @@ final class Partition implements Machine, Outbox.Host {
     doorstep.tick(now);
     requests.tick(now);
     inbox.tick(now);
+    lookAhead.tick();
     changes.tick(now);
     codeWatch.tick(repairs.standing().lastDone(), now);
     if (!repairs.isBounding()) {
@@ -220,7 +226,7 @@ final class Partition implements Machine, Outbox.Host {
 
   @Override
   public boolean awaitsHint() {
-    return repairs.awaitsHint() || lookups.isInUse();
+    return repairs.awaitsHint() || lookups.isInUse() || reading.isPeekedAt();
   }
 
   @Override

@@ -40,6 +40,8 @@ public record Envelope(int from, List<Frame> frames) {
       case Frame.Control f -> out.number(4).bytes(f.bytes());
       case Frame.Gossip f -> out.number(6).bytes(f.bytes());
       case Frame.Inquiry f -> out.number(7).bytes(f.bytes());
+      case Frame.Peek f -> out.number(8).number(f.id()).row(f.row());
+      case Frame.Preview f -> out.number(9).number(f.id()).row(f.row()).cells(f.values());
       case Frame.Hint f -> out.number(5).number(f.epoch()).bytes(f.signal());
     }
   }
@@ -62,6 +64,8 @@ public record Envelope(int from, List<Frame> frames) {
       case 5 -> new Frame.Hint(in.number(), in.bytes());
       case 6 -> new Frame.Gossip(in.bytes());
       case 7 -> new Frame.Inquiry(in.bytes());
+      case 8 -> new Frame.Peek(in.number(), in.row());
+      case 9 -> new Frame.Preview(in.number(), in.row(), in.cells());
       default -> throw Decoder.unknown("frame", tag);
     };
   }

@@ -23,7 +23,7 @@ public sealed interface Frame {
    * @param clock the sender's
    */
   record Fetch(long id, RowRef row, long mask, long watched, long readClock, long clock)
-      implements Frame {}
+      implements Early {}
 
   /**
    * The cells, when the source's clock had this value.
@@ -41,8 +41,17 @@ public sealed interface Frame {
    */
   record Suspicion(long epoch, long wrong, long circulating) {}
 
+  /** A frame that asserts nothing about its sender's state, and so waits for no commit. */
+  sealed interface Early extends Frame {}
+
+  /** Asks for a preview. It may go unanswered. */
+  record Peek(long id, RowRef row) implements Early {}
+
+  /** A row as its leader has it, committed or not. It only suggests what to fetch next. */
+  record Preview(long id, RowRef row, Cells values) implements Early {}
+
   /** A scout's signal. Its receiver relies on none of it. */
-  record Hint(long epoch, byte[] signal) implements Frame {}
+  record Hint(long epoch, byte[] signal) implements Early {}
 
   /** A question or an answer between partitions about who is revoked. */
   record Gossip(byte[] bytes) implements Frame {}

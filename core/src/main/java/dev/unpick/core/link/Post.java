@@ -38,13 +38,8 @@ public final class Post {
     outputs.add(new Output.Dispatch(attempt));
   }
 
-  /** A fetch asserts nothing about its sender's state, so it travels with the hints. */
-  public void ask(int to, Frame.Fetch fetch) {
-    hints.computeIfAbsent(to, _ -> new ArrayList<>()).add(fetch);
-  }
-
   /** Unlike all else, a hint does not wait for the commit. */
-  public void hint(int to, Frame.Hint hint) {
+  public void hint(int to, Frame.Early hint) {
     hints.computeIfAbsent(to, _ -> new ArrayList<>()).add(hint);
   }
 

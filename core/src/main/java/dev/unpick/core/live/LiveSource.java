@@ -16,16 +16,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The data as an action sees it now. */
-final class LiveSource implements Source {
+class LiveSource implements Source {
   private final Parts parts;
   private final Lookups.Reader reader;
   private final List<Lookups.Address> wanted = new ArrayList<>(0);
   private final List<String> sequences = new ArrayList<>(0);
+  private boolean lookedUp;
 
   LiveSource(Parts parts, Lookups.Reader reader) {
     this.parts = parts;
     this.reader = reader;
-    reader.beginAttempt();
   }
 
   @Override
@@ -80,7 +80,18 @@ final class LiveSource implements Source {
     if (fetched == null) {
       throw suspendFor(address);
     }
+    lookedUp = true;
     return fetched;
+  }
+
+  /** Whether the run has had a row from another partition. */
+  boolean hasLookedUp() {
+    return lookedUp;
+  }
+
+  /** The rows that the run has named, and that have not come. */
+  List<Lookups.Address> lacking() {
+    return wanted.stream().filter(row -> reader.get(row) == null).toList();
   }
 
   private Suspended suspendFor(Lookups.Address missing) {

@@ -128,6 +128,10 @@ public final class Lookups {
       attempt++;
     }
 
+    int attempt() {
+      return attempt;
+    }
+
     /**
      * Null if it is missing, too old, or may have missed notices of a repair that is now closed.
      */
@@ -255,7 +259,12 @@ public final class Lookups {
   public Lookups(Parts parts, Repairs repairs) {
     this.parts = parts;
     this.repairs = repairs;
-    lastId = parts.term() << ID_BITS;
+    lastId = firstId(parts);
+  }
+
+  /** No answer to an earlier leader has a number from here on. */
+  static long firstId(Parts parts) {
+    return parts.term() << ID_BITS;
   }
 
   /** Whether every change to a receipt's cells is certain to reach this partition as a notice. */
@@ -313,7 +322,7 @@ public final class Lookups {
     sent.put(id, pending);
     parts
         .post()
-        .ask(
+        .hint(
             address.partition,
             new Frame.Fetch(
                 id,

@@ -27,12 +27,16 @@ public final class Reading {
    */
   private static final int UNASKED_CHARS = 4096;
 
+  private static final long PEEKED_MICROS = 200_000;
+
   private record FetchId(int reader, long id) {}
 
   private final Backlog fetches;
   private final Growth gets = new Growth();
+  private final Growth previews = new Growth();
   private final Parts parts;
   private final Repairs repairs;
+  private long peekedUntil;
 
   public Reading(Parts parts, Repairs repairs) {
     this.parts = parts;
@@ -72,8 +76,27 @@ public final class Reading {
     var _ = fetches.offer(new FetchId(reader, fetch.id()), at -> answer(reader, fetch, at), now);
   }
 
+  /** Shows a small row at once, committed or not. Its reader relies on none of it. */
+  public void serve(int reader, Frame.Peek peek, long now) {
+    peekedUntil = now + PEEKED_MICROS;
+    if (!previews.isFull() && parts.schema().has(peek.row().table())) {
+      Cells values = parts.rows().get(peek.row());
+      previews.add(values.chars());
+      if (values.chars() <= UNASKED_CHARS) {
+        parts.post().hint(reader, new Frame.Preview(peek.id(), peek.row(), values));
+      }
+    }
+  }
+
+  /** Whether a preview was asked for lately, so that more may well be. */
+  public boolean isPeekedAt() {
+    return peekedUntil != 0;
+  }
+
   /** Call it before a drain is taken. */
   public void drain(long now) {
+    peekedUntil = now < peekedUntil ? peekedUntil : 0;
+    previews.drained();
     fetches.drain(now);
     gets.drained();
   }

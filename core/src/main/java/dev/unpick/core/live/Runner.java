@@ -29,6 +29,7 @@ public final class Runner {
   private final Parts parts;
   private final Repairs repairs;
   private final Outbox outbox;
+  private final LookAhead lookAhead;
   private final Citations citations;
   private final Timestamps timestamps;
 
@@ -57,7 +58,8 @@ public final class Runner {
   /** Its reader resumes it. */
   record Fetching() implements Outcome {}
 
-  public Runner(Parts parts, Repairs repairs, Lookups lookups, Outbox outbox) {
+  public Runner(Parts parts, Repairs repairs, Lookups lookups, LookAhead lookAhead, Outbox outbox) {
+    this.lookAhead = lookAhead;
     this.parts = parts;
     this.repairs = repairs;
     this.outbox = outbox;
@@ -80,9 +82,11 @@ public final class Runner {
             task.handler,
             task.version,
             Run.CANCELLED);
+    reader.beginAttempt();
+    var live = new LiveSource(parts, reader);
     Run run;
     try {
-      run = execute(task, header, new LiveSource(parts, reader));
+      run = execute(task, header, live);
       run.reads().remotes().forEach(reader::watch);
       if (run.isDone() && !task.receipts.isEmpty()) {
         List<Reads.Remote> cited = citations.check(task.receipts, run, reader);
@@ -92,6 +96,7 @@ public final class Runner {
         run = run.withReads(run.input(), run.reads().citing(cited));
       }
     } catch (Suspended e) {
+      lookAhead.follow(task.handler, live, reader, ahead -> execute(task, header, ahead));
       return new Fetching();
     }
     if (reader.isWaiting()) {
