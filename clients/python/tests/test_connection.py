@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import threading
 import unittest
+import zlib
 
 from unpick import Client, Refused
 
@@ -28,6 +29,17 @@ class Node(http.server.BaseHTTPRequestHandler):
         body = json.dumps(row if is_read else problem).encode()
         self.send_response(200 if is_read else 403)
         self.send_header("Content-Type", "application/problem+json")
+        self.server.served += 1
+        if self.server.follows:
+            self.send_header("Unpick-Forwarded", "true")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_GET(self):
+        shop = {"firstPartition": 1, "partitions": 2, "keyFields": {}}
+        body = json.dumps({"services": {"shop": shop}, "groups": self.server.groups}).encode()
+        self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
@@ -48,6 +60,7 @@ class ConnectionTest(unittest.TestCase):
             tls.load_cert_chain(certificate, certificate + ".key")
             server.socket = tls.wrap_socket(server.socket, server_side=True)
         server.url = f"{'https' if certificate else 'http'}://127.0.0.1:{server.server_port}"
+        server.served, server.follows = 0, False
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
@@ -72,6 +85,40 @@ class ConnectionTest(unittest.TestCase):
             client.session().delete("shop", "items", "tea")
         self.assertEqual(caught.exception.problem, "forbidden")
         return caught.exception
+
+    def follower(self, *replicas):
+        """It is a node of the coordinator, and the key "tea" is in the partition of the replicas."""
+        server = self.serve()
+        server.follows = True
+        server.groups = [[server.url], [], []]
+        server.groups[1 + zlib.crc32(b"tea") % 2] = replicas
+        return server
+
+    def test_requests_find_their_way_to_the_leader(self):
+        leader, other = self.serve(), self.follower()
+        first = self.follower(other.url, leader.url)
+        client = self.connect(first)
+        for _ in range(10):
+            client.session().get("shop", "items", "tea/1")
+        self.assertEqual([first.served, other.served, leader.served], [1, 1, 8])
+
+    def test_a_leader_that_cannot_be_reached_is_left_to_the_given_node(self):
+        with socket.socket() as deaf:
+            deaf.bind(("127.0.0.1", 0))
+            first = self.follower(f"http://127.0.0.1:{deaf.getsockname()[1]}")
+            client = self.connect(first)
+            port_of(client)
+            self.assert_write_is_forbidden(client)
+        self.assertEqual(first.served, 2)
+
+    def test_a_proxy_is_not_bypassed(self):
+        leader = self.serve()
+        proxy = self.follower(leader.url)
+        proxy.groups[0] = [leader.url]
+        client = self.connect(proxy)
+        for _ in range(3):
+            port_of(client)
+        self.assertEqual(leader.served, 0)
 
     def test_a_forked_child_has_its_own_socket_and_leaves_its_parents_open(self):
         trusted = self.certificate()

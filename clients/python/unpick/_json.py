@@ -6,22 +6,28 @@ from collections.abc import Mapping
 from decimal import Decimal
 from typing import Any
 
+# Made once: json.loads and json.dumps make one for each call that has options.
+_decode = json.JSONDecoder(parse_float=Decimal).decode
+_encode = json.JSONEncoder(allow_nan=False).encode
+
 
 def loads(text: bytes) -> Any:
-    return json.loads(text, parse_float=Decimal)
+    return _decode(text.decode())
 
 
 def dumps(value: object) -> str:
+    if isinstance(value, str):
+        return _encode(value)
     # The json module has no way to write a Decimal as a number.
     if isinstance(value, Decimal):
         if not value.is_finite():
             raise ValueError(f"{value} is not a JSON number")
         return str(value)
     if isinstance(value, Mapping):
-        members = (f"{json.dumps(str(name))}:{dumps(member)}" for name, member in value.items())
+        members = (f"{_encode(str(name))}:{dumps(member)}" for name, member in value.items())
         return "{" + ",".join(members) + "}"
     if isinstance(value, (list, tuple)):
         return "[" + ",".join(map(dumps, value)) + "]"
     if isinstance(value, bytes):
-        return json.dumps(base64.b64encode(value).decode())
-    return json.dumps(value, allow_nan=False)
+        return _encode(base64.b64encode(value).decode())
+    return _encode(value)
