@@ -1,6 +1,5 @@
 package dev.unpick.core;
 
-import dev.unpick.core.live.LookAhead;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.feed.ChangeLog;
@@ -9,6 +8,7 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.live.Inbox;
+import dev.unpick.core.live.LookAhead;
 import dev.unpick.core.live.Lookups;
 import dev.unpick.core.live.Reading;
 import dev.unpick.core.live.Requests;
