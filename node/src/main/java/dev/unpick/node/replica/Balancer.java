@@ -10,6 +10,11 @@ final class Balancer {
   /** A node that has only just started is slow, and may be about to die again. */
   static final int FIT_ROUNDS = 5;
 
+  /**
+   * A cold leader would fall behind a repair or a saturated machine. Balance can wait this long.
+   */
+  static final int PRESSED_ROUNDS = 60;
+
   private static final long MAX_LAG_ENTRIES = 200;
 
   private int fitRounds;
@@ -24,13 +29,14 @@ final class Balancer {
     return leads && (own.problem() != null || !own.node().equals(preferred));
   }
 
+  /** The last argument says whether this leader is repairing, or its commits are slow. */
   synchronized Optional<String> successor(
-      ReplicaStatus own, String preferred, List<ReplicaStatus> all) {
+      ReplicaStatus own, String preferred, List<ReplicaStatus> all, boolean pressed) {
     boolean preferredIsFit =
         all.stream().anyMatch(other -> other.node().equals(preferred) && isFit(other, own));
     boolean mustLeave = own.problem() != null && bestSuccessor(own, all).isPresent();
     fitRounds = preferredIsFit || mustLeave ? fitRounds + 1 : 0;
-    if (fitRounds < (mustLeave ? 2 : FIT_ROUNDS)) {
+    if (fitRounds < (mustLeave ? 2 : pressed ? PRESSED_ROUNDS : FIT_ROUNDS)) {
       return Optional.empty();
     }
     fitRounds = 0;

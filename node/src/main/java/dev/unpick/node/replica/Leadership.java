@@ -43,6 +43,7 @@ final class Leadership {
   private @Nullable Tenure tenure;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private volatile boolean serving;
+  private volatile boolean pressed;
   private volatile boolean awaitsActivation;
   private volatile @Nullable Complaint complaint;
 
@@ -54,6 +55,11 @@ final class Leadership {
 
   boolean isServing() {
     return serving;
+  }
+
+  /** Whether a successor on cold code would fall behind. */
+  boolean isPressed() {
+    return pressed;
   }
 
   boolean awaitsActivation() {
@@ -154,7 +160,10 @@ final class Leadership {
     long step() {
       long sleep = IDLE_NANOS;
       try {
-        sleep = driver == null ? sleep : driver.step();
+        if (driver != null) {
+          sleep = driver.step();
+          pressed = driver.isPressed();
+        }
       } catch (RuntimeException | AssertionError | LinkageError e) {
         spoil(e);
       }

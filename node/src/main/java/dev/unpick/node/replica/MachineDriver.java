@@ -154,6 +154,13 @@ final class MachineDriver {
     retiring = true;
   }
 
+  /** Whether it has repaired in the last second, or its machines seem saturated. */
+  boolean isPressed() {
+    long nowNanos = System.nanoTime();
+    return isRepairing(nowNanos)
+        || (pacer.isStrained() && nowNanos - lastBusyNanos < IDLE_AFTER_NANOS);
+  }
+
   boolean isAtRest() {
     return !undrained && unsettled.isEmpty();
   }
@@ -164,6 +171,10 @@ final class MachineDriver {
 
   void abandon(String reason) {
     tickets.giveUpAll(reason);
+  }
+
+  private boolean isRepairing(long nowNanos) {
+    return nowNanos - lastSliceNanos < IDLE_AFTER_NANOS;
   }
 
   private void noteSlice() {
@@ -179,7 +190,7 @@ final class MachineDriver {
   private long gatheringNanos(long nowNanos) {
     boolean eager =
         retiring
-            || nowNanos - lastSliceNanos < IDLE_AFTER_NANOS
+            || isRepairing(nowNanos)
             || !pacer.hasLightEntries()
             || (machine.awaitsHint() && !pacer.isCrowded());
     return eager ? 0 : nanosUntilDrain(nowNanos);

@@ -65,6 +65,11 @@ final class Pacer {
     return paidUntilNanos + gapNanos(repairing) - nowNanos;
   }
 
+  /** Whether commits take much longer than they can. */
+  boolean isStrained() {
+    return meanDelayNanos > STRAINED_NANOS;
+  }
+
   /** Whether an entry costs more than the inputs that it carries. */
   boolean hasLightEntries() {
     return meanInputs < WORTHWHILE_INPUTS;

@@ -169,7 +169,10 @@ final class Replica implements LocalReplica {
                 .apply(group)
                 .thenAccept(
                     all -> {
-                      balancer.successor(own, nodes.getFirst(), all).ifPresent(this::handOver);
+                      balancer
+                          .successor(
+                              own, nodes.getFirst(), all, current != null && current.isPressed())
+                          .ifPresent(this::handOver);
                       if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
                         current.activate();
                       }

@@ -142,6 +142,11 @@ final class RunningReplica implements AutoCloseable {
     post(leadership::activate);
   }
 
+  /** Any thread may ask. */
+  boolean isPressed() {
+    return leadership.isPressed();
+  }
+
   Rot rot() {
     return rot;
   }

@@ -12,6 +12,7 @@ import dev.unpick.node.transport.ReplySink;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,24 @@ final class MachineDriverTest {
   @Test
   void messagesDoNotStarveSmallRequests() {
     assertThat(orderOf(3, 2, 5)).isEqualTo("mccmccmccmm");
+  }
+
+  @Test
+  void aGroupThatHasUsedUpItsEntriesRunsNothingUntilTheNextIsDue() {
+    inbox.open();
+    long later = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+    var pacer = new Pacer(later, Pacer.CROWDED_GAP_NANOS);
+    var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
+    var driver =
+        new MachineDriver(machine, new IdleHost(), inbox, clock, new RepairBudget(1, later), pacer);
+    inbox.offer(new byte[1]);
+
+    assertThat(driver.step()).isPositive();
+    assertThat(machine.inputs).isEmpty();
+
+    driver.jobFinished();
+    driver.step();
+    assertThat(machine.inputs).as("a repair does not wait").hasToString("m");
   }
 
   /** The order in which the machine gets messages (m) and commands (c) that all wait at once. */
