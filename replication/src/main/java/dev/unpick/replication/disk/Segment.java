@@ -91,12 +91,18 @@ final class Segment implements Closeable {
     return payload;
   }
 
+  boolean hasZerosFor(List<byte[]> payloads) {
+    return bytes() + sizeOf(payloads) <= fileBytes;
+  }
+
+  /** Whether it is in real use, by records that are small enough to gain from zeros ahead. */
+  synchronized boolean isFillingSlowly() {
+    return bytes() > ZEROS_AHEAD_BYTES / 4 && bytes() / count < SMALL_APPEND_BYTES / 2;
+  }
+
   /** Returns once the records are on disk. */
   void append(List<byte[]> payloads) throws IOException {
-    int size = 0;
-    for (byte[] payload : payloads) {
-      size += HEADER_BYTES + payload.length;
-    }
+    int size = sizeOf(payloads);
     long start = bytes();
     int zeros = start + size > fileBytes && size < SMALL_APPEND_BYTES ? zerosAhead() : 0;
     ByteBuffer buffer = ByteBuffer.allocate(size + zeros);
@@ -191,6 +197,14 @@ final class Segment implements Closeable {
     byte[] payload = new byte[length];
     reader.readFully(payload);
     return header.getInt() == checksum(firstIndex + slot, payload) ? payload : null;
+  }
+
+  private static int sizeOf(List<byte[]> payloads) {
+    int size = 0;
+    for (byte[] payload : payloads) {
+      size += HEADER_BYTES + payload.length;
+    }
+    return size;
   }
 
   private static int checksum(long index, byte[] payload) {

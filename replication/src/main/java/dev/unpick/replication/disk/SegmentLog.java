@@ -29,6 +29,7 @@ public final class SegmentLog implements Closeable {
   private final Path directory;
   private final long segmentBytes;
   private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private final SpareSegment spare;
   private final FailStop writes = new FailStop();
   private volatile long firstIndex = 1;
   private volatile long nextIndex = 1;
@@ -41,6 +42,7 @@ public final class SegmentLog implements Closeable {
   public SegmentLog(Path directory, long segmentBytes, Consumer<byte[]> found) throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
+    spare = new SpareSegment(directory, segmentBytes);
     Durable.createDirectories(directory);
     try {
       recover(found);
@@ -92,17 +94,28 @@ public final class SegmentLog implements Closeable {
 
   @Override
   public void close() throws IOException {
+    try (spare) {
+      closeSegments();
+    }
+  }
+
+  private void closeSegments() throws IOException {
     for (Segment segment : segments.values()) {
       segment.close();
     }
   }
 
   private void appendToLast(List<byte[]> payloads) throws IOException {
-    if (segments.isEmpty() || segments.lastEntry().getValue().bytes() >= segmentBytes) {
-      startSegment();
+    Segment last = segments.isEmpty() ? startSegment() : segments.lastEntry().getValue();
+    if (last.bytes() >= segmentBytes
+        || (last.bytes() > 0 && spare.isReady() && !last.hasZerosFor(payloads))) {
+      last = startSegment();
     }
-    segments.lastEntry().getValue().append(payloads);
-    nextIndex = segments.lastEntry().getValue().nextIndex();
+    last.append(payloads);
+    nextIndex = last.nextIndex();
+    if (last.isFillingSlowly()) {
+      spare.prepare();
+    }
   }
 
   private void dropSegmentsBefore(long index) throws IOException {
@@ -153,7 +166,7 @@ public final class SegmentLog implements Closeable {
     for (Path file : files()) {
       var segment = new Segment(file, found);
       if (segment.firstIndex() != nextIndex) {
-        close();
+        closeSegments();
         segments.clear();
         firstIndex = segment.firstIndex();
       }
@@ -166,9 +179,13 @@ public final class SegmentLog implements Closeable {
     }
   }
 
-  private void startSegment() throws IOException {
-    segments.put(nextIndex, new Segment(Segment.pathOf(directory, nextIndex), _ -> {}));
+  private Segment startSegment() throws IOException {
+    Path path = Segment.pathOf(directory, nextIndex);
+    spare.moveTo(path);
+    var segment = new Segment(path, _ -> {});
+    segments.put(nextIndex, segment);
     Durable.sync(directory);
+    return segment;
   }
 
   private void deleteFilesBefore(long index) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.replication.Await;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LaterFormatException;
 import java.io.IOException;
@@ -106,6 +107,32 @@ class SegmentLogTest {
     try (SegmentLog log = open(1000)) {
       assertThat(log.read(1)).asString(UTF_8).isEqualTo("aaaa");
       assertThat(log.read(2)).asString(UTF_8).isEqualTo("bbbb");
+    }
+  }
+
+  @Test
+  void aLogOfSmallRecordsMovesOnToAFileThatIsAlreadyFullOfZeros() throws IOException {
+    int segmentBytes = 1 << 20;
+    byte[] record = "x".repeat(20_000).getBytes(UTF_8);
+    long count = 0;
+    try (SegmentLog log = open(segmentBytes)) {
+      for (; count < 20; count++) {
+        log.append(List.of(record));
+      }
+      Await.until(
+          "the spare is written",
+          () ->
+              Thread.getAllStackTraces().keySet().stream()
+                  .noneMatch(it -> it.getName().equals("log-zeros")));
+      for (; !Files.exists(Segment.pathOf(folder, Math.max(2, count))); count++) {
+        log.append(List.of(record));
+      }
+      assertThat(Segment.pathOf(folder, count)).hasSize(segmentBytes);
+    }
+    try (SegmentLog log = open(segmentBytes)) {
+      assertThat(log.firstIndex()).isEqualTo(1);
+      assertThat(log.lastIndex()).isEqualTo(count);
+      assertThat(log.read(count)).isEqualTo(record);
     }
   }
 
