@@ -103,7 +103,8 @@ final class Metrics {
     }
   }
 
-  synchronized void nextSecond() {
+  /** From one event loop, which must not wait for a scrape. */
+  void nextSecond() {
     long now = System.nanoTime();
     Histogram micros = writeMicros.getIntervalHistogram();
     lastSecond =
