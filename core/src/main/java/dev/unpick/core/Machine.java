@@ -84,6 +84,11 @@ public interface Machine {
     return false;
   }
 
+  /** Whether a chain of look-ups is being followed, so that a delay would count for each link. */
+  default boolean followsChain() {
+    return false;
+  }
+
   /** Whether this leader was started with another release than the one that its group runs. */
   default boolean awaitsActivation() {
     return false;

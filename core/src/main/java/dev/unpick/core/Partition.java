@@ -226,7 +226,12 @@ final class Partition implements Machine, Outbox.Host {
 
   @Override
   public boolean awaitsHint() {
-    return repairs.awaitsHint() || lookups.isInUse() || reading.isPeekedAt();
+    return repairs.awaitsHint() || lookups.isInUse() || followsChain();
+  }
+
+  @Override
+  public boolean followsChain() {
+    return lookAhead.awaitsPreview() || reading.isPeekedAt();
   }
 
   @Override

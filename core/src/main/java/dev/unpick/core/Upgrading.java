@@ -66,6 +66,11 @@ final class Upgrading implements Machine {
   }
 
   @Override
+  public boolean followsChain() {
+    return machine != null && machine.followsChain();
+  }
+
+  @Override
   public Ready drain(long now) {
     lastNow = now;
     return machine == null ? new Ready(conversion.seal(), List.of(), false) : machine.drain(now);

@@ -133,6 +133,10 @@ public final class LookAhead {
     }
   }
 
+  public boolean awaitsPreview() {
+    return !trails.isEmpty();
+  }
+
   /** Drops the trails whose previews were lost or refused. */
   public void tick() {
     trails.values().removeIf(Trail::isOvertaken);

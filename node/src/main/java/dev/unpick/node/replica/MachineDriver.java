@@ -192,6 +192,7 @@ final class MachineDriver {
         retiring
             || isRepairing(nowNanos)
             || !pacer.hasLightEntries()
+            || machine.followsChain()
             || (machine.awaitsHint() && !pacer.isCrowded());
     return eager ? 0 : nanosUntilDrain(nowNanos);
   }
