@@ -503,6 +503,33 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/actions/{id}/sources:
+    get:
+      operationId: actionSources
+      summary: What an action rests on, back to the principals behind it
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/actionId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sources"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cells/sources:
+    get:
+      operationId: cellSources
+      summary: What a value rests on, back to the principals behind it
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/table"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/field"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sources"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/cells/history:
     get:
       operationId: history
@@ -954,6 +981,7 @@ components:
     Unblock: {x-record: dev.unpick.client.wire.Orders$Unblock}
     Amend: {x-record: dev.unpick.model.view.AmendmentOrder}
     Patch: {x-record: dev.unpick.client.wire.Orders$Patch}
+    Sources: {x-record: dev.unpick.model.view.Sources}
     RepairListing: {x-record: dev.unpick.client.wire.Orders$Listing}
     Apply: {x-record: dev.unpick.client.wire.Orders$Apply}
     Discard: {x-record: dev.unpick.client.wire.Orders$Discard}

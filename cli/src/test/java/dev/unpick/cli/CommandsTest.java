@@ -159,6 +159,8 @@ class CommandsTest {
             .get("action")
             .asText();
     ok("call", "cafe.order", "{\"customer\":\"p\",\"item\":\"pie\"}", "--as=diner");
+    assertThat(ok("why", "cafe.tab", "p", "owed").out())
+        .contains("by diner", "<- read from cafe.$edit pie by chef", "price: 300 -> 4000", wrong);
     Path file = folder.resolve("prices.csv");
     String lines = "\uFEFFAction,undo,%s\r\n%s,,400\r\n%s,yes,\r\n,,\r\n";
 

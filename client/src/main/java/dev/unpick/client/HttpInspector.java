@@ -25,6 +25,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.RepairSummary;
+import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.model.view.Version;
 import dev.unpick.model.view.Why;
@@ -106,6 +107,16 @@ public final class HttpInspector implements Inspector {
   @Override
   public Why why(CellName cell, @Nullable Long repair) {
     return new Get("cells/why").with(cell).with("repair", repair).as(Why.class);
+  }
+
+  @Override
+  public Sources sources(ActionId action) {
+    return new Get("actions/" + action + "/sources").as(Sources.class);
+  }
+
+  @Override
+  public Sources sources(CellName cell) {
+    return new Get("cells/sources").with(cell).as(Sources.class);
   }
 
   @Override

@@ -4,6 +4,7 @@ import { amendButtons } from "./amend.js";
 import { get } from "./api.js";
 import { card, h } from "./dom.js";
 import { badge, link, moment } from "./format.js";
+import { sourcesLink } from "./sources.js";
 import { actionName, handlerName, lines, rowLink, value, whyLink, write } from "./values.js";
 
 function execution(run) {
@@ -69,6 +70,8 @@ export async function actionPage(page, { id }) {
         h("a", { href: link("action", { id: parent }) }, `action ${parent}`),
         ".",
       ],
+      " ",
+      sourcesLink({ action: id }),
     ),
     amendButtons(action.id, (repairs.findLast((each) => each.run.input)?.run ?? first)?.input),
     first && card("As it first ran", execution(first)),

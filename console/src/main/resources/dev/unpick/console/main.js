@@ -13,6 +13,7 @@ import { restoreScroll } from "./place.js";
 import { repairPage } from "./repair.js";
 import { repairsPage } from "./repairs.js";
 import { rowsPage } from "./rows.js";
+import { sourcesPage } from "./sources.js";
 import { whyPage } from "./why.js";
 
 /** By address: the page, and the section that it belongs to. */
@@ -23,6 +24,7 @@ const PAGES = new Map([
   ["repair", [repairPage, "repairs"]],
   ["amend", [amendPage, "repairs"]],
   ["patch", [patchPage, "repairs"]],
+  ["sources", [sourcesPage, "rows"]],
   ["why", [whyPage, "repairs"]],
   ["decisions", [decisionsPage, "decisions"]],
   ["rows", [rowsPage, "rows"]],

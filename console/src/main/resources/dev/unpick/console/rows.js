@@ -1,8 +1,9 @@
 // A row's history: who wrote each value, and what repairs made of it.
 
-import { get, read } from "./api.js";
+import { get, read, session } from "./api.js";
 import { card, empty, form, h, pager, problem, put, select, table } from "./dom.js";
 import { badge, link, moment, time, words } from "./format.js";
+import { sourcesLink } from "./sources.js";
 import { actionName, lines, rowLink, value, whyLink, write } from "./values.js";
 
 const PAGE = 25;
@@ -65,6 +66,7 @@ function listing({ service, table: name, key, field }) {
       table(["Time", "Action", "Writes", "Repairs", ""], items.map(versionRow));
     return card(
       `History of ${name} ${key} ${field ?? ""}`,
+      session.identity.role !== "staff" && h("p", {}, sourcesLink({ service, table: name, key, field })),
       pager(load, draw, "No retained action wrote this. Check the key."),
     );
   }

@@ -158,6 +158,10 @@ class ConsoleTest {
       browser.open(shop.cluster.urls().getFirst());
       browser.type("token", shop.token("olga", Role.OPERATOR));
       browser.click("Sign in");
+      browser.click("Rows");
+      browser.run("location.hash = '#/rows?service=sales&table=quotes&key=1'");
+      browser.click("What does it rest on?");
+      browser.sees("pricer 2 requests", "read from shop · direct edit", "1.10→99.00");
       browser.click("pricer");
       browser.clickInRow("99.00", "shop · direct edit");
       browser.click("Change its input…");

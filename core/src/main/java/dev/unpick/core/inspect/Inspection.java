@@ -33,6 +33,7 @@ import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.model.view.Standing;
+import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.model.view.Version;
 import dev.unpick.model.view.Why;
@@ -184,17 +185,32 @@ public final class Inspection implements Inspector {
 
   @Override
   public Why why(ActionId action, @Nullable Long repair) {
-    var clue = Query.Clue.action(partitions.holding(action), action.position());
-    return new Tracing(partitions, repair).from(clue, "action " + action);
+    return new Tracing(partitions, repair).from(clue(action), "action " + action);
   }
 
   @Override
   public Why why(CellName cell, @Nullable Long repair) {
+    return new Tracing(partitions, repair).from(clue(cell), cell.toString());
+  }
+
+  @Override
+  public Sources sources(ActionId action) {
+    return SourceSearch.from(partitions, clue(action), "action " + action);
+  }
+
+  @Override
+  public Sources sources(CellName cell) {
+    return SourceSearch.from(partitions, clue(cell), cell.toString());
+  }
+
+  private Query.Clue clue(ActionId action) {
+    return Query.Clue.action(partitions.holding(action), action.position());
+  }
+
+  private Query.Clue clue(CellName cell) {
     Deployment service = partitions.catalog.serviceOrThrow(cell.service());
-    var clue =
-        new Query.Clue(
-            service.partitionOf(cell.key()), Position.END, cell.row(service), cell.mask(service));
-    return new Tracing(partitions, repair).from(clue, cell.toString());
+    return new Query.Clue(
+        service.partitionOf(cell.key()), Position.END, cell.row(service), cell.mask(service));
   }
 
   @Override

@@ -106,6 +106,7 @@ final class Simulation {
             replay,
             effects,
             new StatusesOnlyMoveForward(cluster, repairs),
+            new SourcesAreWhole(cluster, inspector, replicas),
             new QuestionsAreListed(inspector, replicas, rollout),
             new ReportsAreExact(cluster, inspector, replicas, repairs));
 

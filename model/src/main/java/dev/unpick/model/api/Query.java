@@ -1,16 +1,19 @@
 package dev.unpick.model.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.Backlogs;
 import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Change;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.OutsideCount;
@@ -18,6 +21,7 @@ import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.Standing;
+import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.model.view.Version;
 import dev.unpick.model.view.Why;
@@ -111,6 +115,12 @@ public sealed interface Query extends Command {
 
   /** Answered with {@link ActiveCode}. */
   record ShowCode() implements Query {}
+
+  /**
+   * The clue's action, or the actions that made its cells what they were. Answered with {@link
+   * Writers}.
+   */
+  record FindWriters(Clue clue, int limit) implements Query {}
 
   /** Answered with {@link Versions}. */
   record ListVersions(CellName cell, Paging paging) implements Query {}
@@ -272,6 +282,14 @@ public sealed interface Query extends Command {
 
   /** The action to whose outside effect a result answered, and the repairs that changed that. */
   record Answered(Clue action, List<Long> repairs) {}
+  /** Newest first. Unless {@code complete}, there are others. */
+  record Writers(List<Writer> items, boolean complete) implements Answer {}
+
+  /** An action, and where to look for what it rests on. */
+  record Writer(
+      ActionLabel action, @Nullable JsonNode input, List<Change> wrote, List<Lead> leads) {}
+
+  record Lead(Sources.Link link, Clue clue) {}
 
   record Versions(List<Version> items, @Nullable String next) implements Answer, Listing<Version> {}
 

@@ -47,6 +47,12 @@ public interface Inspector {
   /** The path from the last repaired write of a cell, or of any cell of a row, to a ruling. */
   Why why(CellName cell, @Nullable Long repair);
 
+  /** What an action rests on, back to the principals behind it. It needs no repair. */
+  Sources sources(ActionId action);
+
+  /** The same for the present value of a cell, or of a row. */
+  Sources sources(CellName cell);
+
   /** The writes of a cell or a row, newest first, with those that repairs took back. */
   Page<Version> history(CellName cell, Paging paging);
 

@@ -107,6 +107,8 @@ public final class InspectRoutes {
         INSPECT,
         (cluster, in) -> cluster.why(in.action(), in.number("repair")));
     get("/v1/backlogs", INSPECT, (cluster, _) -> cluster.backlogs());
+    get("/v1/actions/:id/sources", INSPECT, (cluster, in) -> cluster.sources(in.action()));
+    get("/v1/cells/sources", INSPECT, (cluster, in) -> cluster.sources(in.cell()));
     get("/v1/cells/why", INSPECT, (cluster, in) -> cluster.why(in.cell(), in.number("repair")));
   }
 
