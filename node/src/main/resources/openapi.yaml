@@ -386,6 +386,20 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/AffectedActionPage"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/decisions:
+    get:
+      operationId: decided
+      summary: The decisions and amendments that a repair applies, with who gave each and why
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DecisionRecordPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/repairs/{id}/outside:
     get:
       operationId: outside
@@ -928,6 +942,12 @@ components:
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Decision"}}
         next: {type: string}
+    DecisionRecordPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/DecisionRecord"}}
+        next: {type: string}
     VersionPage:
       type: object
       required: [items]
@@ -982,6 +1002,7 @@ components:
     Amend: {x-record: dev.unpick.model.view.AmendmentOrder}
     Patch: {x-record: dev.unpick.client.wire.Orders$Patch}
     Sources: {x-record: dev.unpick.model.view.Sources}
+    DecisionRecord: {x-record: dev.unpick.model.view.DecisionRecord}
     RepairListing: {x-record: dev.unpick.client.wire.Orders$Listing}
     Apply: {x-record: dev.unpick.client.wire.Orders$Apply}
     Discard: {x-record: dev.unpick.client.wire.Orders$Discard}

@@ -123,7 +123,9 @@ class CommandsTest {
     Path audit = folder.resolve("audit.csv");
     ok("export", "audit", id, audit.toString());
     assertThat(Files.readString(audit))
-        .contains("Wrong prices", ",bot,undone,", ",till,re-executed,");
+        .contains("Wrong prices", ",bot,undone,", ",till,re-executed,")
+        .containsPattern("decision,.*,undo,.*,repair " + undoing + ",No longer true")
+        .contains("big spender");
 
     ok("unblock", "bot", "--reason=Mended");
     ok("edit", "cafe.menu", "waffle", "price=50", "--insert", "--as=bot");

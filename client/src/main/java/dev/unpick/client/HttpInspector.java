@@ -16,6 +16,7 @@ import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.FeedPage;
 import dev.unpick.model.view.Inspector;
@@ -68,6 +69,11 @@ public final class HttpInspector implements Inspector {
   @Override
   public Page<OutsideEffect> outside(long repair, EffectFilter filter, Paging paging) {
     return new Get("repairs/" + repair + "/outside").with(filter).page(paging, OutsideEffect.class);
+  }
+
+  @Override
+  public Page<DecisionRecord> decided(long repair, Paging paging) {
+    return new Get("repairs/" + repair + "/decisions").page(paging, DecisionRecord.class);
   }
 
   @Override

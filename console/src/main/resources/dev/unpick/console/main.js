@@ -4,6 +4,7 @@ import { actionPage } from "./action.js";
 import { agentPage, agentsPage } from "./agents.js";
 import { amendPage } from "./amend.js";
 import { get, session } from "./api.js";
+import { auditPage } from "./audit.js";
 import { clusterPage } from "./cluster.js";
 import { decisionsPage } from "./decisions.js";
 import { card, empty, field, form, h, problem, put } from "./dom.js";
@@ -25,6 +26,7 @@ const PAGES = new Map([
   ["amend", [amendPage, "repairs"]],
   ["patch", [patchPage, "repairs"]],
   ["sources", [sourcesPage, "rows"]],
+  ["audit", [auditPage, "repairs"]],
   ["why", [whyPage, "repairs"]],
   ["decisions", [decisionsPage, "decisions"]],
   ["rows", [rowsPage, "rows"]],

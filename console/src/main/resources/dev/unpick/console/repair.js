@@ -393,6 +393,7 @@ function overview(page, latest, open) {
     h("h1", {}, repairTitle(repair)),
     state,
     h("small", {}, scope(repair)),
+    h("a", { href: link("audit", { id: repair.id }) }, "Audit"),
   );
   return {
     draw,

@@ -172,6 +172,10 @@ class ConsoleTest {
       browser.type("reason", "the new price");
       browser.click("Draft a plan");
       browser.sees("Amend 1 action", "The plan is ready", "amount 99.00→1.20");
+      browser.click("Audit");
+      browser.sees("replace", "olga", "the new price");
+      browser.click("Prepare the file");
+      browser.sees("Save repair-1.jsonl (7 lines)");
 
       browser.click("Repairs");
       browser.click("Patch a handler");

@@ -11,6 +11,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.AuditLine;
+import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.Diff;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
@@ -104,7 +105,8 @@ public final class ExportCommand {
   @Command(
       name = "audit",
       description =
-          "A repair: who ordered it and why, and every action and outside effect with its status.")
+          "A repair: who ordered and decided what and why, and every action and outside effect with"
+              + " its values.")
   static final class Audit extends Exporting {
     @Parameters(index = "0", paramLabel = "ID", description = "The repair's number.")
     private long repair;
@@ -127,7 +129,8 @@ public final class ExportCommand {
               "principal",
               "status",
               "note",
-              "detail"));
+              "detail",
+              "resolution"));
       connection
           .inspector()
           .audit(
@@ -138,9 +141,26 @@ public final class ExportCommand {
     private static String type(AuditLine line) {
       return switch (line) {
         case RepairSummary _ -> "repair";
+        case DecisionRecord _ -> "decision";
         case AffectedAction _ -> "action";
         case OutsideEffect _ -> "outside";
       };
+    }
+
+    private static ObjectNode row(DecisionRecord decision) {
+      ObjectNode row =
+          Json.MAPPER
+              .createObjectNode()
+              .put("id", decision.action().toString())
+              .put("name", decision.choice())
+              .put("status", "repair " + decision.repair())
+              .set("detail", decision.input());
+      RepairView.Order order = decision.order();
+      return order == null
+          ? row
+          : row.put("time", Words.exactTime(order.atMicros()))
+              .put("principal", order.principal())
+              .put("note", order.reason());
     }
 
     private static ObjectNode row(AuditLine line) {
@@ -155,11 +175,13 @@ public final class ExportCommand {
                 .put("status", repair.state().toString())
                 .put("note", repair.orders().getFirst().reason())
                 .putPOJO("detail", repair.orders());
+        case DecisionRecord decision -> row(decision);
         case AffectedAction affected ->
             columns(affected.action())
                 .put("status", ChangeText.status(affected.status(), affected.planned()))
                 .put("note", affected.note())
-                .putPOJO("detail", affected.diff());
+                .putPOJO("detail", affected.diff())
+                .putPOJO("resolution", affected.resolution());
         case OutsideEffect effect ->
             Json.MAPPER
                 .createObjectNode()

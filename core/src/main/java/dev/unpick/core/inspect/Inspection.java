@@ -1,8 +1,10 @@
 package dev.unpick.core.inspect;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -11,6 +13,7 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Activity;
 import dev.unpick.model.view.AffectedAction;
@@ -22,6 +25,7 @@ import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.FeedPage;
 import dev.unpick.model.view.Inspector;
@@ -93,6 +97,20 @@ public final class Inspection implements Inspector {
                 partition,
                 new Query.ListOutside(name(view, filter), filter, part),
                 Query.Outside.class));
+  }
+
+  @Override
+  public Page<DecisionRecord> decided(long repair, Paging paging) {
+    Page<Reply.Verdicts.Given> page = partitions.verdicts(repair, null, paging);
+    var records = new ArrayList<DecisionRecord>();
+    for (Reply.Verdicts.Given given : page.items()) {
+      Ruling.Verdict verdict = given.verdict();
+      JsonNode input =
+          verdict.input().isEmpty() ? null : Json.read(verdict.input(), JsonNode.class);
+      records.add(
+          new DecisionRecord(repair, verdict.action(), verdict.word(), input, given.order()));
+    }
+    return new Page<>(records, page.next());
   }
 
   @Override

@@ -96,8 +96,7 @@ final class Tracing {
     if (!verdicts.isEmpty()) {
       Ruling.Verdict verdict = verdicts.getLast().verdict();
       RepairView.Order order = verdicts.getLast().order();
-      boolean reopened = verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == 0;
-      String choice = reopened ? "reconsider" : verdict.word();
+      String choice = verdict.word();
       return order != null
           ? sentence(order, "decided to " + choice + " it")
           : "A decision on plan %d was to %s it.".formatted(view.id(), choice);

@@ -44,7 +44,15 @@ final class Comparison {
         touch.isDraft() ? resolution.status() : null,
         note(resolution),
         touch.revision().wouldSucceed(),
-        detail ? diff(touch, touch.before(), touch.after()) : null);
+        detail ? diff(touch, touch.before(), touch.after()) : null,
+        resolution(touch.resolving(), touch, detail));
+  }
+
+  private AffectedAction.@Nullable Resolution resolution(Touch later, Touch own, boolean detail) {
+    return later.index() == own.index()
+        ? null
+        : new AffectedAction.Resolution(
+            later.revision().repair(), detail ? diff(later, later.before(), later.after()) : null);
   }
 
   private static String note(Revision revision) {

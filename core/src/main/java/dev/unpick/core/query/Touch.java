@@ -5,7 +5,6 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
-import java.util.List;
 
 /**
  * What one repair does to one action.
@@ -36,10 +35,16 @@ record Touch(Revised revised, int index, boolean isDraft) {
 
   /** Its own revision, or else the first later one that no longer awaits a decision. */
   Revision resolution() {
-    List<Revision> revisions = revised.revisions();
-    return revisions.subList(index, revisions.size()).stream()
-        .filter(revision -> !revision.awaitsDecision())
-        .findFirst()
-        .orElse(revision());
+    return resolving().revision();
+  }
+
+  /** What the repair of that revision does to the action. */
+  Touch resolving() {
+    for (int later = index; later < revised.revisions().size(); later++) {
+      if (!revised.revisions().get(later).awaitsDecision()) {
+        return new Touch(revised, later, isDraft);
+      }
+    }
+    return this;
   }
 }

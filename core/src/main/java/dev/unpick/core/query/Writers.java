@@ -15,6 +15,7 @@ import dev.unpick.model.view.Sources;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 
 /** Finds the actions that made some cells what they were, and what those rest on in turn. */
@@ -39,8 +40,9 @@ final class Writers {
     RowRef row = clue.row();
     if (row != null) {
       walk(row, clue.mask() & evidence.words.cells(row), clue.position(), query.limit());
-    } else if (evidence.parts.history().get(clue.position()) instanceof Revised action) {
-      add(action, List.of());
+    } else {
+      Optional.ofNullable(evidence.parts.history().get(clue.position()))
+          .ifPresent(action -> add(action, List.of()));
     }
     return new Query.Writers(found, complete);
   }

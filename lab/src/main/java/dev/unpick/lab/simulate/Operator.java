@@ -42,6 +42,7 @@ final class Operator {
   private final MemoryCluster cluster;
   private final Repairs repairs;
   private final Clients clients;
+  private final Consumer<Control> observer;
   private final Set<String> revoked = new LinkedHashSet<>();
   private final Set<Long> triedToApply = new HashSet<>();
 
@@ -49,7 +50,13 @@ final class Operator {
   private int waiting;
 
   Operator(
-      Dice dice, Set<Feature> features, MemoryCluster cluster, Repairs repairs, Clients clients) {
+      Dice dice,
+      Set<Feature> features,
+      MemoryCluster cluster,
+      Repairs repairs,
+      Clients clients,
+      Consumer<Control> observer) {
+    this.observer = observer;
     this.dice = dice;
     this.features = features;
     this.cluster = cluster;
@@ -337,11 +344,12 @@ final class Operator {
   }
 
   private Control.Author author() {
-    return new Control.Author("operator", "simulation", "order" + orders++);
+    return new Control.Author("operator", "reason " + orders, "order" + orders++);
   }
 
   /** An order may be refused because others have overtaken it. That is the operator's problem. */
   private void order(Control command, Consumer<RepairView> then) {
+    observer.accept(command);
     waiting++;
     cluster
         .coordinator()

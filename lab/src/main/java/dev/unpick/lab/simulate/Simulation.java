@@ -92,6 +92,7 @@ final class Simulation {
     replay =
         new StateEqualsSerialReplay(application.catalog(), replicas, repairs, rollout, effects);
     var inspector = cluster.inspector(Viewer.operator("operator"));
+    var deciders = new DecidersAreNamed(inspector, repairs);
     checkers =
         List.of(
             new NoSavedWriteIsLost(cluster),
@@ -107,12 +108,15 @@ final class Simulation {
             effects,
             new StatusesOnlyMoveForward(cluster, repairs),
             new SourcesAreWhole(cluster, inspector, replicas),
+            deciders,
             new QuestionsAreListed(inspector, replicas, rollout),
             new ReportsAreExact(cluster, inspector, replicas, repairs));
 
     clients =
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
-    operator = new Operator(new Dice(seed, "operator"), features, cluster, repairs, clients);
+    operator =
+        new Operator(
+            new Dice(seed, "operator"), features, cluster, repairs, clients, deciders::ordered);
     cluster.setConditions(weather);
     cluster.setReceiver(receivers);
     cluster.onCommit(this::committed);

@@ -161,6 +161,9 @@ public sealed interface Ruling {
 
     /** The choice as its decider gave it. */
     public String word() {
+      if (choice == Choice.KEEP && seen == 0) {
+        return "reconsider";
+      }
       return equals(run(action, seen)) ? "run" : choice.name().toLowerCase(Locale.ROOT);
     }
   }

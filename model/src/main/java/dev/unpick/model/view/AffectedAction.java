@@ -19,8 +19,12 @@ public record AffectedAction(
     @Nullable Status planned,
     String note,
     boolean wouldSucceed,
-    @Nullable Diff diff)
+    @Nullable Diff diff,
+    @Nullable Resolution resolution)
     implements AuditLine {
+  /** The later repair that settled its question, and with details what that changed. */
+  public record Resolution(long repair, @Nullable Diff diff) {}
+
   /** Its status, or the one that it is planned to get. */
   public Status outcome() {
     return planned == null ? status : planned;

@@ -1,4 +1,5 @@
 package dev.unpick.model.view;
 
 /** One line of a repair's audit report. */
-public sealed interface AuditLine permits RepairSummary, AffectedAction, OutsideEffect {}
+public sealed interface AuditLine
+    permits RepairSummary, DecisionRecord, AffectedAction, OutsideEffect {}

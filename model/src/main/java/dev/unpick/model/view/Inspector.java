@@ -2,7 +2,10 @@ package dev.unpick.model.view;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Query;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,9 @@ public interface Inspector {
 
   /** The outside effects that a repair affects. The filter's handler names a kind of effect. */
   Page<OutsideEffect> outside(long repair, EffectFilter filter, Paging paging);
+
+  /** The decisions and amendments that a repair applies, in the order given. */
+  Page<DecisionRecord> decided(long repair, Paging paging);
 
   /** How far a repair's outside effects have got, by kind. */
   List<OutsideCount> outsideCounts(long repair);
@@ -80,10 +86,33 @@ public interface Inspector {
   /** A service's actions, by partition and then in position order. */
   Page<ActionRecord> exportHistory(String service, TimeRange range, Paging paging);
 
-  /** A repair's audit report: its summary, then each affected action, then each outside effect. */
+  /**
+   * A repair's audit report: its summary, its decisions, each affected action, the later decisions
+   * that answered its questions, and each outside effect.
+   */
   default void audit(long repair, Consumer<AuditLine> sink) {
     sink.accept(summary(repair));
-    Page.forEach(paging -> effects(repair, EffectFilter.ALL.detailed(), paging), sink);
+    Page.forEach(paging -> decided(repair, paging), sink);
+    var answered = new TreeMap<Long, Set<ActionId>>();
+    Page.forEach(
+        paging -> effects(repair, EffectFilter.ALL.detailed(), paging),
+        affected -> {
+          sink.accept(affected);
+          if (affected.resolution() != null) {
+            answered
+                .computeIfAbsent(affected.resolution().repair(), _ -> new HashSet<>())
+                .add(affected.action().id());
+          }
+        });
+    answered.forEach(
+        (later, actions) ->
+            Page.forEach(
+                paging -> decided(later, paging),
+                decision -> {
+                  if (actions.contains(decision.action())) {
+                    sink.accept(decision);
+                  }
+                }));
     Page.forEach(paging -> outside(repair, EffectFilter.ALL, paging), sink);
   }
 }

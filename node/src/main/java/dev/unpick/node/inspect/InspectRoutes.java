@@ -99,6 +99,10 @@ public final class InspectRoutes {
         INSPECT,
         (cluster, in) -> cluster.outside(in.repair(), in.effects(), in.paging()));
     get(
+        "/v1/repairs/:id/decisions",
+        INSPECT,
+        (cluster, in) -> cluster.decided(in.repair(), in.paging()));
+    get(
         "/v1/repairs/:id/outside/counts",
         INSPECT,
         (cluster, in) -> cluster.outsideCounts(in.repair()));

@@ -1,0 +1,77 @@
+// Who decided what about a repair's actions, and its audit report as a file.
+
+import { get } from "./api.js";
+import { card, form, h, pager, table } from "./dom.js";
+import { link, time } from "./format.js";
+import { value } from "./values.js";
+
+async function all(path, parameters) {
+  const items = [];
+  let cursor;
+  do {
+    const page = await get(path, { ...parameters, cursor, limit: 5000 });
+    items.push(...page.items);
+    cursor = page.next;
+  } while (cursor);
+  return items;
+}
+
+/** The lines that `unpick export audit` writes. */
+async function report(id) {
+  const actions = await all(`repairs/${id}/effects`, { detail: true });
+  const decisions = await all(`repairs/${id}/decisions`);
+  const answered = actions.filter((each) => each.resolution);
+  const answers = [];
+  for (const [later, own] of Map.groupBy(answered, (each) => each.resolution.repair)) {
+    const ids = new Set(own.map((each) => each.action.id));
+    answers.push((await all(`repairs/${later}/decisions`)).filter((each) => ids.has(each.action)));
+  }
+  const lines = (type, items) => items.map((item) => `${JSON.stringify({ [type]: item })}\n`);
+  return [
+    lines("repair", [await get(`repairs/${id}/summary`)]),
+    lines("decision", decisions),
+    lines("action", actions),
+    lines("decision", answers.flat()),
+    lines("outside", await all(`repairs/${id}/outside`)),
+  ].flat();
+}
+
+const row = ({ action, choice, input, order }) =>
+  h(
+    "tr",
+    {},
+    h("td", {}, h("a", { href: link("action", { id: action }) }, action)),
+    h("td", {}, choice),
+    h("td.wide", {}, input && value(input)),
+    h("td", {}, order?.principal),
+    h("td", {}, order?.reason),
+    h("td", {}, order && time(order.atMicros)),
+  );
+
+export function auditPage(page, { id }) {
+  const saved = h("p");
+  const prepare = async () => {
+    const lines = await report(id);
+    const href = URL.createObjectURL(new Blob(lines, { type: "application/jsonl" }));
+    page.signal.addEventListener("abort", () => URL.revokeObjectURL(href));
+    const download = `repair-${id}.jsonl`;
+    saved.replaceChildren(h("a", { href, download }, `Save ${download} (${lines.length} lines)`));
+  };
+  const load = (cursor) => get(`repairs/${id}/decisions`, { cursor, limit: 25 });
+  const draw = (items) =>
+    table(["Action", "Decision", "New input", "By", "Reason", "Time"], items.map(row));
+  return [
+    h("h1", {}, "Audit of ", h("a", { href: link("repair", { id }) }, `repair ${id}`)),
+    card("Its decisions and amendments", pager(load, draw, "It applies none.")),
+    card(
+      "The whole report",
+      h(
+        "p",
+        {},
+        "It also has each action and outside effect, and the later answers to its questions. For a large repair, use unpick export audit.",
+      ),
+      form("form.inline", prepare, h("button", { type: "submit" }, "Prepare the file")),
+      saved,
+    ),
+  ];
+}
