@@ -208,7 +208,7 @@ public final class RepairCommand {
     @Override
     protected Object run(Terminal terminal, Connection connection) {
       RepairView repair = await(connection.operator().discard(id, reason.text()));
-      terminal.say("Repair " + id + " is discarded. That unblocks nobody: see `unpick reinstate`.");
+      terminal.say("Repair " + id + " is discarded. That unblocks nobody: see `unpick unblock`.");
       return repair;
     }
   }
