@@ -201,7 +201,7 @@ public final class RepairCommand {
 
   @Command(
       name = "discard",
-      description = "Drop a plan. Its agents stay blocked until they are reinstated.")
+      description = "Drop a plan. Its agents stay blocked until they are unblocked.")
   static final class Discard extends OneRepair {
     @Mixin private ReasonOption reason = new ReasonOption();
 

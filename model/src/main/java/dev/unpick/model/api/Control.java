@@ -35,7 +35,7 @@ public sealed interface Control extends Command {
    */
   record Apply(Author author, long repair, @Nullable Long outsideLimit) implements Control {}
 
-  /** Drops a plan. Its principals stay blocked until they are reinstated. */
+  /** Drops a plan. Its principals stay blocked until they are unblocked. */
   record Discard(Author author, long repair) implements Control {}
 
   /**
