@@ -13,6 +13,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.testkit.Decision;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +103,29 @@ class AmendTest extends Scenario {
         unpick.amend(Amendment.undo(a.call(Shop.TAKE, new Amount("tea", 30)).action()));
     unpick.finish(unpick.order(new Control.Reopen(unpick.author(), undoing.id())));
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(70);
+  }
+
+  @Test
+  void aRepairTooLargeToTakeBackSaysSoAndStillOverrulesEarlierDecisions() {
+    ActionId take = a.call(Shop.TAKE, new Amount("tea", 30)).action();
+    RepairView small = unpick.amend(Amendment.undo(take));
+    RepairView large = send(null, true, amount(take, "3"));
+    for (long page = 0; page < 20; page++) {
+      // Positions with no action cost the partition little, and count all the same.
+      List<Ruling.Verdict> filler =
+          LongStream.range(page * 10_000, (page + 1) * 10_000)
+              .mapToObj(
+                  clock -> Ruling.Verdict.cancel(new ActionId(1, Position.live(clock + 1, 1))))
+              .toList();
+      unpick.order(new Control.Amend(unpick.author(), large.id(), filler, page < 19));
+    }
+    unpick.apply(large);
+
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(97);
+    assertThatThrownBy(() -> unpick.order(new Control.Reopen(unpick.author(), large.id())))
+        .hasMessageContaining("cannot be taken back");
+    assertThatThrownBy(() -> unpick.order(new Control.Reopen(unpick.author(), small.id())))
+        .hasMessageContaining("overruled");
   }
 
   @Test

@@ -20,8 +20,8 @@ import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PrincipalShare;
-import dev.unpick.model.view.Standing;
 import dev.unpick.model.view.Sources;
+import dev.unpick.model.view.Standing;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.model.view.Version;
 import dev.unpick.model.view.Why;
@@ -282,6 +282,7 @@ public sealed interface Query extends Command {
 
   /** The action to whose outside effect a result answered, and the repairs that changed that. */
   record Answered(Clue action, List<Long> repairs) {}
+
   /** Newest first. Unless {@code complete}, there are others. */
   record Writers(List<Writer> items, boolean complete) implements Answer {}
 
