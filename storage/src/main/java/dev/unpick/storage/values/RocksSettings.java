@@ -17,6 +17,7 @@ final class RocksSettings implements AutoCloseable {
 
   private static final int FILTER_BITS_PER_KEY = 10;
   private static final int MAX_OPEN_FILES = 512;
+private static final long LEAST_SHARD_BYTES = 1 << 20; private static final int MOST_SHARD_BITS = 4;
 
   /** Each checkpoint copies RocksDB's own manifest. */
   private static final long MAX_MANIFEST_BYTES = 1 << 20;
@@ -30,7 +31,7 @@ final class RocksSettings implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
 
   RocksSettings(long memoryBytes) {
-    cache = new LRUCache(memoryBytes / 2, 0, false, 0.8);
+    cache = new LRUCache(memoryBytes / 2, shardBits(memoryBytes / 2), false, 0.8);
     // Indexes and filters are partitioned and cached, or their memory would grow with the rows.
     var tables =
         new BlockBasedTableConfig()
@@ -71,8 +72,12 @@ final class RocksSettings implements AutoCloseable {
             .setStatsPersistPeriodSec(0);
   }
 
-  @Override
-  public void close() {
+  /** A repair's workers read at once, and each shard has one lock. */
+private static int shardBits(long cacheBytes) {
+    return Math.clamp(Long.SIZE - 1 - Long.numberOfLeadingZeros(cacheBytes / LEAST_SHARD_BYTES), 0, MOST_SHARD_BITS);
+}
+
+@Override public void close() {
     List.of(options, writing, filter, cache).forEach(object -> object.close());
   }
 }
