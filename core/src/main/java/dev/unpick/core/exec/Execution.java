@@ -365,10 +365,15 @@ final class Execution implements Context {
             answer,
             reads,
             writes,
-            List.copyOf(calls.values()),
-            List.copyOf(effects.values()),
-            List.copyOf(serials.values()));
+            valuesOf(calls),
+            valuesOf(effects),
+            valuesOf(serials));
     String tooLarge = source.whyTooLarge(run);
     return tooLarge == null ? run : finish(Run.Status.FAILED, input, tooLarge);
+  }
+
+  /** Of the same two classes as a decoded list. */
+  private static <T> List<T> valuesOf(Map<?, T> map) {
+    return map.isEmpty() ? List.of() : new ArrayList<>(map.values());
   }
 }

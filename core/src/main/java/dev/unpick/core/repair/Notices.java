@@ -76,6 +76,9 @@ final class Notices {
   }
 
   void answerChanged(Position position, Value hash) {
+    if (!parts.readers().isRead(RowRef.ANSWERS)) {
+      return;
+    }
     send(
         new Message.Notice(
             position, RowRef.answerOf(position), 1, Position.after(position.clock()), hash));

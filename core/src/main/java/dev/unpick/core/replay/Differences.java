@@ -33,6 +33,10 @@ public final class Differences {
           visitor);
       return;
     }
+    if (before.isEmpty()) {
+      after.forEach(item -> visitor.visit(null, item));
+      return;
+    }
     var vanished = new LinkedHashMap<K, T>();
     before.forEach(item -> vanished.put(identity.apply(item), item));
     var earlier = new ArrayList<@Nullable T>(after.size());

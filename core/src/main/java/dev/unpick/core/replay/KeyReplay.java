@@ -19,6 +19,7 @@ import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.StoredAction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -157,7 +158,8 @@ public final class KeyReplay {
     if (old == null && was != null) {
       told = Footprint.unknown(setting.schema(), published, before);
     }
-    List<Finding> notices = spread.notices(position, told, footprint.steps, source);
+    Map<RowRef, Long> moved = Spread.moved(told, footprint.steps);
+    List<Finding> notices = spread.notices(position, moved, footprint.steps, source);
 
     // Nothing below can be paused.
     long address = old == null ? KeyDraft.Entry.NO_ADDRESS : old.address();
@@ -198,7 +200,7 @@ public final class KeyReplay {
       changes.position(position).optional(next, KeyDraft.Entry.CODEC.writer());
     }
     bench.findings.addAll(notices);
-    spread.cells(position, told, footprint.steps);
+    spread.cells(position, told, footprint.steps, moved);
     spread.pass(visit.cursors(), position, source, run);
     bench.visits.judged(position, waiting == null);
   }

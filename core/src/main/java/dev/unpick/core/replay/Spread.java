@@ -76,17 +76,17 @@ final class Spread {
   }
 
   /** Starts cursors for the cells whose steps at a position have changed. */
-  void cells(Position position, List<Step> old, List<Step> steps) {
+  void cells(Position position, List<Step> old, List<Step> steps, Map<RowRef, Long> moved) {
     if (old.isEmpty() && steps.isEmpty()) {
       return;
     }
     old.forEach(step -> changedRows.add(view.draft.row(step.row())));
     steps.forEach(step -> changedRows.add(view.draft.row(step.row())));
-    Map<RowRef, Long> moved = moved(old, steps);
-    for (RowRef row : List.copyOf(moved.keySet())) {
-      if (Cells.has(moved.getOrDefault(row, 0L), 0) && setting.schema().isScannable(row.table())) {
-        moved.putIfAbsent(Terms.range(row.table(), row.key()), Cells.EXISTENCE);
-      }
+    for (Step step : old) {
+      addRange(step, moved);
+    }
+    for (Step step : steps) {
+      addRange(step, moved);
     }
     moved.forEach(
         (row, cells) -> {
@@ -99,8 +99,18 @@ final class Spread {
         });
   }
 
+  private void addRange(Step step, Map<RowRef, Long> moved) {
+    RowRef row = step.row();
+    if (step.cell() == 0
+        && !Terms.isRange(row)
+        && Cells.has(moved.getOrDefault(row, 0L), 0)
+        && setting.schema().isScannable(row.table())) {
+      moved.putIfAbsent(Terms.range(row.table(), row.key()), Cells.EXISTENCE);
+    }
+  }
+
   /** By row, the cells that two lists of steps leave differently. */
-  private static Map<RowRef, Long> moved(List<Step> old, List<Step> steps) {
+  static Map<RowRef, Long> moved(List<Step> old, List<Step> steps) {
     var moved = new LinkedHashMap<RowRef, Long>(4);
     Differences.forEach(
         old,
@@ -137,13 +147,17 @@ final class Spread {
   /**
    * The notices that new steps at a position call for. It changes nothing, and may be paused.
    *
-   * @param old the steps that readers have been told of
+   * @param moved since the steps that readers have been told of
    */
-  List<Finding> notices(Position position, List<Step> old, List<Step> steps, DraftSource source) {
-    if (setting.readTables().isEmpty()) {
+  List<Finding> notices(
+      Position position, Map<RowRef, Long> moved, List<Step> steps, DraftSource source) {
+    boolean read = false;
+    for (RowRef row : moved.keySet()) {
+      read |= setting.readTables().get(row.table());
+    }
+    if (!read) {
       return List.of();
     }
-    Map<RowRef, Long> moved = moved(old, steps);
     var notices = new ArrayList<Finding>(0);
     Map<Cell, Step> after = new HashMap<>(4);
     moved.forEach(
@@ -196,7 +210,9 @@ final class Spread {
         action.origin() instanceof Origin.Request
             && action.run().isDone()
             && !action.run().answer().isEmpty();
-    if (citable && !before.answerCells().equals(after.answerCells())) {
+    if (citable
+        && (before.isDone() != after.isDone()
+            || (after.isDone() && !before.answer().equals(after.answer())))) {
       findings.add(new Finding.Answered(action.position(), after.answerCells().get(1)));
     }
   }

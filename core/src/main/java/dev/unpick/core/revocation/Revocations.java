@@ -38,12 +38,17 @@ public final class Revocations {
   public boolean revokes(String service, Action action) {
     return action.origin() instanceof Origin.Request request
         && (revokes(request.principal(), service, action)
-            || request.via().stream().anyMatch(name -> revokes(name, service, action)));
+            || (!request.via().isEmpty()
+                && request.via().stream().anyMatch(name -> revokes(name, service, action))));
   }
 
   private boolean revokes(String name, String service, Action action) {
     PrincipalState state = states.get(name);
-    return state != null
-        && state.inForce().stream().anyMatch(each -> each.revocation().covers(service, action));
+    for (int index = 0; state != null && index < state.inForce().size(); index++) {
+      if (state.inForce().get(index).revocation().covers(service, action)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -136,8 +136,9 @@ public final class Decoder {
 
   public <T> List<T> list(Function<Decoder, T> reader) {
     int size = length();
-    if (size < 2) {
-      return size == 0 ? List.of() : List.of(reader.apply(this));
+    // Two classes of list in all, so that the compiler can inline their callers' loops.
+    if (size == 0) {
+      return List.of();
     }
     var values = new ArrayList<T>(size);
     for (int i = 0; i < size; i++) {

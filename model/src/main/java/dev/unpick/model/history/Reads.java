@@ -112,7 +112,12 @@ public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List
   }
 
   public List<Remote> citations() {
-    return remotes.isEmpty() ? remotes : remotes.stream().filter(Remote::cited).toList();
+    for (int index = 0; index < remotes.size(); index++) {
+      if (remotes.get(index).cited) {
+        return remotes.stream().filter(Remote::cited).toList();
+      }
+    }
+    return List.of();
   }
 
   /** These reads and those of another that are not among them. */
