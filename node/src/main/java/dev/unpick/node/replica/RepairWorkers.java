@@ -58,6 +58,7 @@ final class RepairWorkers implements AutoCloseable {
   }
 
   private void run() {
+    var _ = IdlePriority.take();
     try {
       while (!closed) {
         Runnable job = jobs.take();
