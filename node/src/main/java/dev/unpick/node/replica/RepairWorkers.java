@@ -58,7 +58,6 @@ final class RepairWorkers implements AutoCloseable {
   }
 
   private void run() {
-    var _ = IdlePriority.take();
     try {
       while (!closed) {
         Runnable job = jobs.take();
