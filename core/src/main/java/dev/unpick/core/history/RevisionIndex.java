@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the published revisions of each action are: the leader's side of the pages. */
 final class RevisionIndex {
-  private static final int CACHED_PAGES = 512;
+  /** Each takes a kilobyte. Keys that switch late publish all over the index at once. */
+  private static final int CACHED_PAGES = 2048;
 
   private final Staging staging;
   private final Shelf<Position, RevisionPage> stored;

@@ -78,7 +78,7 @@ class RevisionIndexTest {
       }
     }
 
-    assertThat(index.cachedPages()).isLessThan(600);
+    assertThat(index.cachedPages()).isLessThan(2100);
     expected.forEach((clock, refs) -> assertThat(index.refs(at(clock))).isEqualTo(refs));
   }
 
