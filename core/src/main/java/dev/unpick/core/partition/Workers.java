@@ -24,4 +24,9 @@ public interface Workers {
    * The job throws nothing, and changes nothing that the machine's thread reads.
    */
   void start(Runnable job);
+
+  /** The same, for a job that live writes may be waiting for. */
+  default void startUrgent(Runnable job) {
+    start(job);
+  }
 }

@@ -21,6 +21,11 @@ final class Jobs {
     void run(StoreReader store);
 
     void merge(long now);
+
+    /** Whether live writes may be refused until it has been merged. */
+    default boolean isUrgent() {
+      return false;
+    }
   }
 
   private record Finished(Job job, @Nullable Throwable failure) {}
@@ -36,7 +41,12 @@ final class Jobs {
 
   void start(Job job) {
     underway++;
-    workers.start(() -> finished.add(new Finished(job, attempt(job))));
+    Runnable run = () -> finished.add(new Finished(job, attempt(job)));
+    if (job.isUrgent()) {
+      workers.startUrgent(run);
+    } else {
+      workers.start(run);
+    }
   }
 
   private @Nullable Throwable attempt(Job job) {

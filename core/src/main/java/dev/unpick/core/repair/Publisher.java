@@ -164,6 +164,11 @@ final class Publisher {
     }
 
     @Override
+    public boolean isUrgent() {
+      return true;
+    }
+
+    @Override
     public void run(StoreReader store) {
       var bench = new Workbench(setting, store);
       // It is a little more than was expected, so that few keys need a second step.

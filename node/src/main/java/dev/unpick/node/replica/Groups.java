@@ -55,6 +55,9 @@ public interface Groups extends AutoCloseable {
   /** The size of all the log entries that leaders on this node have proposed since it started. */
   long proposedBytes();
 
+  /** Whether a leader on this node has just been working on a repair or a plan. */
+  boolean isRepairing();
+
   /** The nodes that this one has just heard from, and that therefore run. */
   List<String> heardLately();
 

@@ -96,8 +96,7 @@ final class HostedGroups implements Groups {
             dispatcher,
             new LongAdder(),
             new LargeEntries(LargeEntries.USUAL_PATIENCE),
-            // One to spare, since a job also waits for the disk.
-            new RepairWorkers(Runtime.getRuntime().availableProcessors() + 1),
+            new RepairWorkers(Runtime.getRuntime().availableProcessors()),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
@@ -129,6 +128,11 @@ final class HostedGroups implements Groups {
   @Override
   public long proposedBytes() {
     return services.proposedBytes().sum();
+  }
+
+  @Override
+  public boolean isRepairing() {
+    return services.workers().budget().isInUse(System.nanoTime());
   }
 
   @Override

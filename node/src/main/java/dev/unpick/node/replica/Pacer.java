@@ -16,6 +16,7 @@ final class Pacer {
   static final long CROWDED_GAP_NANOS = 10_000_000;
   static final long BUSY_GAP_NANOS = 4_000_000;
   static final long MAX_YIELD_NANOS = 40_000_000;
+  static final long REPAIR_GAP_NANOS = 4_000_000;
   static final int SAVED_ENTRIES = 8;
 
   private static final long CORE_GAP_NANOS = 2_500_000;
@@ -100,10 +101,13 @@ final class Pacer {
   }
 
   private long gapNanos(boolean repairing) {
+    if (repairing && usualGapNanos < CROWDED_GAP_NANOS) {
+      // A repair makes commits slower, and yielding to that would only pass it on to live writes.
+      return Math.max(usualGapNanos, REPAIR_GAP_NANOS);
+    }
     double strain =
         Math.clamp((meanDelayNanos - JITTER_NANOS) / (STRAINED_NANOS - JITTER_NANOS), 0, 1);
-    // A repair wants every core, and more entries for live traffic would slow it.
-    double crowding = repairing ? 1 : Math.max(strain, (double) usualGapNanos / CROWDED_GAP_NANOS);
+    double crowding = Math.max(strain, (double) usualGapNanos / CROWDED_GAP_NANOS);
     double usual = crowding * CROWDED_GAP_NANOS;
     double commit = Math.min((double) quickestCommitNanos, usual) + meanDelayNanos;
     double shortest = Math.max(commit, Math.min((double) BUSY_GAP_NANOS, usual));

@@ -1,47 +1,47 @@
 package dev.unpick.node.replica;
 
 /**
- * How many cores a node's repairs may use. It follows the time that live requests take in the
- * node's leaders: while that is longer than it was with no repair, the budget shrinks, and
+ * How many cores a node's repairs may use. It follows the mean time that live requests take in the
+ * node's leaders: while that is much longer than it was with no repair, the budget shrinks, and
  * otherwise it grows. All else that a repair costs, in log entries, merges and flushes, comes from
  * its jobs, and so shrinks with it. There is a floor, so a repair always ends.
  */
 final class RepairBudget {
-  static final double FLOOR_CORES = 0.25;
+
   static final long PERIOD_NANOS = 25_000_000;
 
   /** With no job for this long, what requests take is what they take without a repair. */
   static final long QUIET_NANOS = 1_000_000_000;
 
-  private static final double TOLERATED_RATIO = 1.25;
-  private static final long TOLERATED_NANOS = 10_000_000;
+  /**
+   * Larger entries take this much longer on an idle machine too, and fewer cores would not help.
+   */
+  private static final long TOLERATED_NANOS = 6_000_000;
 
-  /** A flush or a collection alone makes the slowest request of a period take this long. */
-  private static final long UNREMARKABLE_NANOS = 30_000_000;
-
+  private static final double TOLERATED_RATIO = 1.5;
   private static final double SHRINK = 0.7;
   private static final double GROW = 1.15;
 
-  /** The usual delay follows a rise quickly and a fall slowly, so it is near the tail. */
-  private static final double RISE = 8;
-
-  private static final double FALL = 64;
+  private static final double SMOOTHING = 16;
 
   /** Jobs may run ahead of the budget by this much of one core's time. */
   private static final long BURST_NANOS = 10_000_000;
 
   private final int mostCores;
+  private final double floorCores;
   private volatile double cores;
   private long periodEnd;
   private long lastJobAt;
-  private long worstNanos;
+  private long servedNanos;
+  private int served;
   private double usualNanos;
 
   /** When the jobs so far would have been done, on as many cores as were allowed. */
   private long paidUntil;
 
-  RepairBudget(int mostCores, long now) {
+  RepairBudget(int mostCores, double floorCores, long now) {
     this.mostCores = mostCores;
+    this.floorCores = floorCores;
     cores = mostCores;
     periodEnd = now + PERIOD_NANOS;
     lastJobAt = now - QUIET_NANOS;
@@ -55,7 +55,12 @@ final class RepairBudget {
   /** A live request has been answered after this long in the leader. */
   synchronized void served(long nanos, long now) {
     adapt(now);
-    worstNanos = Math.max(worstNanos, nanos);
+    servedNanos += nanos;
+    served++;
+  }
+
+  synchronized boolean isInUse(long now) {
+    return now - lastJobAt < QUIET_NANOS;
   }
 
   /** When a job that is ready now may start. */
@@ -66,7 +71,8 @@ final class RepairBudget {
     return cores >= mostCores || paidUntil - now < 0 ? now : paidUntil;
   }
 
-  synchronized void spent(long nanos) {
+  synchronized void spent(long nanos, long now) {
+    lastJobAt = now;
     // A job that the machine has held up for long must not silence the next for longer.
     paidUntil += cores >= mostCores ? 0 : (long) (Math.min(nanos, PERIOD_NANOS) / cores);
   }
@@ -75,17 +81,16 @@ final class RepairBudget {
     if (now - periodEnd < 0) {
       return;
     }
-    if (now - lastJobAt >= QUIET_NANOS) {
-      usualNanos += (worstNanos - usualNanos) / (worstNanos > usualNanos ? RISE : FALL);
-      cores = mostCores;
+    double mean = (double) servedNanos / Math.max(1, served);
+    if (isInUse(now)) {
+      boolean delayed = mean > TOLERATED_RATIO * usualNanos + TOLERATED_NANOS;
+      cores = Math.clamp(cores * (delayed ? SHRINK : GROW), floorCores, mostCores);
     } else {
-      boolean delayed =
-          worstNanos > Math.max(UNREMARKABLE_NANOS, TOLERATED_RATIO * usualNanos + TOLERATED_NANOS);
-      cores =
-          Math.clamp(
-              cores * (delayed ? SHRINK : GROW), Math.min(FLOOR_CORES, mostCores), mostCores);
+      usualNanos += served == 0 ? 0 : (mean - usualNanos) / SMOOTHING;
+      cores = mostCores;
     }
-    worstNanos = 0;
+    servedNanos = 0;
+    served = 0;
     periodEnd = now + PERIOD_NANOS;
   }
 }

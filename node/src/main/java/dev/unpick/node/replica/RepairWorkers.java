@@ -2,26 +2,36 @@ package dev.unpick.node.replica;
 
 import dev.unpick.core.partition.Workers;
 import dev.unpick.node.services.Fuel;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads on which all of a node's replicas run their repairs' jobs, first come first served.
- * They rest as much as it takes to keep within the {@link RepairBudget}.
+ * Jobs wait as long as it takes to keep within the {@link RepairBudget}. Urgent ones are only
+ * charged to it.
  */
 final class RepairWorkers implements AutoCloseable {
-  private final RepairBudget budget;
-  private final BlockingQueue<Runnable> jobs = new LinkedBlockingQueue<>();
-  private final List<Thread> threads = new ArrayList<>();
-  private final int size;
-  private volatile boolean closed;
+  private static final int LEAST_THREADS = 3;
 
-  RepairWorkers(int size) {
-    this.size = size;
-    budget = new RepairBudget(size, System.nanoTime());
+  /** Of the node's cores, what a repair gets however slow live requests are. */
+  private static final double FLOOR_SHARE = 0.125;
+
+  private final RepairBudget budget;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition added = lock.newCondition();
+  private final Queue<Runnable> urgent = new ArrayDeque<>();
+  private final Queue<Runnable> ordinary = new ArrayDeque<>();
+  private final int size;
+  private boolean started;
+  private boolean closed;
+
+  /** Replicas, collections and compactions need about as many cores again as the jobs do. */
+  RepairWorkers(int cores) {
+    size = Math.max(LEAST_THREADS, cores / 2);
+    budget = new RepairBudget(size, FLOOR_SHARE * cores, System.nanoTime());
   }
 
   RepairBudget budget() {
@@ -31,51 +41,90 @@ final class RepairWorkers implements AutoCloseable {
   /** For one machine. The callback follows each of its jobs, on the job's thread. */
   Workers forMachine(Runnable finished) {
     return new Workers() {
-      // One more than can run, so that no thread waits for a merge.
+      // More than can run, so that no thread waits for a merge.
       @Override
       public int width() {
-        return (int) Math.ceil(budget.cores()) + 1;
+        return (int) Math.ceil(budget.cores()) + 2;
       }
 
       @Override
       public void start(Runnable job) {
-        startThreads();
-        jobs.add(
-            () -> {
-              job.run();
-              finished.run();
-            });
+        add(ordinary, job, finished);
+      }
+
+      @Override
+      public void startUrgent(Runnable job) {
+        add(urgent, job, finished);
       }
     };
   }
 
-  /** Most nodes never repair anything. */
-  private synchronized void startThreads() {
-    while (threads.size() < size && !closed) {
-      threads.add(Fuel.thread("repair-" + threads.size(), this::run));
-      threads.getLast().start();
+  private void add(Queue<Runnable> queue, Runnable job, Runnable finished) {
+    lock.lock();
+    try {
+      // Most nodes never repair anything.
+      for (int number = 0; !started && number < size; number++) {
+        Fuel.thread("repair-" + number, this::run).start();
+      }
+      started = true;
+      queue.add(
+          () -> {
+            job.run();
+            finished.run();
+          });
+      added.signal();
+    } finally {
+      lock.unlock();
     }
   }
 
   private void run() {
     try {
-      while (!closed) {
-        Runnable job = jobs.take();
-        long start = budget.startAt(System.nanoTime());
-        TimeUnit.NANOSECONDS.sleep(start - System.nanoTime());
-        start = System.nanoTime();
+      for (Runnable job; (job = take()) != null; ) {
+        long start = System.nanoTime();
         job.run();
-        budget.spent(System.nanoTime() - start);
+        long now = System.nanoTime();
+        budget.spent(now - start, now);
       }
     } catch (InterruptedException _) {
       // Nothing interrupts it but the end of the process.
     }
   }
 
+  /** Null once it is closed. */
+  private @Nullable Runnable take() throws InterruptedException {
+    lock.lock();
+    try {
+      while (!closed) {
+        if (!urgent.isEmpty()) {
+          return urgent.remove();
+        }
+        if (ordinary.isEmpty()) {
+          added.await();
+          continue;
+        }
+        long now = System.nanoTime();
+        long wait = budget.startAt(now) - now;
+        if (wait <= 0) {
+          return ordinary.remove();
+        }
+        var _ = added.awaitNanos(Math.min(wait, RepairBudget.PERIOD_NANOS));
+      }
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** An interrupt would close the files that a job is reading, so a job is let finish. */
   @Override
-  public synchronized void close() {
-    closed = true;
-    threads.forEach(_ -> jobs.add(() -> {}));
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      added.signalAll();
+    } finally {
+      lock.unlock();
+    }
   }
 }

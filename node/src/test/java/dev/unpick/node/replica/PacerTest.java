@@ -30,12 +30,13 @@ class PacerTest {
   }
 
   @Test
-  void aRoomyMachineCountsAsCrowdedDuringARepairOrWhileCommitsAreSlow() {
+  void aRoomyMachineCountsAsCrowdedWhileCommitsAreSlowUnlessARepairMakesThemSo() {
     pacer = new Pacer(0, 2 * MILLISECOND);
     assertThat(gapAfter(2, 1)).isEqualTo(2 * MILLISECOND);
-    assertThat(pacer.nanosUntilDue(now, true)).isEqualTo(CROWDED_GAP_NANOS);
+
     assertThat(gapAfter(2, 2)).as("jitter").isLessThan(3 * MILLISECOND);
     assertThat(gapAfter(2, 8)).isGreaterThan(CROWDED_GAP_NANOS);
+    assertThat(pacer.nanosUntilDue(now, true)).isEqualTo(Pacer.REPAIR_GAP_NANOS);
   }
 
   @Test

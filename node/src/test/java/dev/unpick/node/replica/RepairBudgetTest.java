@@ -7,18 +7,19 @@ import org.junit.jupiter.api.Test;
 
 class RepairBudgetTest {
   private static final int CORES = 4;
+  private static final double FLOOR_CORES = 1;
   private static final long MILLISECOND = 1_000_000;
 
   /** The system's nanoseconds may start anywhere, and wrap. */
   private long now = Long.MAX_VALUE - 3000 * MILLISECOND;
 
-  private final RepairBudget budget = new RepairBudget(CORES, now);
+  private final RepairBudget budget = new RepairBudget(CORES, FLOOR_CORES, now);
 
   @Test
   void withNoLiveTrafficARepairHasEveryCoreAndNeverWaits() {
     for (int job = 0; job < 1000; job++) {
       assertThat(budget.startAt(now)).isEqualTo(now);
-      budget.spent(CORES * 5 * MILLISECOND);
+      budget.spent(CORES * 5 * MILLISECOND, now);
       now += 5 * MILLISECOND;
     }
     assertThat(budget.cores()).isEqualTo(CORES);
@@ -29,7 +30,7 @@ class RepairBudgetTest {
     serve(2, false);
 
     serve(50, true);
-    assertThat(budget.cores()).isEqualTo(RepairBudget.FLOOR_CORES);
+    assertThat(budget.cores()).isEqualTo(FLOOR_CORES);
 
     serve(2, true);
     assertThat(budget.cores()).isEqualTo(CORES);
@@ -44,23 +45,37 @@ class RepairBudgetTest {
   }
 
   @Test
+  void oneSlowRequestAmongManyDoesNotShrinkIt() {
+    serve(2, false);
+    for (int period = 0; period < 100; period++) {
+      now += RepairBudget.PERIOD_NANOS;
+      budget.startAt(now);
+      for (int request = 0; request < 50; request++) {
+        budget.served((request == 0 ? 80 : 2) * MILLISECOND, now);
+      }
+    }
+
+    assertThat(budget.cores()).isEqualTo(CORES);
+  }
+
+  @Test
   void atTheFloorJobsStillGetTheirShare() {
     serve(50, true);
     long start = now;
     for (int job = 0; job < 1000; job++) {
       now = budget.startAt(now) + 2 * MILLISECOND;
-      budget.spent(2 * MILLISECOND);
+      budget.spent(2 * MILLISECOND, now);
       budget.served(50 * MILLISECOND, now);
     }
 
     assertThat(2000.0 * MILLISECOND / (double) (now - start))
-        .isCloseTo(RepairBudget.FLOOR_CORES, withinPercentage(2));
+        .isCloseTo(FLOOR_CORES, withinPercentage(2));
   }
 
   @Test
   void aJobThatWasHeldUpDoesNotSilenceTheNext() {
     serve(50, true);
-    budget.spent(60_000 * MILLISECOND);
+    budget.spent(60_000 * MILLISECOND, now);
 
     assertThat(budget.startAt(now) - now).isBetween(1L, RepairBudget.QUIET_NANOS / 2);
   }
