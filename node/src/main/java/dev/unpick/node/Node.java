@@ -124,11 +124,11 @@ public final class Node implements AutoCloseable {
         new DrillThread(
             settings(cluster, beforeHandler),
             self.data().resolve("drill"),
-            () -> groups.localStatus().stream().anyMatch(Node::leadsPartition));
-  }
-
-  private static boolean leadsPartition(ReplicaStatus replica) {
-    return replica.state() == ReplicaStatus.State.LEADER && replica.group() != Catalog.COORDINATOR;
+            () ->
+                groups.localStatus().stream()
+                    .anyMatch(replica -> replica.state() == ReplicaStatus.State.LEADER),
+            groups::isRepairing);
+    api.watchDrill(drill::isRunning);
   }
 
   private static Settings settings(Cluster cluster, Runnable beforeHandler) {

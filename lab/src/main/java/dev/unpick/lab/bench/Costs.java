@@ -1,12 +1,8 @@
 package dev.unpick.lab.bench;
 
-import dev.unpick.lab.faults.NodeApi;
 import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Span;
 import dev.unpick.node.config.NodeSpec;
-import dev.unpick.terminal.CommandFailure;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -30,7 +26,7 @@ final class Costs implements AutoCloseable {
   record Sample(double seconds, double cpuSeconds, double logBytes) {}
 
   private final Testbed bed;
-  private final NodeApi api;
+  private final NodeMetrics metrics;
   private @Nullable Sample quiet;
   private @Nullable Sample start;
   private @Nullable Sample done;
@@ -38,11 +34,7 @@ final class Costs implements AutoCloseable {
 
   Costs(Testbed bed) {
     this.bed = bed;
-    try {
-      this.api = new NodeApi(bed.cluster());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    metrics = new NodeMetrics(bed);
     // A node's first answer loads classes, which would count as live traffic.
     var _ = sample();
   }
@@ -104,7 +96,7 @@ final class Costs implements AutoCloseable {
 
   @Override
   public void close() {
-    api.close();
+    metrics.close();
   }
 
   private double liveRate(ToDoubleFunction<Sample> count) {
@@ -137,26 +129,10 @@ final class Costs implements AutoCloseable {
   }
 
   private Sample ask(NodeSpec node) {
-    long deadline = Span.starting(Span.nowMicros(), Access.CONNECT_PATIENCE).toMicros();
-    while (Span.nowMicros() < deadline) {
-      String metrics = api.text(node, "/metrics", bed.operatorToken());
-      if (metrics != null) {
-        return new Sample(
-            Span.nowMicros() / 1e6,
-            value(metrics, "process_cpu_seconds_total"),
-            value(metrics, "unpick_proposed_bytes_total"));
-      }
-      LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), Duration.ofMillis(100)).toMicros());
-    }
-    throw new CommandFailure(node.name() + " does not give its metrics.");
-  }
-
-  private static double value(String metrics, String name) {
-    return metrics
-        .lines()
-        .filter(line -> line.startsWith(name + " "))
-        .map(line -> Double.parseDouble(line.substring(name.length() + 1)))
-        .findFirst()
-        .orElseThrow(() -> new CommandFailure("A node's metrics lack " + name + "."));
+    NodeMetrics.Page page = metrics.of(node);
+    return new Sample(
+        Span.nowMicros() / 1e6,
+        page.get("process_cpu_seconds_total"),
+        page.get("unpick_proposed_bytes_total"));
   }
 }

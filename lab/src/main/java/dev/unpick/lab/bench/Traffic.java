@@ -12,6 +12,7 @@ import dev.unpick.terminal.Words;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -29,6 +30,7 @@ public final class Traffic implements AutoCloseable {
   private final Firm firm;
   private final Acknowledgements acknowledgements;
   private final List<LoadGenerator> live = new ArrayList<>();
+  private BooleanSupplier drilling = () -> false;
   private int stretches;
 
   Traffic(Testbed bed, Firm firm, int peakRate) {
@@ -37,6 +39,7 @@ public final class Traffic implements AutoCloseable {
         firm,
         peakRate,
         Long.toString(Span.nowMicros() / 1000 % 46_656, Character.MAX_RADIX));
+    drilling = () -> NodeMetrics.anyDrills(bed);
   }
 
   /** The name sets its idempotency keys apart from other senders'. */
@@ -49,7 +52,7 @@ public final class Traffic implements AutoCloseable {
 
   /**
    * Brings a cluster that has just started up to a rate, in steps that each leave no backlog. It
-   * then holds that rate for as long as latency keeps falling, up to a limit.
+   * then holds that rate for as long as latency keeps falling or a node drills, up to a limit.
    */
   void warmUp(int rate, Duration limit, Consumer<String> progress) {
     for (int divisor = 8; divisor > 1; divisor /= 2) {
@@ -57,7 +60,8 @@ public final class Traffic implements AutoCloseable {
     }
     long deadline = Span.starting(Span.nowMicros(), limit).toMicros();
     double best = Double.POSITIVE_INFINITY;
-    for (int flat = 0; flat < FLAT_STEPS && Span.nowMicros() < deadline; ) {
+    for (int flat = 0;
+        Span.nowMicros() < deadline && (flat < FLAT_STEPS || drilling.getAsBoolean()); ) {
       double p99 = warmUpStep(rate, progress);
       flat = p99 < IMPROVEMENT * best ? 0 : flat + 1;
       best = Math.min(best, p99);

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs a {@link Drill} once in a node's life, after it has begun to lead. Repairs are rare, so
  * without it each would run on code that is still being loaded and compiled. It stands still while
- * the machine is busy.
+ * the machine is busy, or a real repair runs.
  */
 public final class DrillThread implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DrillThread.class);
@@ -27,23 +27,31 @@ public final class DrillThread implements AutoCloseable {
   private static final double BUSY_LOAD = 0.9;
 
   /** The optimising compiler takes a method only after it has run many thousand times. */
-  private static final int OPTIMISING_ROUNDS = 8;
+  private static final int OPTIMISING_ROUNDS = 40;
 
   private static final int QUICK_ROUNDS = 1;
 
   private final Settings settings;
   private final Path folder;
   private final BooleanSupplier leads;
+  private final BooleanSupplier repairs;
   private final CountDownLatch closing = new CountDownLatch(1);
   private final Thread thread;
+  private volatile boolean running;
   private long loadSeenNanos = System.nanoTime();
 
   /** The folder is the drill's alone, and is deleted. */
-  public DrillThread(Settings settings, Path folder, BooleanSupplier leads) {
+  public DrillThread(
+      Settings settings, Path folder, BooleanSupplier leads, BooleanSupplier repairs) {
     this.settings = settings;
     this.folder = folder;
     this.leads = leads;
+    this.repairs = repairs;
     thread = Thread.ofPlatform().name("drill").daemon().start(this::run);
+  }
+
+  public boolean isRunning() {
+    return running;
   }
 
   /** Waits only briefly: a stuck drill must not hold a stop up. The next start cleans after it. */
@@ -63,6 +71,7 @@ public final class DrillThread implements AutoCloseable {
       do {
         pause(LEADER_POLL);
       } while (!leads.getAsBoolean());
+      running = true;
       if (option("UseTransparentHugePages").equals("true")) {
         HeapPages.populate(this::giveWay);
       }
@@ -79,6 +88,8 @@ public final class DrillThread implements AutoCloseable {
       // The node is stopping.
     } catch (RuntimeException | AssertionError | VirtualMachineError | LinkageError e) {
       LOG.warn("The drill failed, so this node's first repair will be slower", e);
+    } finally {
+      running = false;
     }
   }
 
@@ -92,7 +103,7 @@ public final class DrillThread implements AutoCloseable {
     pause(Duration.ZERO);
     if (System.nanoTime() - loadSeenNanos > LOAD_POLL.toNanos()) {
       var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-      while (system.getCpuLoad() > BUSY_LOAD) {
+      while (system.getCpuLoad() > BUSY_LOAD || repairs.getAsBoolean()) {
         pause(LOAD_POLL);
       }
       loadSeenNanos = System.nanoTime();

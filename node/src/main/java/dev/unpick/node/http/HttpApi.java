@@ -16,6 +16,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A node's port for clients. Mount any further routes, then listen. */
@@ -27,6 +28,7 @@ public final class HttpApi implements AutoCloseable {
   private final Vertx vertx;
   private final int threads;
   private final HttpServerOptions options;
+  private final Metrics metrics = new Metrics();
   private final Routes routes;
   private final DataRoutes data;
   private final AuditRoutes audit;
@@ -44,7 +46,7 @@ public final class HttpApi implements AutoCloseable {
     vertx = Vertx.vertx(HttpClients.vertxOptions(threads));
     options = serverOptions(layout, self);
     var rates = new Rates(layout.requestsPerSecond());
-    var metrics = new Metrics();
+
     metrics.watch(groups);
     routes = new Routes(vertx, credentials, rates, groups.clock());
     data =
@@ -142,5 +144,9 @@ public final class HttpApi implements AutoCloseable {
   public void close() {
     audit.close();
     vertx.close().await();
+  }
+
+  public void watchDrill(BooleanSupplier running) {
+    metrics.watchDrill(running);
   }
 }

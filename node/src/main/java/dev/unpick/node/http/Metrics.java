@@ -11,6 +11,7 @@ import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
@@ -22,6 +23,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -71,6 +73,12 @@ final class Metrics {
     FunctionCounter.builder("unpick.proposed", groups, Groups::proposedBytes)
         .description("Log entries that its leaders have proposed")
         .baseUnit("bytes")
+        .register(registry);
+  }
+
+  void watchDrill(BooleanSupplier running) {
+    Gauge.builder("unpick.drilling", () -> running.getAsBoolean() ? 1 : 0)
+        .description("1 while it warms its repair code up")
         .register(registry);
   }
 

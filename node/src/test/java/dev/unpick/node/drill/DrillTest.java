@@ -40,7 +40,10 @@ class DrillTest {
     var freed = new CompletableFuture<Boolean>();
     var thread =
         new DrillThread(
-            SETTINGS, folder.resolve("drill"), () -> stuck.complete(true) && freed.join());
+            SETTINGS,
+            folder.resolve("drill"),
+            () -> stuck.complete(true) && freed.join(),
+            () -> false);
     stuck.join();
 
     try {
@@ -62,7 +65,8 @@ class DrillTest {
             () -> {
               asked.countDown();
               return false;
-            })) {
+            },
+            () -> false)) {
       asked.await();
     }
 

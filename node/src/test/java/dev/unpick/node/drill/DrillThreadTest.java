@@ -24,7 +24,8 @@ final class DrillThreadTest {
           throw new OutOfMemoryError("Java heap space");
         };
 
-    try (var _ = new DrillThread(Settings.defaults("test"), folder.resolve("drill"), unlucky)) {
+    try (var _ =
+        new DrillThread(Settings.defaults("test"), folder.resolve("drill"), unlucky, () -> false)) {
       thread.join().join();
     }
 

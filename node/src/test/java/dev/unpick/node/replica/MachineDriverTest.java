@@ -44,7 +44,8 @@ final class MachineDriverTest {
     var pacer = new Pacer(later, Pacer.CROWDED_GAP_NANOS);
     var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
     var driver =
-        new MachineDriver(machine, new IdleHost(), inbox, clock, new RepairBudget(1, later), pacer);
+        new MachineDriver(
+            machine, new IdleHost(), inbox, clock, new RepairBudget(1, 1, later), pacer);
     inbox.offer(new byte[1]);
 
     assertThat(driver.step()).isPositive();
@@ -69,7 +70,7 @@ final class MachineDriverTest {
     var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
     var driver =
         new MachineDriver(
-            machine, new IdleHost(), inbox, clock, new RepairBudget(1, now), new Pacer(now, 1));
+            machine, new IdleHost(), inbox, clock, new RepairBudget(1, 1, now), new Pacer(now, 1));
     while (!inbox.isEmpty()) {
       driver.step();
     }

@@ -17,7 +17,8 @@ final class RocksSettings implements AutoCloseable {
 
   private static final int FILTER_BITS_PER_KEY = 10;
   private static final int MAX_OPEN_FILES = 512;
-private static final long LEAST_SHARD_BYTES = 1 << 20; private static final int MOST_SHARD_BITS = 4;
+  private static final long LEAST_SHARD_BYTES = 1 << 20;
+  private static final int MOST_SHARD_BITS = 4;
 
   /** Each checkpoint copies RocksDB's own manifest. */
   private static final long MAX_MANIFEST_BYTES = 1 << 20;
@@ -73,11 +74,15 @@ private static final long LEAST_SHARD_BYTES = 1 << 20; private static final int 
   }
 
   /** A repair's workers read at once, and each shard has one lock. */
-private static int shardBits(long cacheBytes) {
-    return Math.clamp(Long.SIZE - 1 - Long.numberOfLeadingZeros(cacheBytes / LEAST_SHARD_BYTES), 0, MOST_SHARD_BITS);
-}
+  private static int shardBits(long cacheBytes) {
+    return Math.clamp(
+        Long.SIZE - 1 - Long.numberOfLeadingZeros(cacheBytes / LEAST_SHARD_BYTES),
+        0,
+        MOST_SHARD_BITS);
+  }
 
-@Override public void close() {
+  @Override
+  public void close() {
     List.of(options, writing, filter, cache).forEach(object -> object.close());
   }
 }
