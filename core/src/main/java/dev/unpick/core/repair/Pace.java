@@ -85,6 +85,17 @@ final class Pace {
     }
   }
 
+  /** A visit takes its place above the frontier also if it has to wait for an answer. */
+  void began(Position position) {
+    if (width != FREE) {
+      ahead.add(position);
+      while (ahead.size() > width) {
+        ahead.pollLast();
+      }
+      heldUp |= ahead.size() == width;
+    }
+  }
+
   /** Notes a visit. Returns true now and then while even the narrowest bound is wasteful. */
   boolean visited(Position position) {
     // A small repair does not pay for the table.
@@ -95,16 +106,12 @@ final class Pace {
       // What was visited under a wider bound says nothing about this one.
       long hash = Hashes.of(shrinks, position.hashCode());
       int slot = (int) (hash >>> 32) & (REMEMBERED_VISITS - 1);
-      repeats += visits >= 0 && visitedHashes[slot] == (int) hash ? 1 : 0;
+      boolean repeat = visitedHashes[slot] == (int) hash;
+      repeats += repeat && visits >= 0 ? 1 : 0;
+      repeatsAhead += repeat ? 1 : 0;
       visitedHashes[slot] = (int) hash;
     }
-    if (width != FREE) {
-      repeatsAhead += ahead.add(position) ? 0 : 1;
-      while (ahead.size() > width) {
-        ahead.pollLast();
-      }
-      heldUp |= ahead.size() == width;
-    }
+    began(position);
     int window = width == FREE ? FIRST_SLICES * slice : 2 * Math.max(width, narrowest);
     // Once the repeats alone make the window wasteful, the rest of it would only add to the waste.
     return (++visits >= window || 100 * repeats > WASTEFUL * window) && adapt();

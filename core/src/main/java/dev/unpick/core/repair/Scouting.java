@@ -94,7 +94,9 @@ final class Scouting {
   /** Notes a visit. One that had to ask for a cell is not complete. */
   void visited(Position position, boolean complete) {
     boolean predicted = !predictedThrough.isBefore(position);
-    if (!predicted && complete && pace.visited(position)) {
+    if (!predicted && !complete) {
+      pace.began(position);
+    } else if (!predicted && pace.visited(position)) {
       signs.stuck();
     }
     if (followed != null || (signs.isChain() && !predicted)) {

@@ -153,10 +153,7 @@ public final class KeyView implements PastValues.Basis {
 
   /** A read point up to which some cells keep the drafted values that they have at another. */
   Position steadyUntil(RowRef row, long cells, Position point) {
-    if ((cells & setting.schema().counters(row.table())) != 0) {
-      return point;
-    }
-    Position until = bench.history.ceiling(Terms.row(row), Terms.sets(cells), point);
+    Position until = bench.history.ceiling(Terms.row(row), Terms.writes(cells), point);
     for (long rest = cells; rest != 0; rest &= rest - 1) {
       Chain chain = draft.changed(row, Cells.first(rest));
       until = chain == null ? until : Position.earlier(until, chain.stepFrom(point));

@@ -44,9 +44,13 @@ public sealed interface Message {
 
   /** The action at the position needs some cells at a read point. */
   record Ask(Position position, RowRef row, long cells, Position point) implements Message {
-    /** The answer has every cell that is cheap to find, to save a round trip for each. */
+    /**
+     * The answer has every cell that is cheap to find, to save a round trip for each. A counter
+     * comes alone, since it is asked for again after each change.
+     */
     public long answered(Schema schema) {
-      return cells | (schema.cells(row.table()) & ~schema.counters(row.table()));
+      long plain = schema.cells(row.table()) & ~schema.counters(row.table());
+      return (cells & plain) == 0 ? cells : cells | plain;
     }
   }
 

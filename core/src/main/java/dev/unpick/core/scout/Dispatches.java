@@ -22,7 +22,7 @@ final class Dispatches {
 
   private final ArrayDeque<Mark> unconfirmed = new ArrayDeque<>();
   private Position through = Position.START;
-  private Position chainEnd = Position.START;
+  private Mark chainEnd = new Mark(Position.START, 0);
   private long steps;
   private long sentSteps;
   private long confirmedSteps;
@@ -55,7 +55,7 @@ final class Dispatches {
 
   /** The last step has made the chain longer. */
   void deepened() {
-    chainEnd = through;
+    chainEnd = new Mark(through, steps);
   }
 
   void safeUpTo(Position safe) {
@@ -79,13 +79,12 @@ final class Dispatches {
 
   void send(Signal.State state) {
     // What lies past the end of the chain is left to each partition's own pace.
-    Position reached = state == Signal.State.GOING ? through : chainEnd;
     unsent.forEach(
         (partition, list) ->
-            radio.send(partition, new Signal.Predicted(scout, reached, state, list)));
+            radio.send(partition, new Signal.Predicted(scout, chainEnd.through, state, list)));
     unsent.replaceAll((_, _) -> new ArrayList<>());
     if (steps > sentSteps) {
-      unconfirmed.add(new Mark(through, steps));
+      unconfirmed.add(chainEnd);
       sentSteps = steps;
     }
   }

@@ -42,6 +42,9 @@ public final class Scout {
   /** Wider damage is drafted sooner by the partitions, side by side. */
   private static final int MAX_STEPS_PER_HOP = 16;
 
+  /** Fewer than its first lead, since steps past the end of its chain are never confirmed. */
+  private static final int MAX_SHALLOW_STEPS = 96;
+
   /** The way to the partitions, this one included. */
   public interface Radio {
     void send(int partition, Signal signal);
@@ -139,7 +142,7 @@ public final class Scout {
     Sought call = sought.poll();
     Terrain.Row row = terrain.shortRow();
     Signal.Step step = terrain.first();
-    if (terrain.isFull() || shallowSteps > MAX_STEPS_PER_HOP * WORTHWHILE) {
+    if (terrain.isFull() || shallowSteps > MAX_SHALLOW_STEPS) {
       end();
     } else if (call != null) {
       await(
