@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * changes, whole. That cannot be split, and every replica holds several copies of it for a moment.
  */
 public final class ActionSize {
-  private static final int MOST_VALUE_BYTES = 3 * Limits.VALUE_CHARS;
+  private static final int BYTES_PER_CHAR = 3;
 
   private ActionSize() {}
 
@@ -26,10 +26,11 @@ public final class ActionSize {
    * run that would fit whatever its rows hold.
    *
    * @param texts the mask of a table's cells of text or bytes
+   * @param longest no text that a row held before the run has more characters
    */
   public static @Nullable String excess(
-      Run run, Source source, IntToLongFunction texts, long mostBytes) {
-    return weigh(run, (_, _) -> MOST_VALUE_BYTES, texts, mostBytes) == null
+      Run run, Source source, IntToLongFunction texts, int longest, long mostBytes) {
+    return weigh(run, (_, _) -> BYTES_PER_CHAR * longest, texts, mostBytes) == null
         ? null
         : weigh(run, (row, cell) -> source.replaced(row, cell).textBytes(), texts, mostBytes);
   }

@@ -7,6 +7,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.TimelineSearch;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** History as the partition's thread sees and changes it, with all that is not committed yet. */
 public final class History extends HistoryView {
+  public static final char LONGEST_TEXT_TAG = 'x';
+
   private static final char REPLAYS_TAG = 'p';
 
   final Presence revisedPositions;
@@ -36,6 +39,8 @@ public final class History extends HistoryView {
   private final RevisionIndex index;
   private final Timelines<Long, Boolean> replayPostings;
   private final Register<Long> firstClock;
+  private final Register<Long> storedLongestText;
+  private volatile int longestText;
   private long indexedIn;
 
   public History(int partition, Staging staging, Rows rows, CounterMarks counters) {
@@ -56,6 +61,24 @@ public final class History extends HistoryView {
     replayPostings =
         new Timelines<>(staging, Spaces.POSTINGS, REPLAYS_TAG, Encoder::fixed, Timelines.NO_VALUE);
     firstClock = staging.register(Spaces.META, 'f', Codec.NUMBER, Long.MAX_VALUE);
+    storedLongestText = staging.register(Spaces.META, LONGEST_TEXT_TAG, Codec.NUMBER, 0L);
+    longestText = storedLongestText.get().intValue();
+  }
+
+  /**
+   * No text that an action or a draft has ever written here has more characters. For any thread.
+   */
+  public int longestText() {
+    return longestText;
+  }
+
+  /** Call it for each run before its writes can reach a row. */
+  public void willWrite(int longest) {
+    if (longest > longestText) {
+      // It is rounded up, so that it is seldom stored again.
+      longestText = Math.min(2 * longest, Limits.VALUE_CHARS);
+      storedLongestText.set((long) longestText);
+    }
   }
 
   static TimelineSearch<Long, Boolean> replaysIn(StoreReader store) {
@@ -74,6 +97,7 @@ public final class History extends HistoryView {
 
   /** Call it before the action's writes are applied to the rows. */
   public void append(Action action) {
+    willWrite(action.run().longestWritten());
     log.append(action, Postings.of(action, rows));
     if (firstClock.get() == Long.MAX_VALUE) {
       firstClock.set(action.position().clock());

@@ -40,7 +40,12 @@ class LiveSource implements Source {
 
   @Override
   public @Nullable String whyTooLarge(Run run) {
-    return ActionSize.excess(run, this, parts.schema()::texts, parts.settings().actionBytes());
+    return ActionSize.excess(
+        run,
+        this,
+        parts.schema()::texts,
+        parts.history().longestText(),
+        parts.settings().actionBytes());
   }
 
   @Override

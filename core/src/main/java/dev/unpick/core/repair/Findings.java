@@ -72,6 +72,7 @@ final class Findings {
       case Finding.Amended amended -> amend(amended);
       case Finding.Changed changed -> notices.tell(changed.notice(), through);
       case Finding.Answered answered -> notices.answerChanged(answered.position(), answered.hash());
+      case Finding.WroteText text -> parts.history().willWrite(text.chars());
       case Finding.Send send -> messenger.send(send.to(), send.message());
       case Finding.NeedsSerial need ->
           queue.add(key, need.action().position(), Visit.of(serials.grant(need)), false);

@@ -126,8 +126,15 @@ final class DraftSource implements Source {
 
   @Override
   public @Nullable String whyTooLarge(Run replay) {
+    int written = replay.longestWritten();
+    int longest = Math.max(setting.history().longestText(), view.bench.longestText);
+    if (written > longest) {
+      // History hears of it only when the job is merged.
+      view.bench.longestText = written;
+      view.bench.findings.add(new Finding.WroteText(written));
+    }
     return ActionSize.excess(
-        replay, this, setting.schema()::texts, setting.executor().actionBytes());
+        replay, this, setting.schema()::texts, longest, setting.executor().actionBytes());
   }
 
   @Override

@@ -44,6 +44,9 @@ public sealed interface Finding {
   /** A request has another answer, with this hash. */
   record Answered(Position position, Value hash) implements Finding {}
 
+  /** A replay has written a longer text than any before it. */
+  record WroteText(int chars) implements Finding {}
+
   record Send(int to, Message message) implements Finding {}
 
   /** A cursor has no further stop among the actions that the job could see. */

@@ -29,6 +29,9 @@ public final class Workbench {
   private int stepsLeft;
   long executions;
 
+  /** The longest text that this job has drafted, if history knows of none as long. */
+  int longestText;
+
   public Workbench(Setting setting, StoreReader store) {
     this.setting = setting;
     writer = new BlockWriter(setting.job());

@@ -9,7 +9,8 @@ import java.util.List;
 /** Converts a store of format 1. Its first leader commits this before it does anything else. */
 public final class Upgrade {
   private static final List<Conversion> CONVERSIONS =
-      List.of(new EarlierCode(), new RevocationLists(), new PublishedVerdicts());
+      List.of(
+          new EarlierCode(), new EarlierTexts(), new RevocationLists(), new PublishedVerdicts());
 
   private Upgrade() {}
 

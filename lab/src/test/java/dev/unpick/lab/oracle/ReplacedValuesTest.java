@@ -17,6 +17,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Decision;
+import dev.unpick.testkit.Group;
 import dev.unpick.testkit.RefusedException;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits on what one action reads, replaces and saves, as the engine and the oracle see it. */
 final class ReplacedValuesTest {
@@ -80,6 +82,9 @@ final class ReplacedValuesTest {
   private final Actor ann = unpick.as("ann");
 
   private void fill(Context context, Fill in) {
+    if (context.row(page, in.id() + "/ban").exists()) {
+      return;
+    }
     context
         .row(page, in.id() + "/" + in.number())
         .set(text, in.letter().repeat(Limits.VALUE_CHARS));
@@ -217,6 +222,30 @@ final class ReplacedValuesTest {
     unpick.decide(unpick.decisions().getFirst().keep());
     assertThat(unpick.decisions()).isEmpty();
     assertThat(unpick.get(stamps, BOOK)).isEqualTo(PAGES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void textsThatOnlyAReplayWroteCountToo(boolean inAnEarlierRepair) {
+    int pages = 22;
+    ann.insert(page, BOOK, Map.of("doomed", pages));
+    unpick.as("censor").insert(page, BOOK + "/ban", Map.of());
+    for (int number = 0; number < pages; number++) {
+      ann.insert(page, BOOK + "/" + number, Map.of());
+      ann.call(fill, new Fill(BOOK, number, "汉"));
+    }
+    unpick.as("bot").set(doomed, BOOK, 2L);
+    ann.call(purge, new Purge(BOOK, Way.STAMP));
+
+    if (inAnEarlierRepair) {
+      unpick.revoke("censor");
+      unpick.cluster().groups().forEach(Group::restart);
+      unpick.revoke("bot");
+    } else {
+      unpick.revoke("censor", "bot");
+    }
+
+    assertAskedWith("may hold at most " + Limits.ROW_BYTES + " bytes");
   }
 
   @Test

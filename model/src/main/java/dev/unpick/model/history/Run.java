@@ -100,6 +100,17 @@ public record Run(
     return chars;
   }
 
+  /** The length of the longest text or bytes that it wrote. */
+  public int longestWritten() {
+    int longest = 0;
+    for (Write write : writes) {
+      for (int cell = write.values().width() - 1; cell > 0; cell--) {
+        longest = Math.max(longest, write.values().get(cell).chars());
+      }
+    }
+    return longest;
+  }
+
   /** The length of the stored texts and bytes that it read or replaced, or failed to replace. */
   public long loadedChars() {
     long chars = replacedTooMuch() ? Limits.REPLACED_BYTES : 0;
