@@ -80,7 +80,10 @@ final class HandFixes implements Totals.Debts {
     payers = new Timelines<>(staging, space, '4', Encoder::flag, Timelines.NO_VALUE);
     for (var at = next(Position.START, PAIRED); !at.equals(Position.END); at = next(at, PAIRED)) {
       Action payer = action(at);
-      share(at, payer == null ? null : cause(payer));
+      // Its debt has gone, but its draft may still ask, and pairing it again will see no change.
+      if (payer != null && !share(at, cause(payer))) {
+        queue.add(payer.key(), at, Visit.PLAIN);
+      }
     }
   }
 

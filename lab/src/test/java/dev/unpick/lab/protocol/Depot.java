@@ -59,6 +59,9 @@ final class Depot {
   /** Calls another depot's {@link #bump}, if {@code value} is positive. */
   final Endpoint<Via> nudge;
 
+  /** Has another depot add -3 to its {@code stock}, if {@code value} is positive. */
+  final Endpoint<Via> reserve;
+
   /** Adds to {@code value} by reading it, and passes the sum back and forth. */
   final Endpoint<Amount> rally;
 
@@ -95,6 +98,7 @@ final class Depot {
     forwardSlowly = endpoint("forwardSlowly", Via.class);
     putSlowly = endpoint("putSlowly", Amount.class);
     nudge = endpoint("nudge", Via.class);
+    reserve = endpoint("reserve", Via.class);
     rally = endpoint("rally", Amount.class);
     restock = endpoint("restock", Amount.class);
     take = endpoint("take", Amount.class);
@@ -121,6 +125,7 @@ final class Depot {
         .handler(Handler.of(forwardSlowly, 1, (c, in) -> forward(c, other(in.depot).putSlowly)))
         .handler(Handler.of(putSlowly, 1, this::putSlowly))
         .handler(Handler.of(nudge, 1, this::nudge))
+        .handler(Handler.of(reserve, 1, this::reserve))
         .handler(Handler.of(rally, 1, this::rally))
         .handler(Handler.of(restock, 1, (c, in) -> row(c).add(stock, in.amount)))
         .handler(Handler.of(take, 1, this::take))
@@ -167,6 +172,12 @@ final class Depot {
   private void nudge(Context context, Via in) {
     if (row(context).get(value) > 0) {
       context.call("nudge", other(in.depot).bump, new At(in.key));
+    }
+  }
+
+  private void reserve(Context context, Via in) {
+    if (row(context).get(value) > 0) {
+      context.call("reserve", other(in.depot).restock, new Amount(in.key, -3));
     }
   }
 
