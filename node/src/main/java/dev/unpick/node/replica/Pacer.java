@@ -37,6 +37,9 @@ final class Pacer {
   /** The quickest commit is forgotten slowly, in case the network or the disk has changed. */
   private static final int FORGETTING = 8192;
 
+  /** Only commits measure the delay, so a group that just answers reads would keep it for ever. */
+  private static final long DELAY_LIFETIME_NANOS = 1_000_000_000;
+
   private final long usualGapNanos;
 
   /** When the entries so far would have ended, had each waited for its gap. */
@@ -47,6 +50,7 @@ final class Pacer {
   private double meanGapNanos;
   private long quickestCommitNanos = Long.MAX_VALUE;
   private double meanDelayNanos;
+  private long measuredNanos;
 
   Pacer(long nowNanos, long usualGapNanos) {
     this.usualGapNanos = usualGapNanos;
@@ -83,6 +87,9 @@ final class Pacer {
 
   /** Notes an entry, with the commands and messages in it. */
   void sent(long nowNanos, int inputs, boolean repairing) {
+    if (nowNanos - measuredNanos > DELAY_LIFETIME_NANOS) {
+      meanDelayNanos = 0;
+    }
     long gap = gapNanos(repairing);
     // One that was full has not waited, and leaves no debt.
     paidUntilNanos =
@@ -96,6 +103,7 @@ final class Pacer {
   void committed(long nanos) {
     quickestCommitNanos = Math.min(quickestCommitNanos, nanos);
     long delay = Math.min(nanos - quickestCommitNanos, MAX_YIELD_NANOS);
+    measuredNanos = lastNanos;
     quickestCommitNanos += delay / FORGETTING;
     meanDelayNanos += (delay - meanDelayNanos) / SMOOTHING;
   }

@@ -57,6 +57,19 @@ class PacerTest {
     assertThat(gapAfter(5, 30)).isLessThan(CROWDED_GAP_NANOS + MILLISECOND);
   }
 
+  @Test
+  void aGroupThatOnlyAnswersReadsForgetsThatItsCommitsWereSlow() {
+    pacer = new Pacer(0, 2 * MILLISECOND);
+    gapAfter(2, 1);
+    assertThat(gapAfter(2, 30)).isGreaterThan(CROWDED_GAP_NANOS);
+
+    for (int read = 0; read < 100; read++) {
+      now += Math.max(0, pacer.nanosUntilDue(now, false));
+      pacer.sent(now, 1, false);
+    }
+    assertThat(pacer.nanosUntilDue(now, false)).isEqualTo(2 * MILLISECOND);
+  }
+
   private long gapAfter(int inputs, int commitMillis) {
     for (int entry = 0; entry < 100; entry++) {
       now += Math.max(0, pacer.nanosUntilDue(now, false));
