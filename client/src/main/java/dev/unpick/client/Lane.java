@@ -32,10 +32,17 @@ final class Lane {
   private static final int SMALL_BATCH = 8;
 
   private static final int SMALL_BATCH_PATIENCE = 3;
+
+  /** One as large as this would gain nothing by more company. */
+  private static final int LARGE_BATCH = 48;
+
   private static final long WATCH_MILLIS = 10;
 
   /** After this long without an answer, the replicas are asked whether the leader has changed. */
   private static final long SUSPICIOUS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** After this long without any answer, a stream is given no more flights. */
+  private static final long STUCK = TimeUnit.SECONDS.toNanos(1);
 
   private static final long HOPELESS = TimeUnit.SECONDS.toNanos(10);
 
@@ -104,6 +111,9 @@ final class Lane {
   }
 
   private long gap() {
+    if (lastSize >= LARGE_BATCH) {
+      return GAP_PER_FLIGHT;
+    }
     long gap = Math.min(LONGEST_GAP, flights.size() * GAP_PER_FLIGHT);
     return lastSize < SMALL_BATCH ? SMALL_BATCH_PATIENCE * gap : gap;
   }
@@ -196,7 +206,7 @@ final class Lane {
       if (age > patience || (age > SUSPICIOUS && target != null && !target.equals(flight.node))) {
         flight.abandon("did not answer in time");
       } else if (age > SUSPICIOUS) {
-        flight.doubt(now - SUSPICIOUS);
+        flight.doubt(now - STUCK);
         finder.search();
       }
     }

@@ -76,6 +76,9 @@ final class OpenStream {
   }
 
   void send(Flight flight, Buffer lines) {
+    if (flights.isEmpty()) {
+      heardAt = flight.sentAt; // It has owed nothing until now.
+    }
     flights.add(new Carried(flight, nextIndex));
     nextIndex += flight.size();
     flight.left(this);

@@ -1,11 +1,14 @@
 package dev.unpick.client.wire;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,9 @@ public record ProblemDetails(
     @Nullable ActionId action) {
   public static final String MEDIA_TYPE = "application/problem+json";
 
+  private static final Map<String, Problem> BY_TYPE =
+      Arrays.stream(Problem.values()).collect(toMap(problem -> type(problem), problem -> problem));
+
   public static ProblemDetails of(Reply.Refused refusal) {
     Problem problem = refusal.problem();
     String title = problem.name().charAt(0) + slug(problem).substring(1).replace('-', ' ');
@@ -38,10 +44,7 @@ public record ProblemDetails(
   /** A type from a later release is known only by whether it may be retried. */
   public Reply.Refused toRefusal() {
     Problem problem =
-        Arrays.stream(Problem.values())
-            .filter(known -> type(known).equals(type))
-            .findFirst()
-            .orElse(retryable ? Problem.UNAVAILABLE : Problem.BAD_REQUEST);
+        BY_TYPE.getOrDefault(type, retryable ? Problem.UNAVAILABLE : Problem.BAD_REQUEST);
     return new Reply.Refused(problem, detail, action);
   }
 
