@@ -147,7 +147,7 @@ final class BatchResponse {
         next();
       }
       unsentRows.close();
-    } else if (response.writeQueueFull()) {
+    } else if (!ready.isEmpty() && response.writeQueueFull()) {
       stall(true);
       response.drainHandler(_ -> flush());
     } else if (!ready.isEmpty()) {

@@ -130,6 +130,33 @@ class BatchResponseTest {
     assertThat(closed).isTrue();
   }
 
+  @Test
+  void aStreamWithNothingToWriteDoesNotWaitForItsClient() {
+    var stalls = new ArrayList<Boolean>();
+    results.stream(
+        new BatchResponse.Progress() {
+          @Override
+          public void answered(long bytesHeld) {
+            results.flush(); // As another thread may, in the middle of a write.
+          }
+
+          @Override
+          public void awaitsClient(boolean awaits) {
+            stalls.add(awaits);
+          }
+        });
+    for (var part : List.of(results.new Part(), results.new Part())) {
+      part.accept(part.expect(0), Bodies.NO_ROOM);
+    }
+    results.flush();
+    turn();
+
+    full = true;
+    turn();
+
+    assertThat(stalls).as("no later result would end the stall").isEmpty();
+  }
+
   private boolean take(long bytes) {
     return allowance.new Holding(() -> {}).take(bytes);
   }
