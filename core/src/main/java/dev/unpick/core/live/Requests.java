@@ -57,6 +57,7 @@ public final class Requests {
     final long ticket;
     final long arrivedAt;
     long deadline;
+    boolean hasWaited;
     final Origin.Request origin;
     final Runner.Task task;
     final Lookups.Reader reader = lookups.new Reader(now -> attempt(this, now));
@@ -128,9 +129,12 @@ public final class Requests {
         waiting.remove(request);
       }
       waiting.add(request);
+      request.hasWaited = true;
     } else {
       request.reader.abandon();
-      waiting.remove(request);
+      if (request.hasWaited) { // The first hash of an object takes a call into the JVM.
+        waiting.remove(request);
+      }
       parts.post().respond(request.ticket, reply);
     }
   }

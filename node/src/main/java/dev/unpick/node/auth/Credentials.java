@@ -4,6 +4,7 @@ import dev.unpick.client.RefusedException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,9 @@ public final class Credentials {
   private volatile Keys keys;
   private volatile long nextEarlyReload = System.nanoTime();
   private boolean unreadable;
+
+  /** Every process looks each second, and parsing is most of what that would cost. */
+  private @Nullable String lastText;
 
   public Credentials(String cluster, Path secrets) {
     this.cluster = cluster;
@@ -55,7 +59,9 @@ public final class Credentials {
   /** Keeps the keys that it has if the file cannot be read, as while it is being copied. */
   public synchronized void reload() {
     try {
-      KeyRing ring = KeyRing.open(secrets);
+      String text = KeyRing.read(secrets);
+      KeyRing ring = text.equals(lastText) ? keys.ring() : KeyRing.parse(secrets, text);
+      lastText = text;
       unreadable = false;
       if (!ring.equals(keys.ring())) {
         keys = load(ring);

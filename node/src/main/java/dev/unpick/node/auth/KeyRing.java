@@ -28,22 +28,38 @@ public record KeyRing(List<OctetSequenceKey> keys) {
   private static final int KEY_BITS = 256;
 
   public static KeyRing open(Path secrets) {
+    return parse(secrets, read(secrets));
+  }
+
+  static String read(Path secrets) {
     Path file = secrets.resolve(FILE);
     try {
-      List<JWK> keys = JWKSet.parse(Files.readString(file)).getKeys();
-      if (keys.isEmpty() || !keys.stream().allMatch(KeyRing::isUsable)) {
-        throw new ParseException("each key must be symmetric, with an id and 256 bits or more", 0);
-      }
-      return new KeyRing(keys.stream().map(JWK::toOctetSequenceKey).toList());
+      return Files.readString(file);
     } catch (NoSuchFileException e) {
       throw new IllegalArgumentException(
           "There are no keys at %s. Make them once with `unpick secrets create`, and give every machine the same"
               .formatted(file),
           e);
-    } catch (IOException | ParseException e) {
-      throw new IllegalArgumentException(
-          "Cannot read the keys at " + file + ": " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw unreadable(secrets, e);
     }
+  }
+
+  static KeyRing parse(Path secrets, String text) {
+    try {
+      List<JWK> keys = JWKSet.parse(text).getKeys();
+      if (keys.isEmpty() || !keys.stream().allMatch(KeyRing::isUsable)) {
+        throw new ParseException("each key must be symmetric, with an id and 256 bits or more", 0);
+      }
+      return new KeyRing(keys.stream().map(JWK::toOctetSequenceKey).toList());
+    } catch (ParseException e) {
+      throw unreadable(secrets, e);
+    }
+  }
+
+  private static IllegalArgumentException unreadable(Path secrets, Exception cause) {
+    return new IllegalArgumentException(
+        "Cannot read the keys at " + secrets.resolve(FILE) + ": " + cause.getMessage(), cause);
   }
 
   public static KeyRing createIfMissing(Path secrets) {
