@@ -37,9 +37,7 @@ All were right but the last. Single machines had 8 cores, or were a busy shared 
 | `24346cb` | 2 on hosts | 44904981098165, 55392963640860, 158731701977051 (moves) |
 | `53e37c6` | 2 with signals | 224745948575768; **162883831346677 was wrong** |
 
-**That one is unexplained** (`--minutes 1.5`). It reached the checks of the stores. Its machine was released before its counts were read.
-To find it, that seed was run 15 times more on one machine, and fresh seeds 6 times, most of them held to four or five cores. None counted an error,
-which does not clear it. One of the fresh runs was cut off by a time limit after printing its counts.
+That one's machine was released before its counts were read. [The search for it](wrong-fault-run.md) found three causes that it may have had.
 
 With `--scale 0.05 --partitions 3 --kill-every 4`, `app exchange --seed 6` and `app insurer --seed 5` were right. Their 84 nodes needed
 `--node-memory 192m` to fit 32 GB, and the insurer also `--rate 5000`. Three runs before those ran out of memory, and have no verdict.
@@ -66,7 +64,7 @@ first at `--rate 15000`, as it had been before. At the full rate it was stopped 
 **Open: `tpcc` does not finish**, at 25,000 writes a second in 25 minutes, or at 5,000 in 14. Most stack samples of its partition
 were in `Shelf.forEachUncommitted`: each live scan passes over all uncommitted rows. The node then reports a sound handler as stuck.
 
-**Open: `lab bench` calls a run right although live writes gave up.** They show only in `live_refusals`.
+`lab bench` called those runs right. Writes that give up now count as `unserved_writes`, which must be zero.
 
 ## Checks that had been changed
 
@@ -74,6 +72,7 @@ were in `Shelf.forEachUncommitted`: each live scan passes over all uncommitted r
 |---|---|
 | Comparing replicas | Weaker: it no longer read revisions, only their index. Restored |
 | `RandomOutboxTest` | Weaker: an effect could stand twice for a while. Restored, with a second set of stories in which nothing can move |
+| A repeated correction, now caught before it reaches a provider's account | As strict. What counted as wrong there counts as a duplicate, and every other request takes the same path as before |
 | The scan's bound, `Excuses`, `TpccRepairTest`, the slip in `BlockAndDraftTest` | As strict |
 | The amounts in `manyBadAdds` and `smallChanges` | The same boundaries. They avoid sales that would now pair with a revoked add |
 | The oracle on an action that is too large, a row from before a field, and a fix by hand that an earlier repair dropped | It takes the engine's word for these new rules |

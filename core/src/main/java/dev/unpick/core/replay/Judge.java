@@ -103,8 +103,9 @@ final class Judge {
         Value found = write.before().get(add.cell());
         if (!right.equals(found)) {
           blamed = new Trigger.Read(setting.partition(), add.row(), add.cell(), action.position());
-          var counter = List.of(add.read(Cells.EMPTY.with(add.cell(), right)));
           Run run = outcome.run();
+          // All of them, or a keep that was given over another would not be found to hold again.
+          List<Reads.Local> counters = Add.of(run).stream().map(this::readCounter).toList();
           return question(
               Doubt.Cause.FIXED_BY_HAND,
               ("It added %d to %s, which may have been to make up for adds that are now taken"
@@ -113,11 +114,15 @@ final class Judge {
               withoutImages(run)
                   .withReads(
                       run.input(),
-                      run.reads().plus(new Reads(counter, List.of(), List.of(), List.of()))));
+                      run.reads().plus(new Reads(counters, List.of(), List.of(), List.of()))));
         }
       }
     }
     return replayed;
+  }
+
+  private Reads.Local readCounter(Add add) {
+    return add.read(Cells.EMPTY.with(add.cell(), source.cell(add.row(), add.cell())));
   }
 
   private boolean isReplaced() {

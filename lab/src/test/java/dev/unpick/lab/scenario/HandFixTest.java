@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.lab.scenario.Shop.Amount;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Cells;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Decision;
@@ -217,6 +218,20 @@ class HandFixTest extends Scenario {
 
     assertThat(asked()).isEmpty();
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(160);
+  }
+
+  /** Otherwise no visit would find that an earlier keep, given over the other one, holds again. */
+  @Test
+  void theQuestionDependsOnEachCounterThatTheActionAddsTo() {
+    add(a, 2);
+    ActionId sale = h.call(Shop.SELL, new Amount("tea", 2)).action();
+
+    unpick.revoke("A");
+
+    assertThat(asked()).containsExactly(sale);
+    assertThat(unpick.revised().get(sale).current().reads().rows())
+        .anyMatch(read -> Cells.has(read.mask(), STOCK.number()))
+        .anyMatch(read -> Cells.has(read.mask(), Shop.TAKINGS.number()));
   }
 
   @Test
