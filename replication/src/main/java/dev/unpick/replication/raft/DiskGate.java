@@ -83,7 +83,7 @@ final class DiskGate {
     LogStatus best = best(own);
     waitingFor =
         best.members().stream()
-            .filter(member -> !heard.containsKey(member) && !gone.contains(member))
+            .filter(member -> !gone.contains(member) && !agrees(heard.get(member), best))
             .toList();
     if (!waitingFor.isEmpty()) {
       return null;
@@ -112,6 +112,16 @@ final class DiskGate {
     heard.clear();
     confirmed = null;
     floor = null;
+  }
+
+  /**
+   * Until there is a log, each replica has its members from its own cluster file. Two lists could
+   * each elect a leader.
+   */
+  private static boolean agrees(@Nullable LogStatus member, LogStatus best) {
+    return member != null
+        && (best.last().index() > 0
+            || Set.copyOf(member.members()).equals(Set.copyOf(best.members())));
   }
 
   private LogStatus best(LogStatus own) {

@@ -146,6 +146,20 @@ class SimulationTest {
     }
   }
 
+  /** Each list has a majority of its own, so both could elect a leader in the same term. */
+  @Test
+  void blankReplicasThatDisagreeOnTheMembersElectNobody() throws IOException {
+    try (var blank = new SimulatedCluster(root, 1, 100)) {
+      blank.start("a", List.of("a", "b", "c"));
+      blank.start("d", List.of("a", "d", "e"));
+      blank.start("e", List.of("a", "d", "e"));
+      blank.network.runFor(5000);
+
+      assertThat(blank.leaders()).isEmpty();
+      assertThat(blank.replicas.get("d").log.status().waitingFor()).containsExactly("a");
+    }
+  }
+
   /** In term 10. Returns at the moment of the answer. */
   private Message askForVote(String voter, String candidate, Position last) {
     var answer = new CompletableFuture<Message>();
