@@ -47,6 +47,7 @@ The 150 seeds of the build passed throughout. Each of these failed one or two se
 | An open decision expired unlisted | A report that pinned nothing stood for ever, so it also vouched for a call that failed after it. A report now pins all that follows it (`ExpiryTest`). |
 | A question about a fix by hand stayed open, though an earlier keep held again | It recorded only the first counter that differed, so a change to another caused no visit. It now records all that the action adds to. |
 | The oracle expected `handler-missing` or `fact-changed` where the engine asked about a fix by hand | It replayed every action that has a revision. But being paired takes no replay, and neither does keeping what was shown. The oracle was wrong. |
+| A plan went on asking about a fact that it had been told to run | The order repeated an earlier repair's verdict, so the draft seemed to have been made under it (`RepeatedVerdictTest`). |
 | A call had not run a second after all was quiet | Every repeated fetch counted as large, so a lost one was sent again only after 1.2 s. |
 | The oracle expected a keep that no longer applied | An earlier repair had ended the question about a fix by hand, by a counter that its revision does not record. The oracle was wrong. |
 

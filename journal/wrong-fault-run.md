@@ -15,7 +15,7 @@ All had those options, on virtual machines of 8 cores. For about half of the fir
 | `53e37c6` with a pause of 2 ms in each doubt | 19 | 1 needless decision |
 | `f818f45` with that pause | 6 | 2 needless decisions |
 | The same, with the first fix below | 17 | None of that kind. 1 needless question about a fix by hand, and 1 stall on a shared machine |
-| Both fixes, and no pause | 28 | None |
+| Both fixes, and no pause | 40 | None |
 
 ## A judgement saw two values of one cell
 
@@ -31,7 +31,7 @@ The window is microseconds wide. Pausing in it raised the rate from 1 in 170 run
 | Never reuse a draft | Each needless visit would run its handler again. |
 | Keep each remote value as first read, for one judgement | Chosen (`RemoteValues.Steady`). It costs a small map for each visit that reads one. |
 
-The other state that changes under a job, a verdict and a pairing, is read once or compared on the next visit.
+The other state that changes under a job, a verdict and a pairing, is read once or checked on the next visit.
 **The simulator cannot find this kind**, since it runs each job in one piece. `DraftSourceTest` plays the interleaving by hand.
 
 ## A new leader kept a question whose debt had gone

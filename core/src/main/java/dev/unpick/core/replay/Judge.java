@@ -149,6 +149,7 @@ final class Judge {
     }
     if (drafted != null
         && hasSameOrders(drafted)
+        && !isOrderedSince(drafted)
         && !drafted.run().isCancelled()
         && source.firstChange(drafted.run().reads()) == null) {
       // The difference that first brought it in may since have been drafted away.
@@ -160,6 +161,14 @@ final class Judge {
     String input = verdict != null && replaced ? verdict.input() : offered;
     Revision kept = isRecoded() ? null : keptAsShown(input);
     return kept != null ? kept : replay(input, replaced);
+  }
+
+  /** A verdict that repeats an earlier repair's looks no different, but lets a fact run again. */
+  private boolean isOrderedSince(Revision drafted) {
+    Doubt doubt = drafted.doubt();
+    return doubt != null
+        && doubt.cause() == Doubt.Cause.FACT_CHANGED
+        && setting.rulings().replaces(action.position());
   }
 
   private boolean hasItsCodeBack() {
