@@ -63,6 +63,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [One wrong fault run](wrong-fault-run.md) | 250 runs in search of it: a race that the simulator cannot see, a question that a new leader kept, and stalls |
 | [Judging every moment](every-moment.md) | Which values a running repair may not touch, and counting its work |
 | [Checking the engine](checking-the-engine.md) | Planted faults that seeds miss, repairs that 0.3.0 left open, and races between workers and the partition |
+| [Twenty faults of 0.3.0](faults-of-the-third-release.md) | The test of each, how it fails on that release, and why it had been missed |
 | [Wrong answers](wrong-answers.md) | Fields by name, a past value of neither history, and what fresh seeds found |
 | [Measuring a repair](measuring-a-repair.md) | Judging reads during a repair, counting work that is put off, and applications that the engine has not seen |
 | [The benchmark harness](benchmark-harness.md) | Loading history, fixed-schedule load, and checking from outside |

@@ -28,6 +28,15 @@ charge an old order 450, where 400 was right. Nobody was asked.
 - Results are compared as sets, and JSON in canonical form, so that reordering steps or members raises nothing.
 - The scout is not checked: its predictions are never trusted. The history loader has the jars' fingerprint, and each `deploy` of the test kit has a new one.
 
+## What cannot be detected
+
+Two handlers that agree on an action's recorded reads, and differ on its repaired ones, leave the same record. Only the old code tells them apart. 0.3.0 kept no copy of it, and only the fingerprint of its last jars.
+So for an action from before those jars, no test of today's code can find such an edit, and old jars that an operator brought could not be matched to their time.
+
+What is left is to ask about every such action that a repair runs again. Any change to any jar or setting moved that fingerprint, so this would hit users who never edited a version, as 0.3.0's manual told them not to.
+A night with 750 decisions ran 79,000 actions again, and a chain would take one order for each link. The person asked would know no more than the manual says. We did not build it.
+The gap closes by itself once that history has expired.
+
 ## Measured
 
 With the check forced on for every action, in a scratch copy:

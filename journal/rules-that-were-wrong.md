@@ -25,6 +25,27 @@ correction made through the same handler. A needless question costs time and a m
 The simulator found two faults. `why` ended nowhere when a set lay between the pair (seed 4,834), so the trail now starts at the revoked add. And a request whose input had been replaced could
 both pay and owe one amount, and its debt was skipped (seed 207).
 
+### Totals, calls and sales
+
+That rule had four holes, and each left a wrong value. It missed a fix of several adds at once, and one that came as a call. A sale of the same size took the
+question, so the fix behind it went unasked. And a sale that was asked about kept its recorded results, so `keep` also kept a price that the agent had spoiled.
+
+| Option | Why not, or why |
+|---|---|
+| Any subset of the revoked adds | Nearly every amount is one |
+| The counter's distance from its repaired value | It costs a probe of the index for each changed add, and misses a fix while the agent goes on |
+| Owe the running total, and the total since one was last added | Chosen. A late add changes every later total, so only a counter's first 1,000 count |
+| Let sales pay totals too | Built. With 400 revoked restocks of 1 among 200 sales of 2, it asked about all 200, where 50 were due |
+| Ask about no sale | A handler that writes stock off checks the floor too, and the record cannot tell it from one that sells. Only a sale that comes as a call is let go |
+| Ask only about tokens of staff | The record has no role, and a script or a person may hold an agent's token |
+| Pair sales, other requests and calls separately | Chosen. They are bits in the mask of one posting, so a debt that nobody pays still costs one probe |
+
+A possible fix is now replayed like any other action, and the question goes on top. The price is more needless questions, and a posting for each add of a call that is no sale.
+`night --history 0 --scale 0.3` asked about 59 and 58 deliveries before, and 88 and 90 after, of some 750 decisions. `extra_cpu_us` was 269 and 236 before, and 216 and 287 after, so the cost
+is only known to be below that noise.
+
+Totals showed that the oracle paired adds which 0.3.0 had already published, against the documented rule. It now leaves them out.
+
 ## Kept writes
 
 A doubt kept an action's writes as they were. An insert writes every cell, so over a restored row it erased the fields that its author had never seen. It now sets only those that it filled in.
