@@ -36,10 +36,21 @@ three default nodes of a machine at a load average of about 50, with eight or tw
 | 54 MB | A replica ran out of memory already under the entries of 21 to 25 MB that set this up. None of 54 MB was done in 120 s |
 | 22 MB, just within the limit, which only wrote | Two runs: all done in 5.9 and 8.9 s, with no election |
 
-A fixed limit of 16 MiB would have failed actions that 0.3.0 ran well on larger heaps. So the limit is a 24th of the heap. It may differ from node to node because only
-live actions are held to it, and a replay lets that verdict stand.
+A fixed limit of 16 MiB would have failed actions that 0.3.0 ran well on larger heaps. So the limit is a 24th of the heap. It may differ from node to node, so
+a verdict stands until the action runs again.
 
 The run at 54 MB also showed that Vert.x logs an `OutOfMemoryError` and goes on, which left a link reading a body as headers. The link now closes.
+
+## Replays
+
+At first only live actions were weighed, since a row's other cells are dear to find at a past position. Now a replay is too, and awaits a decision if it is too large. It is first weighed as if
+each text were as long as it may be. That needs no past value, and passes an action whose rows have up to about 20 texts, or fewer if it replaces them.
+
+Weighing the others showed that a key's draft kept every past value that it had seen, so long ones are now let go. And a decision's record gave all of an action's reads their repaired values:
+58 texts that the agent had blanked came to 15 MB, with no bound. It now stops after a page of changed values, which is enough to show that the recorded run does not hold.
+
+An undo cannot be refused, so a repair can still join fields that were never in a row together. On default nodes, rows of 33 and 49 MB were repaired in 2 s with no lack of memory. No action
+can then change or delete such a row, until a reinstatement or an undo shrinks it. It takes some 37 texts of one row at their limit, in a script of three bytes a character.
 
 ## Many partitions at once
 
@@ -64,6 +75,19 @@ No check saw it, since all ran large actions in few partitions. `LargeBatchTest`
 Full batches of small actions wait neither for the disk nor for a turn, so many partitions that are all sent such batches can still pass their budgets. That was not tried.
 A turn is awaited for at most 2 s, so that a group without a majority only delays the others. The drill's thread also halted its node on a full heap, and now only ends.
 
+That was not enough where CPU is short. Five rounds of 16 requests of 21 MB went to eight partitions, with two such clusters on four busy cores. On 8 cores of their own, five runs had logged no error.
+
+| Change | Result of two runs |
+|---|---|
+| None | A node ran out of heap and stopped, in the third and the fourth round |
+| A patience of 30 s | The same, in the second and the third |
+| An entry is encoded into a buffer of the right size | The same, in the second |
+| The turn is claimed before the action is saved, and otherwise a request is refused and a call waits | All done, in 8 to 17 s a round. 48 such calls took 57 and 58 s |
+
+A leader that waited for its turn had already built its batch, so each of a node's leaders held one.
+
+**Still open:** a repair of those 48 calls stopped a node in both runs, after 10 and 17 s. Jobs replay such actions side by side, and only their batches take turns. We did not find what holds the heap there, nor try it on free cores.
+
 ## Wrong guesses
 
 The first version passed all five programs. Their output, and a run with rows of 11 MB, showed three faults in it.
@@ -78,4 +102,4 @@ The first version passed all five programs. Their output, and a run with rows of
 The simulator's values are a few bytes, and a seed lasts about a second, so no byte bound and no age limit was ever reached. The tests of large values measured
 entries of the log, and none measured messages or what a read loads. The tests of the HTTP limits had no client that was slow.
 `LargeRowsTest` now measures messages, entries and drains with large rows, and runs chains of look-ups past the age limit. `AllowanceTest` and `ApiTest` have slow clients.
-No test measures the heap itself.
+`ScanHeapTest` and `LargeBatchTest` weigh the heap itself.

@@ -1,6 +1,7 @@
 package dev.unpick.core;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a host chooses for its machines.
@@ -13,6 +14,8 @@ import java.time.Duration;
  * @param beforeHandler run before each piece of a service's code, so that a host that meters loops
  *     can reset its count
  * @param actionBytes the most that one action may add to a batch
+ * @param largeTurn claims the host's room for a large action until the open batch is applied, and
+ *     says whether it was free
  */
 public record Settings(
     String cluster,
@@ -20,7 +23,8 @@ public record Settings(
     int cacheEntries,
     int sliceSteps,
     Runnable beforeHandler,
-    long actionBytes) {
+    long actionBytes,
+    BooleanSupplier largeTurn) {
   private static final long USUAL_HEAP_BYTES = 512 << 20;
 
   /** Less than the largest entry of the log, by what shares a batch with such an action. */
@@ -41,7 +45,13 @@ public record Settings(
         cacheEntries,
         sliceSteps,
         beforeHandler,
-        actionBytesFor(USUAL_HEAP_BYTES));
+        actionBytesFor(USUAL_HEAP_BYTES),
+        () -> true);
+  }
+
+  public Settings withLargeTurn(BooleanSupplier turn) {
+    return new Settings(
+        cluster, retention, cacheEntries, sliceSteps, beforeHandler, actionBytes, turn);
   }
 
   public static long actionBytesFor(long heapBytes) {

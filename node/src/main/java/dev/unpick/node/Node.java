@@ -139,7 +139,8 @@ public final class Node implements AutoCloseable {
         usual.cacheEntries(),
         usual.sliceSteps(),
         beforeHandler,
-        Settings.actionBytesFor(Runtime.getRuntime().maxMemory()));
+        Settings.actionBytesFor(Runtime.getRuntime().maxMemory()),
+        () -> true);
   }
 
   private static LinkConfig links(Cluster cluster, NodeSpec self) {

@@ -5,6 +5,7 @@ import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -22,6 +23,7 @@ class LiveSource implements Source {
   private final List<Lookups.Address> wanted = new ArrayList<>(0);
   private final List<String> sequences = new ArrayList<>(0);
   private boolean lookedUp;
+  private boolean large;
 
   LiveSource(Parts parts, Lookups.Reader reader) {
     this.parts = parts;
@@ -40,12 +42,19 @@ class LiveSource implements Source {
 
   @Override
   public @Nullable String whyTooLarge(Run run) {
+    long most = parts.settings().actionBytes();
+    large = excess(run, Math.min(most, Growth.LARGE)) != null;
+    return large ? excess(run, most) : null;
+  }
+
+  /** Whether the last run that succeeded needs the host's turn. */
+  boolean wasLarge() {
+    return large;
+  }
+
+  private @Nullable String excess(Run run, long mostBytes) {
     return ActionSize.excess(
-        run,
-        this,
-        parts.schema()::texts,
-        parts.history().longestText(),
-        parts.settings().actionBytes());
+        run, this, parts.schema()::texts, parts.history().longestText(), mostBytes);
   }
 
   @Override

@@ -118,6 +118,9 @@ public final class Runner {
         return new Refused(Problem.OVERLOADED, "Too many calls are waiting for " + call.service());
       }
     }
+    if (run.isDone() && live.wasLarge() && !parts.settings().largeTurn().getAsBoolean()) {
+      return new Refused(Problem.OVERLOADED, "This node is saving another large action");
+    }
     Action action = commit(header, run);
     admission.committed(action);
     if (!run.effects().isEmpty()) {

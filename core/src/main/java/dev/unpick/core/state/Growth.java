@@ -11,6 +11,11 @@ public final class Growth {
   /** The step that passes it is the last. */
   public static final long LIMIT = 4 << 20;
 
+  /**
+   * A host's leaders take turns with more than this. Full batches of small actions stay below it.
+   */
+  public static final long LARGE = 3L * LIMIT;
+
   /** This much of each step is not counted, since the number of steps bounds it. */
   public static final int ORDINARY = 1024;
 

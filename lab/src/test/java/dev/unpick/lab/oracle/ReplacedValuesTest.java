@@ -20,6 +20,7 @@ import dev.unpick.testkit.Decision;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.RefusedException;
 import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -64,6 +65,7 @@ final class ReplacedValuesTest {
   private final Endpoint<Purge> purge = new Endpoint<>("press", "purge", Purge.class, "id");
   private final Endpoint<Purge> stamp = new Endpoint<>("press", "stamp", Purge.class, "id");
   private final Endpoint<Purge> order = new Endpoint<>("press", "order", Purge.class, "id");
+  private final Endpoint<Purge> orderOne = new Endpoint<>("press", "orderOne", Purge.class, "id");
   private final Endpoint<Fill> fill = new Endpoint<>("press", "fill", Fill.class, "id");
   private final Endpoint<Proof> proof = new Endpoint<>("press", "proof", Proof.class, "id");
   private final Catalog catalog =
@@ -75,10 +77,14 @@ final class ReplacedValuesTest {
                   .handler(Handler.of(purge, 1, this::purge))
                   .handler(Handler.of(stamp, 1, this::stamp))
                   .handler(Handler.of(order, 1, this::order))
+                  .handler(
+                      Handler.of(orderOne, 1, (context, in) -> context.call("purge", purge, in)))
                   .handler(Handler.of(proof, 1, this::proof))
                   .build(),
               1);
-  private final TestCluster unpick = TestCluster.of(catalog, Settings.defaults("test"));
+  private boolean turnIsFree = true;
+  private final TestCluster unpick =
+      TestCluster.of(catalog, Settings.defaults("test").withLargeTurn(() -> turnIsFree));
   private final Actor ann = unpick.as("ann");
 
   private void fill(Context context, Fill in) {
@@ -282,6 +288,24 @@ final class ReplacedValuesTest {
     unpick.revoke("bot");
 
     assertAskedWith("this node's memory allows");
+  }
+
+  @Test
+  void whileItsNodeSavesAnotherALargeRequestIsRefusedAndALargeCallWaits() {
+    print("ann", "汉", 5);
+    turnIsFree = false;
+
+    assertThatThrownBy(() -> ann.call(purge, new Purge(BOOK, Way.REPRINT)))
+        .hasMessageContaining("OVERLOADED");
+    ann.set(doomed, BOOK, 17L);
+    unpick.settleAfterEachWrite(false);
+    ann.call(orderOne, new Purge(BOOK, Way.STAMP));
+    unpick.cluster().timeline().runFor(Duration.ofMillis(50));
+    assertThat(unpick.get(stamps, BOOK + "/0")).isZero();
+
+    turnIsFree = true;
+    unpick.settle();
+    assertThat(unpick.get(stamps, BOOK + "/0")).isEqualTo(1);
   }
 
   private void assertAskedWith(String detail) {

@@ -14,9 +14,6 @@ final class LargeEntries {
   /** A group that cannot commit must not stop the others. */
   static final Duration USUAL_PATIENCE = Duration.ofSeconds(2);
 
-  /** Full batches of small actions stay below it, and never wait. */
-  private static final long LARGE_BYTES = 3 * Growth.LIMIT;
-
   private final Semaphore free = new Semaphore(1, true);
   private final Duration patience;
 
@@ -27,13 +24,22 @@ final class LargeEntries {
   /** One leader's claim, used only on its thread. */
   final class Turn {
     private boolean held;
+    private boolean claimed;
     private int unsettled;
+
+    /** Takes the turn for the batch that is being built, unless another leader has it. */
+    boolean claim() {
+      held = held || free.tryAcquire();
+      claimed = held;
+      return held;
+    }
 
     /** Waits, if the batch is large, for other leaders' large ones. Returns whether it is. */
     boolean begin(Batch batch) {
-      if (bytesOf(batch) <= LARGE_BYTES) {
+      if (!claimed && bytesOf(batch) <= Growth.LARGE) {
         return false;
       }
+      claimed = false;
       unsettled++;
       try {
         held = held || free.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
@@ -45,12 +51,13 @@ final class LargeEntries {
 
     /** One large batch has been applied. */
     void end() {
-      if (--unsettled == 0) {
+      if (--unsettled == 0 && !claimed) {
         abandon();
       }
     }
 
     void abandon() {
+      claimed = false;
       if (held) {
         held = false;
         free.release();

@@ -127,7 +127,8 @@ final class Leadership {
               replica.store(),
               term,
               services.clock().micros(),
-              services.workers().forMachine(() -> replica.post(() -> resume(this::jobFinished))));
+              services.workers().forMachine(() -> replica.post(() -> resume(this::jobFinished))),
+              turn::claim);
       var pacer =
           new Pacer(System.nanoTime(), Pacer.usualGapNanos(services.config().replicasPerCore()));
       driver =

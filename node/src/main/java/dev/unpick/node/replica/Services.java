@@ -10,6 +10,7 @@ import dev.unpick.replication.Replication;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
 /**
@@ -44,7 +45,19 @@ record Services(
   }
 
   Machine openMachine(int group, Store store, long term, long now, Workers jobs) {
-    return machines.open(group, config.catalog(), config.settings(), store, term, now, jobs);
+    return openMachine(group, store, term, now, jobs, () -> true);
+  }
+
+  Machine openMachine(
+      int group, Store store, long term, long now, Workers jobs, BooleanSupplier largeTurn) {
+    return machines.open(
+        group,
+        config.catalog(),
+        config.settings().withLargeTurn(largeTurn),
+        store,
+        term,
+        now,
+        jobs);
   }
 
   String self() {

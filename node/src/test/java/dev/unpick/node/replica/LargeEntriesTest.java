@@ -39,6 +39,20 @@ final class LargeEntriesTest {
   }
 
   @Test
+  void aClaimKeepsOthersOutUntilItsBatchIsApplied() {
+    LargeEntries.Turn second = patient.new Turn();
+    first.begin(large);
+    assertThat(first.claim()).isTrue();
+    first.end();
+    assertThat(second.claim()).isFalse();
+
+    assertThat(first.begin(batchOf(1))).isTrue();
+    first.end();
+
+    assertThat(second.claim()).isTrue();
+  }
+
+  @Test
   void anOrdinaryBatchNeverWaits() {
     first.begin(large);
 
