@@ -59,11 +59,37 @@ final class DraftSourceTest {
     assertThat(beginJudgement().firstChange(READS)).isNotNull();
   }
 
+  /** The index does not have a write yet that the same job has drafted. */
+  @Test
+  void anAnswerEndsAtASetThatOnlyTheDraftMakes() {
+    KeyView view = view();
+    assertThat(view.steadyUntil(LINE, Cells.bit(1), READ_AT)).isEqualTo(view.complete());
+
+    Position set = Position.live(15, 1);
+    var step = new Step(LINE, 1, Step.Kind.VALUE, new Value.Whole(7), 0);
+    view.draft.put(set, new KeyDraft.Entry(KeyDraft.Entry.NO_ADDRESS, 0, List.of(step)));
+
+    assertThat(view.steadyUntil(LINE, Cells.bit(1), READ_AT)).isEqualTo(set);
+  }
+
   private void tell(Value value) {
     remote.assign(new RemoteValues.Assignment(1, LINE, 1, READ_AT, READ_AT, value));
   }
 
   private DraftSource beginJudgement() {
+    var action =
+        new Action(
+            Position.live(20, 1),
+            20,
+            new Origin.Request("ann", List.of(), "", 0),
+            "line",
+            Action.EDIT,
+            1,
+            Run.refused(Run.Status.DONE, "{}", "", READS));
+    return new DraftSource(view(), Revised.never(action), SerialGrant.Kind.ISSUED, List.of());
+  }
+
+  private KeyView view() {
     var store = new MemoryStore();
     var catalog = new Catalog().add(Service.named("shop").build(), 1);
     Parts parts = Parts.open(1, 1, catalog, Settings.defaults("test"), store, Workers.INLINE);
@@ -85,16 +111,6 @@ final class DraftSourceTest {
             1,
             true,
             true);
-    var action =
-        new Action(
-            Position.live(20, 1),
-            20,
-            new Origin.Request("ann", List.of(), "", 0),
-            "line",
-            Action.EDIT,
-            1,
-            Run.refused(Run.Status.DONE, "{}", "", READS));
-    var view = new KeyView(new Workbench(setting, store), new KeyDraft("line", List.of()));
-    return new DraftSource(view, Revised.never(action), SerialGrant.Kind.ISSUED, List.of());
+    return new KeyView(new Workbench(setting, store), new KeyDraft("line", List.of()));
   }
 }
