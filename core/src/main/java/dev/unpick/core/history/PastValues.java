@@ -105,6 +105,11 @@ public final class PastValues {
     return value;
   }
 
+  /** Whether it holds a long walk, done or paused, which a fresh one would have to make again. */
+  public boolean isDear() {
+    return dear || walk != null;
+  }
+
   /** The same, or null if finding it takes more than about a number of steps. */
   public @Nullable Value within(int steps, Position position, Basis basis) {
     try {

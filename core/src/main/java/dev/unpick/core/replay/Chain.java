@@ -1,19 +1,19 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.CounterMarks;
-import dev.unpick.core.history.PastValues;
 import dev.unpick.core.history.Terms;
 import dev.unpick.model.Position;
-import dev.unpick.model.RowRef;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The versions that a draft gives one cell, as steps away from published history. */
 final class Chain {
-  final PastValues published;
-
-  private final TreeMap<Position, Link> steps = new TreeMap<>();
+  // Most cells have one step, and a large key has millions of cells, so the map comes with a
+  // second.
+  private Position onlyAt = Position.END;
+  private @Nullable Step only;
+  private @Nullable TreeMap<Position, Link> steps;
 
   /** The running sums up to here are right. They are worked out only when somebody asks. */
   private Position summedThrough = Position.START;
@@ -29,35 +29,34 @@ final class Chain {
     }
   }
 
-  Chain(RowRef row, int cell) {
-    published = new PastValues(row, cell);
-  }
-
-  boolean isEmpty() {
-    return steps.isEmpty();
-  }
-
-  @Nullable Step at(Position position) {
-    Link link = steps.get(position);
-    return link == null ? null : link.step;
-  }
-
   /** The step that is in force just before a position. */
   @Nullable Step before(Position position) {
+    if (steps == null) {
+      return onlyAt.isBefore(position) ? only : null;
+    }
     var entry = steps.lowerEntry(position);
     return entry == null ? null : entry.getValue().step;
   }
 
   @Nullable Position stepFrom(Position position) {
+    if (steps == null) {
+      return only == null || onlyAt.isBefore(position) ? null : onlyAt;
+    }
     return steps.ceilingKey(position);
   }
 
   @Nullable Position stepAfter(Position position) {
+    if (steps == null) {
+      return only != null && position.isBefore(onlyAt) ? onlyAt : null;
+    }
     return steps.higherKey(position);
   }
 
   /** By how much a counter differs from history just before a position. */
   long shiftBefore(Position position) {
+    if (steps == null) {
+      return only != null && onlyAt.isBefore(position) ? only.number() : 0;
+    }
     var last = steps.lowerEntry(position);
     if (last == null) {
       return 0;
@@ -81,6 +80,17 @@ final class Chain {
 
   /** Sets or removes the step at a position. */
   void put(Position position, @Nullable Step step) {
+    if (steps == null) {
+      if (only == null || onlyAt.equals(position)) {
+        swing = CounterMarks.widen(swing, distance(only, step));
+        only = step;
+        onlyAt = position;
+        return;
+      }
+      steps = new TreeMap<>();
+      steps.put(onlyAt, new Link(only));
+      only = null;
+    }
     Link old = step == null ? steps.remove(position) : steps.put(position, new Link(step));
     swing = CounterMarks.widen(swing, distance(old == null ? null : old.step, step));
     if (!summedThrough.isBefore(position)) {

@@ -30,6 +30,8 @@ public final class KeyDraft {
   final TreeMap<Position, Entry> entries = new TreeMap<>();
   private final Map<RowRef, Row> rows = new HashMap<>(4);
 
+  final PastCache past = new PastCache();
+
   /** By table. */
   private final Map<Integer, ScanIndex> scans = new HashMap<>(0);
 
@@ -75,7 +77,7 @@ public final class KeyDraft {
     }
   }
 
-  /** The chains of a row that the draft changes, or whose past it has looked into. */
+  /** The chains of a row that the draft changes, or whose counters it has looked into. */
   static final class Row {
     final RowRef ref;
     @Nullable Chain[] chains = {};
@@ -99,7 +101,7 @@ public final class KeyDraft {
       }
       Chain chain = chains[cell];
       if (chain == null) {
-        chain = new Chain(ref, cell);
+        chain = new Chain();
         chains[cell] = chain;
       }
       return chain;
@@ -127,7 +129,7 @@ public final class KeyDraft {
   /** How many things it holds, each of a few hundred bytes. */
   public int size() {
     int indexed = scans.isEmpty() ? 0 : scans.values().stream().mapToInt(ScanIndex::size).sum();
-    return entries.size() + rows.size() + indexed;
+    return entries.size() + rows.size() + past.size() + indexed;
   }
 
   @Nullable Row find(RowRef row) {
