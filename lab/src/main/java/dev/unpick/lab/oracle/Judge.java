@@ -232,9 +232,22 @@ final class Judge {
     }
     Handler<?> handler = code.handler();
     boolean isFact = handler != null && handler.isFact();
-    return isFact && last.isDone() && !isNewlyReplaced(subject) && !isRecoded(subject)
+    return isFact
+            && last.isDone()
+            && !isNewlyReplaced(subject)
+            && !isRecoded(subject)
+            && !isUndisturbed(subject, input)
         ? Cause.FACT_CHANGED
         : null;
+  }
+
+  /** A patched action is run even if nothing has changed since its last revision, to check that. */
+  private boolean isUndisturbed(Subject subject, String input) {
+    Revision previous = subject.earlier().standing();
+    return patches(subject).lastOrder() != 0
+        && previous.doubt() == null
+        && Objects.equals(previous.verdict(), rulings.verdict(subject.id()))
+        && stands(subject, previous.run(), input);
   }
 
   private static boolean needsLeave(int depth) {
