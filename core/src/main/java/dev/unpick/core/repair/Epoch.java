@@ -173,7 +173,7 @@ public final class Epoch {
   void drive(Directive.Drive drive, long horizon, long now) {
     if (drive.brief() != null) {
       boolean first = rulings.count() == 0;
-      rulings.take(drive.brief(), horizon, sweeps::add);
+      rulings.take(drive.brief(), horizon, sweeps);
       if (first) {
         patchScan.begin(horizon);
       }

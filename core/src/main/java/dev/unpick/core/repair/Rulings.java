@@ -22,19 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 
 /** The rulings under which one epoch replays, and the queueing of the actions that they name. */
 final class Rulings {
   private final Register<Directive.Brief> brief;
   private final Shelf<Position, Ruling.Verdict> verdicts;
 
-  /**
-   * Running jobs may see a verdict that came after they began. Its action is visited again anyway.
-   */
-  private final Map<Position, Ruling.Verdict> decided = new ConcurrentHashMap<>();
-
+  private final Register<Long> verdictCount;
   private final RevocationLog log;
   private final String service;
   private final Deployments deployments;
@@ -52,17 +46,8 @@ final class Rulings {
             'b',
             Codec.json(Directive.Brief.class),
             new Directive.Brief(0, 0, 0, List.of(), List.of(), List.of(), List.of(), null));
-    verdicts = staging.shelf(space, 'v', Keys::of, HistoryCodec.VERDICT);
-    if (count() > 0) {
-      verdicts.visit(
-          new byte[] {'v'},
-          new byte[] {'v' + 1},
-          Integer.MAX_VALUE,
-          found -> {
-            decided.put(found.value().action().position(), found.value());
-            return true;
-          });
-    }
+    verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICT);
+    verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
     index();
   }
 
@@ -76,25 +61,27 @@ final class Rulings {
   }
 
   /** Takes a brief, if it is the next. Any but the first only adds verdicts. */
-  void take(Directive.Brief next, long horizon, Consumer<Sweep> sweeps) {
+  void take(Directive.Brief next, long horizon, Sweeps sweeps) {
     if (next.first() != count()) {
       return;
     }
     for (Ruling.Revoke revocation : count() == 0 ? next.changed() : List.<Ruling.Revoke>of()) {
       // An action's clock value is never below its wall time, so nothing earlier can be covered.
       Position after = Position.before(Math.max(horizon, revocation.earliestMicros()));
-      sweeps.accept(
+      sweeps.add(
           new Sweep(
               Terms.principal(revocation.principal()), Terms.PRESENT, after, Long.MAX_VALUE, null));
     }
     for (Ruling.Verdict verdict : next.verdicts()) {
       Position position = verdict.action().position();
       if (position.clock() >= horizon) {
-        verdicts.put(position, decided.merge(position, verdict, RulingSet::after));
-        sweeps.accept(Sweep.at(position));
+        verdicts.put(position, RulingSet.after(verdicts.get(position), verdict));
+        sweeps.indexed(); // Jobs read the verdict from the store.
+        sweeps.add(Sweep.at(position));
       }
     }
 
+    verdictCount.set(verdictCount.get() + next.verdicts().size());
     brief.set(
         new Directive.Brief(
             next.repair(),
@@ -127,7 +114,7 @@ final class Rulings {
                 .map(each -> others.of(each.getKey()).with(each.getValue()))
                 .toList());
     patches = deployments.code().patches().after(repair(), onHandlers());
-    snapshot = new RulingSet(repair(), service, revocations, decided);
+    snapshot = new RulingSet(repair(), service, revocations, verdictCount.get() > 0);
   }
 
   /** The repair's own, as far as they are about this service. */

@@ -93,7 +93,7 @@ final class Sweeps {
     log.release(open.entry);
   }
 
-  /** The open batch indexes a draft. */
+  /** The open batch has something that the next sweeps must find. */
   void indexed() {
     indexedIn = staging.openBatch();
   }

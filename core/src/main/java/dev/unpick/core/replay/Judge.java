@@ -36,6 +36,10 @@ final class Judge {
   private final Action action;
   private final Revision published;
   private final @Nullable String offered;
+
+  /** By this repair. */
+  private final Ruling.@Nullable Verdict given;
+
   private final Ruling.@Nullable Verdict verdict;
   private final DraftSource source;
   private final List<Patches.Entry> patches;
@@ -51,7 +55,11 @@ final class Judge {
     this.offered = offered;
     action = stored.action();
     published = stored.standing();
-    verdict = setting.rulings().verdict(action.position(), published.verdict());
+    given = setting.rulings().given(bench.store, setting.epoch(), action.position());
+    verdict =
+        given == null || given.isRetry()
+            ? published.verdict()
+            : RulingSet.after(published.verdict(), given);
     patches = setting.code().patchesOf(action, verdict);
   }
 
@@ -125,6 +133,11 @@ final class Judge {
     return add.read(Cells.EMPTY.with(add.cell(), source.cell(add.row(), add.cell())));
   }
 
+  /** Whether this very repair replaces its input. */
+  private boolean isGivenInput() {
+    return given != null && !given.input().isEmpty();
+  }
+
   private boolean isReplaced() {
     return verdict != null && !verdict.input().isEmpty();
   }
@@ -166,14 +179,13 @@ final class Judge {
   /** A verdict that repeats an earlier repair's looks no different, but lets a fact run again. */
   private boolean isOrderedSince(Revision drafted) {
     Doubt doubt = drafted.doubt();
-    return doubt != null
-        && doubt.cause() == Doubt.Cause.FACT_CHANGED
-        && setting.rulings().replaces(action.position());
+    return doubt != null && doubt.cause() == Doubt.Cause.FACT_CHANGED && isGivenInput();
   }
 
   private boolean hasItsCodeBack() {
     return published.awaitsCode()
-        && setting.rulings().retries(action.position())
+        && given != null
+        && given.isRetry()
         && !(load(published.run().input()) instanceof Program.Missing);
   }
 
@@ -246,7 +258,7 @@ final class Judge {
     if (program instanceof Program.Missing(String reason)) {
       return doubt(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
     }
-    boolean ordered = setting.rulings().replaces(action.position()) || isRecoded();
+    boolean ordered = isGivenInput() || isRecoded();
     if (program.isFact() && last.isDone() && !ordered) {
       return doubt(
           Doubt.Cause.FACT_CHANGED,

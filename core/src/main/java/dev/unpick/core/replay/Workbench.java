@@ -15,6 +15,7 @@ public final class Workbench {
   private static final int WALK_STEPS_PER_SLICE_STEP = 64;
 
   final Setting setting;
+  final StoreReader store;
   final CommittedHistory history;
   final BlockWriter writer;
   final List<Finding> findings = new ArrayList<>();
@@ -34,6 +35,7 @@ public final class Workbench {
 
   public Workbench(Setting setting, StoreReader store) {
     this.setting = setting;
+    this.store = store;
     writer = new BlockWriter(setting.job());
     stepsLeft = WALK_STEPS_PER_SLICE_STEP * setting.sliceSteps();
     RevisionStore revisions = setting.history().revisions();
