@@ -101,7 +101,8 @@ public final class Epoch {
     amendments = new Amendments(parts, space, signs, guesses);
     arrivals = new Arrivals(parts, space, messenger.links(), amendments, notices);
     publisher =
-        new Publisher(parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence);
+        new Publisher(
+            parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, frontier);
     surveys = new Surveys(parts, keys, queue, drafts, contexts, publisher);
     scouting =
         new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
@@ -257,7 +258,7 @@ public final class Epoch {
     boolean full = queue.isFull();
     Jobs.Job job = full ? null : arrivals.next(through, now);
     job = job != null ? job : surveys.next(through);
-    job = job != null ? job : publisher.next(frontier.get(), through);
+    job = job != null ? job : publisher.next(through);
     if (job != null) {
       return job;
     }

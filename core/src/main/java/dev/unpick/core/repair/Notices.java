@@ -16,11 +16,14 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
+import java.util.ArrayDeque;
 
 /**
  * Tells other partitions of changes to cells that they may have read, and hears the same from them.
  */
 final class Notices {
+  private static final int FORGOTTEN_PER_DRAIN = 1024;
+
   private final Parts parts;
   private final Messenger messenger;
   private final Tallies tallies;
@@ -29,6 +32,9 @@ final class Notices {
   private final Sweeps sweeps;
   private final RemoteValues remote;
   private final PendingLog<RemoteValues.Assignment> log;
+
+  /** Those that are kept only because a read may still be on its way, oldest first. */
+  private final ArrayDeque<PendingLog.Entry<RemoteValues.Assignment>> unread = new ArrayDeque<>();
 
   Notices(
       Parts parts,
@@ -122,9 +128,15 @@ final class Notices {
     boolean mentioned = remote.mentions(said);
     boolean read = sweep(from, notice, false, lookedUp || mentioned, through);
     read |= sweep(from, notice, true, cited, through);
-    if (read || !parts.coverage().giveUp(from, notice.row(), notice.until())) {
+    if (read) {
       assign(said);
+    } else if (!giveUp(said) && !said.last().isBefore(said.first())) {
+      unread.add(assign(said));
     }
+  }
+
+  private boolean giveUp(RemoteValues.Assignment said) {
+    return parts.coverage().giveUp(said.partition(), said.row(), said.last());
   }
 
   private boolean sweep(
@@ -190,9 +202,9 @@ final class Notices {
     return contradicted(read) != 0;
   }
 
-  private void assign(RemoteValues.Assignment said) {
+  private PendingLog.Entry<RemoteValues.Assignment> assign(RemoteValues.Assignment said) {
     remote.assign(said);
-    log.add(said);
+    return log.add(said);
   }
 
   static PendingLog<RemoteValues.Assignment> log(Staging staging, int space) {
@@ -201,6 +213,16 @@ final class Notices {
 
   /** Call it before each seal. */
   void flush() {
+    for (int left = FORGOTTEN_PER_DRAIN;
+        left > 0
+            && !unread.isEmpty()
+            && !parts.coverage().isRecent(unread.getFirst().item().last().clock());
+        left--) {
+      var old = unread.removeFirst();
+      if (remote.forgetIfUnread(old.item(), () -> giveUp(old.item()))) {
+        log.release(old);
+      }
+    }
     log.flush();
   }
 }

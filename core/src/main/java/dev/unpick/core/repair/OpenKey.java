@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+
 import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.ScanIndex;
@@ -46,7 +47,13 @@ final class OpenKey {
   /** Where its draft ended when it was last staged to the end. */
   Position stagedWhole = Position.START;
 
-  /** As they are logged. */
+  /** Its first segments, if it has been out of memory. */
+  StoredDrafts.@Nullable Draft stored;
+
+  /** About how much memory its segments and the rest of it take. */
+  long weight;
+
+  /** Those after the stored ones, as they are logged. */
   final List<PendingLog.Entry<byte[]>> segments = new ArrayList<>(1);
 
   /** Null while its draft is one small segment, and nobody has asked about its rows. */
@@ -74,8 +81,8 @@ final class OpenKey {
     ranThrough = clock;
   }
 
-  List<byte[]> loggedSegments() {
-    var logged = new ArrayList<byte[]>(segments.size());
+  List<byte[]> allSegments() {
+    var logged = new ArrayList<byte[]>(stored == null ? List.of() : stored.segments());
     for (int index = 0; index < segments.size(); index++) {
       logged.add(segments.get(index).item());
     }

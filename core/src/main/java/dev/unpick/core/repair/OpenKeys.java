@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that an epoch has queued or drafted, and which of their cells differ from history. The
- * segments of their drafts are logged, so a new leader finds all of it again.
+ * segments of their drafts are logged, so a new leader finds all of it again. Past a share of the
+ * heap, keys that only wait for the frontier leave for {@link StoredDrafts}.
  */
 final class OpenKeys {
   private static final int CACHED_PER_CACHE_ENTRY = 32;
@@ -42,6 +43,11 @@ final class OpenKeys {
   private static final int MOST_DROPPED = 2048;
   private static final int MAX_REPLACED = 4096;
   private static final int SMALL_SEGMENT_BYTES = 2048;
+  private static final int KEY_BYTES = 400;
+  private static final int SEGMENT_BYTES = 64;
+
+  /** A heavier key stays in memory, since each visit would write all of it again. */
+  private static final int MOST_STORED_BYTES = 16 << 10;
 
   private final Staging staging;
   private final Clock clock;
@@ -55,6 +61,17 @@ final class OpenKeys {
   private final SequencedSet<OpenKey> cached = new LinkedHashSet<>();
 
   private final long maxCachedSize;
+  private final StoredDrafts stored;
+
+  /** Those that were loaded since the last drain, perhaps only to be looked at. */
+  private final List<OpenKey> loaded = new ArrayList<>();
+
+  private final long maxWeight;
+  private long weight;
+
+  /** The last batch that indexed a draft of a key that has left memory. */
+  private long storedIndexedIn;
+
   private long cachedSize;
   private int drafted;
 
@@ -77,7 +94,7 @@ final class OpenKeys {
       this.replaced = replaced;
       progress = key.progress;
       draft = key.draft;
-      segments = draft != null || key.segments.isEmpty() ? List.of() : key.loggedSegments();
+      segments = draft != null || key.status == null ? List.of() : key.allSegments();
     }
 
     /** For the job's thread, once. */
@@ -94,6 +111,9 @@ final class OpenKeys {
     this.staging = staging;
     this.clock = clock;
     maxCachedSize = (long) CACHED_PER_CACHE_ENTRY * settings.cacheEntries();
+    // 32 MB as a rule. The square makes the tiny caches of tests store nearly every key.
+    maxWeight = 8L * settings.cacheEntries() * settings.cacheEntries();
+    stored = new StoredDrafts(staging, space);
     progress =
         staging.shelf(
             space, 'p', key -> new Encoder().text(key).toBytes(), Publication.Progress.CODEC);
@@ -103,18 +123,76 @@ final class OpenKeys {
           Segment segment = Segment.read(entry.item());
           file(open(segment.key()), segment, entry);
         });
-    for (Shelf.Found<Publication.Progress> found : progress.all('p')) {
-      open(new Decoder(Staging.untagged(found.key())).text()).progress = found.value();
-    }
+    keys.values().forEach(this::loadProgress);
   }
 
   OpenKey open(String name) {
+    OpenKey key = find(name);
+    return key != null ? key : create(name);
+  }
+
+  private @Nullable OpenKey find(String name) {
     OpenKey key = keys.get(name);
-    if (key == null) {
-      key = new OpenKey(name, clock.read());
-      keys.put(name, key);
-    }
+    StoredDrafts.Draft draft = key == null ? stored.of(name) : null;
+    return draft == null ? key : load(draft);
+  }
+
+  private OpenKey create(String name) {
+    var key = new OpenKey(name, clock.read());
+    keys.put(name, key);
     return key;
+  }
+
+  private OpenKey load(StoredDrafts.Draft draft) {
+    OpenKey key = create(draft.key());
+    for (byte[] segment : draft.segments()) {
+      take(key, Segment.read(segment));
+      key.stored = draft;
+    }
+    if (storedIndexedIn > staging.committedBatch()) {
+      key.indexed(Position.END, storedIndexedIn);
+    }
+    loadProgress(key);
+    loaded.add(key);
+    return key;
+  }
+
+  private void loadProgress(OpenKey key) {
+    key.progress = Objects.requireNonNullElse(progress.get(key.name), Publication.Progress.NONE);
+  }
+
+  /** Some of the stored keys that the frontier has passed. */
+  List<OpenKey> loadDue(Position frontier, int limit) {
+    var due = new ArrayList<OpenKey>(0);
+    for (StoredDrafts.Draft draft : stored.takeDue(frontier.clock(), limit)) {
+      OpenKey key = keys.get(draft.key());
+      due.add(key != null ? key : load(draft));
+    }
+    return due;
+  }
+
+  /** Whether a key that waits for the frontier should do so in the store. */
+  boolean shouldStore(OpenKey key) {
+    return weight > maxWeight && key.weight <= MOST_STORED_BYTES && !key.overdue && isIdle(key);
+  }
+
+  /** It must not be used again, but opened afresh. */
+  void store(OpenKey key, Position due) {
+    var draft = new StoredDrafts.Draft(due.clock(), key.name, key.allSegments());
+    releaseSegments(key);
+    stored.add(draft);
+    storedIndexedIn = Math.max(storedIndexedIn, key.indexedIn);
+    forget(key);
+  }
+
+  private void forget(OpenKey key) {
+    uncache(key);
+    keys.remove(key.name);
+    loseDraft(key);
+  }
+
+  private boolean isIdle(OpenKey key) {
+    return !key.busy && key.queue == null && !key.progress.switching() && isSettled(key);
   }
 
   Collection<OpenKey> all() {
@@ -123,18 +201,18 @@ final class OpenKeys {
 
   /** Whether any key has a draft that is not history yet. */
   boolean hasDrafts() {
-    return drafted > 0;
+    return drafted > 0 || !stored.isEmpty();
   }
 
   @Nullable Marked mark(RowRef row) {
-    OpenKey key = drafted == 0 ? null : keys.get(Terms.keyOf(row));
+    OpenKey key = hasDrafts() ? find(Terms.keyOf(row)) : null;
     return key == null || key.status == null ? null : marksOf(key).get(row);
   }
 
   private static Map<RowRef, Marked> marksOf(OpenKey key) {
     if (key.marks == null) {
       key.marks = new HashMap<>();
-      key.segments.forEach(only -> mark(key, Segment.read(only.item())));
+      key.allSegments().forEach(only -> mark(key, Segment.read(only)));
     }
     return key.marks;
   }
@@ -213,12 +291,38 @@ final class OpenKeys {
   }
 
   private void file(OpenKey key, Segment segment, PendingLog.Entry<byte[]> entry) {
+    take(key, segment);
+    key.segments.add(entry);
+  }
+
+  private void take(OpenKey key, Segment segment) {
     if (key.status != null || segment.bytes().length > SMALL_SEGMENT_BYTES) {
       mark(key, segment);
     }
+    int more = (key.status == null ? KEY_BYTES : SEGMENT_BYTES) + segment.bytes().length;
+    key.weight += more;
+    weight += more;
     drafted += key.status == null ? 1 : 0;
-    key.segments.add(entry);
     key.status = segment.status();
+  }
+
+  private void releaseSegments(OpenKey key) {
+    for (int index = 0; index < key.segments.size(); index++) {
+      log.release(key.segments.get(index));
+    }
+    key.segments.clear();
+    if (key.stored != null) {
+      stored.remove(key.stored);
+    }
+  }
+
+  private void loseDraft(OpenKey key) {
+    drafted--;
+    weight -= key.weight;
+    key.weight = 0;
+    key.stored = null;
+    key.marks = null;
+    key.status = null;
   }
 
   /** Part of a key's draft has become history. */
@@ -231,16 +335,11 @@ final class OpenKeys {
 
   /** All of a key's draft has become history. */
   void switched(OpenKey key) {
-    for (int index = 0; index < key.segments.size(); index++) {
-      log.release(key.segments.get(index));
-    }
+    releaseSegments(key);
+    loseDraft(key);
     if (!key.progress.equals(Publication.Progress.NONE)) {
       progress.put(key.name, null);
     }
-    drafted--;
-    key.segments.clear();
-    key.marks = null;
-    key.status = null;
     key.progress = Publication.Progress.NONE;
     key.overdue = false;
     key.switchedIn = staging.openBatch();
@@ -276,6 +375,13 @@ final class OpenKeys {
   /** Call it before each seal. */
   void flush() {
     log.flush();
+    for (OpenKey key : loaded) {
+      // Its turn to be handed out is still to come, or it would have a place or a job.
+      if (key.stored != null && key.segments.isEmpty() && key.dueAt == null && isIdle(key)) {
+        forget(key);
+      }
+    }
+    loaded.clear();
     while (!switched.isEmpty() && isSettled(switched.getFirst())) {
       closeIfIdle(switched.removeFirst());
     }

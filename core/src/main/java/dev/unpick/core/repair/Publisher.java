@@ -37,6 +37,7 @@ final class Publisher {
   private final Tallies tallies;
   private final Forecasts forecasts;
   private final Fence fence;
+  private final Register<Position> frontier;
 
   /** The keys that no job has, by the position that the frontier must pass for their next step. */
   private final PositionQueue<OpenKey> due = new PositionQueue<>();
@@ -58,7 +59,9 @@ final class Publisher {
       Outbox outbox,
       Tallies tallies,
       Forecasts forecasts,
-      Fence fence) {
+      Fence fence,
+      Register<Position> frontier) {
+    this.frontier = frontier;
     this.parts = parts;
     this.epoch = epoch;
     this.keys = keys;
@@ -74,7 +77,7 @@ final class Publisher {
     }
     began = Position.before(opened.get());
     published = parts.staging().register(Spaces.ofEpoch(epoch), 'H', Epoch.FLAG, false);
-    keys.all().forEach(this::review);
+    keys.all().forEach(this::place);
   }
 
   /** Whether history points into the epoch's blocks. */
@@ -82,13 +85,32 @@ final class Publisher {
     return published.get();
   }
 
-  /** Call it whenever a key comes back from a job. */
+  /** Call it last whenever a key comes back from a job, since it may leave memory. */
   void review(OpenKey key) {
+    if (key.status == null) {
+      return;
+    }
+    if (keys.shouldStore(key) && !dueAt(key, key.status).isBefore(frontier.get())) {
+      if (key.dueAt != null) {
+        due.remove(key.dueAt, key);
+        key.dueAt = null;
+      }
+      keys.store(key, dueAt(key, key.status));
+    } else {
+      place(key);
+    }
+  }
+
+  private void place(OpenKey key) {
     if (key.status != null && key.dueAt == null) {
-      Position ready = stagesWhole(key, key.status) ? key.status.last() : switchAt(key, key.status);
-      key.dueAt = Position.min(key.status.stageAt(), ready);
+      key.dueAt = dueAt(key, key.status);
       due.add(key.dueAt, key);
     }
+  }
+
+  private Position dueAt(OpenKey key, Segment.Status status) {
+    return Position.min(
+        status.stageAt(), stagesWhole(key, status) ? status.last() : switchAt(key, status));
   }
 
   /** Entries need not wait with a counter's rows, or all of them would be left for the end. */
@@ -107,8 +129,12 @@ final class Publisher {
   }
 
   /** A job for the keys that the frontier has passed, if there are any. */
-  Jobs.@Nullable Job next(Position frontier, long through) {
+  Jobs.@Nullable Job next(long through) {
+    Position frontier = this.frontier.get();
     int items = ITEMS_PER_SLICE_STEP * parts.settings().sliceSteps();
+    if (!due.hasAnyBefore(frontier)) {
+      keys.loadDue(frontier, items / 2).forEach(this::place);
+    }
     var leases = new ArrayList<OpenKeys.Lease>();
     var steps = new ArrayList<Publication.Progress>();
     for (int expected = 0; expected < items && due.hasAnyBefore(frontier); ) {

@@ -56,7 +56,7 @@ final class Retrial implements Source {
     if (key.draft != null) {
       return key.draft;
     }
-    List<byte[]> segments = key.loggedSegments();
+    List<byte[]> segments = key.allSegments();
     long bytes = segments.stream().mapToLong(segment -> segment.length).sum();
     return bytes > MAX_BYTES ? null : new KeyDraft(key.name, segments);
   }

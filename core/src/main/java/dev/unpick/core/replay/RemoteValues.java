@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteValues {
   private static final Said UNCHANGED = new Said(false, null);
 
-  private final Map<Key, NavigableMap<Position, Said>> steps = new ConcurrentHashMap<>();
+  private final Map<Key, Steps> steps = new ConcurrentHashMap<>();
 
   /** A cell has a value at the read points from one to another, both included. Null is unknown. */
   public record Assignment(
@@ -46,6 +47,13 @@ public final class RemoteValues {
                     in.position(),
                     in.position(),
                     in.optional(Decoder::value)));
+  }
+
+  /** One cell's function. Its own lock guards it. */
+  private static final class Steps {
+    final NavigableMap<Position, Said> byPoint = new TreeMap<>();
+    int assignments;
+    boolean read;
   }
 
   private record Said(boolean changed, @Nullable Value value) {
@@ -115,19 +123,19 @@ public final class RemoteValues {
   }
 
   private Said said(Key key, Position point) {
-    var step = floor(key, point);
+    var step = floor(key, point, true);
     return step == null ? UNCHANGED : step.getValue();
   }
 
   /** Whether what was said about a read point took effect before the frontier. */
   public boolean isFinal(int partition, RowRef row, int cell, Position point, Position frontier) {
-    var step = floor(new Key(partition, row, cell), point);
+    var step = floor(new Key(partition, row, cell), point, true);
     return step != null && !frontier.isBefore(step.getKey());
   }
 
   /** Whether anything has been said about any of an assignment's read points. */
   public boolean mentions(Assignment other) {
-    var step = floor(new Key(other.partition, other.row, other.cell), other.last);
+    var step = floor(new Key(other.partition, other.row, other.cell), other.last, false);
     return step != null && (step.getValue().changed || other.first.isBefore(step.getKey()));
   }
 
@@ -135,25 +143,47 @@ public final class RemoteValues {
     if (next.last.isBefore(next.first)) {
       return;
     }
-    var function =
-        steps.computeIfAbsent(new Key(next.partition, next.row, next.cell), _ -> new TreeMap<>());
+    Steps cell =
+        steps.computeIfAbsent(new Key(next.partition, next.row, next.cell), _ -> new Steps());
     Position end = next.last.successor();
     // It must be one step to a worker, or a read point beyond the end could get the new value.
-    synchronized (function) {
-      var beyond = function.floorEntry(end);
-      function.put(end, beyond == null ? UNCHANGED : beyond.getValue());
-      function.put(next.first, new Said(true, next.value));
-      function.subMap(next.first, false, end, false).clear();
+    synchronized (cell) {
+      var beyond = cell.byPoint.floorEntry(end);
+      cell.byPoint.put(end, beyond == null ? UNCHANGED : beyond.getValue());
+      cell.byPoint.put(next.first, new Said(true, next.value));
+      cell.byPoint.subMap(next.first, false, end, false).clear();
+      cell.assignments++;
     }
   }
 
-  private Map.@Nullable Entry<Position, Said> floor(Key key, Position point) {
-    var function = steps.isEmpty() ? null : steps.get(key);
-    if (function == null) {
+  /**
+   * Takes an assignment back, if it is its cell's only one, nobody has read that, and a test
+   * allows.
+   */
+  public boolean forgetIfUnread(Assignment only, BooleanSupplier allowed) {
+    var key = new Key(only.partition, only.row, only.cell);
+    Steps cell = steps.get(key);
+    if (cell == null) {
+      return false;
+    }
+    synchronized (cell) {
+      if (cell.read || cell.assignments > 1 || !allowed.getAsBoolean()) {
+        return false;
+      }
+      cell.byPoint.clear();
+      steps.remove(key);
+      return true;
+    }
+  }
+
+  private Map.@Nullable Entry<Position, Said> floor(Key key, Position point, boolean reads) {
+    Steps cell = steps.isEmpty() ? null : steps.get(key);
+    if (cell == null) {
       return null;
     }
-    synchronized (function) {
-      return function.floorEntry(point);
+    synchronized (cell) {
+      cell.read |= reads;
+      return cell.byPoint.floorEntry(point);
     }
   }
 }

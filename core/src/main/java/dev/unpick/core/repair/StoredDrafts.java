@@ -1,0 +1,103 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Quota;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The drafts of keys for which an epoch has no room in memory. They lie in the order in which they
+ * become due, so publishing reads them in one pass. Each stays until its key switches.
+ */
+final class StoredDrafts {
+  private static final char TAG = 'w';
+  private static final Codec<List<byte[]>> SEGMENTS =
+      new Codec<>((out, all) -> out.list(all, Encoder::bytes), in -> in.list(Decoder::bytes));
+
+  private final Shelf<Place, List<byte[]>> byPlace;
+  private final Shelf<String, Long> dueByKey;
+  private final Register<Long> count;
+
+  /** Those before this have been handed out by {@link #takeDue}. A new leader starts again. */
+  private byte[] next = {TAG};
+
+  /** None from there on is due before this clock value. */
+  private long nextDue;
+
+  /** A key's segments, and the clock value that the frontier must pass for its next step. */
+  record Draft(long due, String key, List<byte[]> segments) {}
+
+  private record Place(long due, String key) {
+    byte[] bytes() {
+      return new Encoder().fixed(due).text(key).toBytes();
+    }
+  }
+
+  StoredDrafts(Staging staging, int space) {
+    byPlace = staging.shelf(space, TAG, Place::bytes, SEGMENTS);
+    dueByKey = staging.shelf(space, 'W', key -> new Encoder().text(key).toBytes(), Codec.NUMBER);
+    count = staging.register(space, 'x', Codec.NUMBER, 0L);
+  }
+
+  boolean isEmpty() {
+    return count.get() == 0;
+  }
+
+  @Nullable Draft of(String key) {
+    Long due = isEmpty() ? null : dueByKey.get(key);
+    return due == null
+        ? null
+        : new Draft(due, key, Objects.requireNonNull(byPlace.read(new Place(due, key))));
+  }
+
+  /** The key must have none. */
+  void add(Draft draft) {
+    var place = new Place(draft.due, draft.key);
+    byPlace.put(place, draft.segments);
+    dueByKey.put(draft.key, draft.due);
+    count.set(count.get() + 1);
+    byte[] bytes = Staging.tagged(TAG, place.bytes());
+    next = Arrays.compareUnsigned(bytes, next) < 0 ? bytes : next;
+    nextDue = Math.min(nextDue, draft.due);
+  }
+
+  void remove(Draft draft) {
+    byPlace.put(new Place(draft.due, draft.key), null);
+    dueByKey.put(draft.key, null);
+    count.set(count.get() - 1);
+  }
+
+  /** The next of those that are due before a clock value. Each is handed out once. */
+  List<Draft> takeDue(long before, int limit) {
+    var due = new ArrayList<Draft>();
+    if (isEmpty() || nextDue >= before) {
+      return due;
+    }
+    nextDue = Long.MAX_VALUE;
+    var quota = Quota.page(limit);
+    byPlace.visit(
+        next,
+        new byte[] {TAG + 1},
+        limit + 1,
+        found -> {
+          var place = new Decoder(Staging.untagged(found.key()));
+          var draft = new Draft(place.fixed(), place.text(), found.value());
+          if (draft.due >= before || quota.isSpent()) {
+            nextDue = draft.due;
+            return false;
+          }
+          quota.spend(draft.segments.stream().mapToLong(segment -> segment.length).sum());
+          next = Arrays.copyOf(found.key(), found.key().length + 1);
+          return due.add(draft);
+        });
+    return due;
+  }
+}
