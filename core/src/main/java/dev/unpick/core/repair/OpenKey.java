@@ -1,6 +1,5 @@
 package dev.unpick.core.repair;
 
-
 import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.ScanIndex;

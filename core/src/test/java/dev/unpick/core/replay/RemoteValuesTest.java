@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class RemoteValuesTest {
@@ -41,5 +43,22 @@ class RemoteValuesTest {
     values.assign(
         new RemoteValues.Assignment(
             1, ROW, 1, Position.after(10), Position.after(lastClock), value));
+  }
+
+  @Test
+  void onlyASoleAssignmentThatNobodyHasReadIsForgotten() {
+    var values = new RemoteValues();
+    Position point = Position.after(5);
+    Function<String, RemoteValues.Assignment> said =
+        key -> new RemoteValues.Assignment(1, new RowRef(0, key), 1, point, point, Value.Flag.TRUE);
+    List.of("unread", "read", "twice", "twice").forEach(key -> values.assign(said.apply(key)));
+    var _ = values.at(1, new RowRef(0, "read"), 1, point, null);
+
+    assertThat(values.forgetIfUnread(said.apply("read"), () -> true)).isFalse();
+    assertThat(values.forgetIfUnread(said.apply("twice"), () -> true)).isFalse();
+    assertThat(values.forgetIfUnread(said.apply("unread"), () -> false)).isFalse();
+    assertThat(values.forgetIfUnread(said.apply("unread"), () -> true)).isTrue();
+    assertThat(values.at(1, new RowRef(0, "unread"), 1, point, null)).isNull();
+    assertThat(values.at(1, new RowRef(0, "read"), 1, point, null)).isEqualTo(Value.Flag.TRUE);
   }
 }

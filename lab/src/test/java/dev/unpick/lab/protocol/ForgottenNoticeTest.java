@@ -68,6 +68,19 @@ final class ForgottenNoticeTest extends ThreeDepots {
   }
 
   @Test
+  void aReceiptIsStillCaughtOnceAKeptNoticeHasGoneUnread() {
+    bot.set(north.value, "a", 9L);
+    Receipt stale = receiptFrom(north);
+    RepairView plan = unpick.plan("bot");
+    pass((int) LONG_AGO.toMillis());
+
+    Reply.Done edit = ann.cite(stale).set(south.value, "a", 9L);
+    unpick.apply(plan);
+
+    assertThat(unpick.status(edit.action())).contains(Status.AWAITING_DECISION);
+  }
+
+  @Test
   void aNoticeIsKeptWhileAReceiptThatItsSourceHasPassedWaitsToCommit() {
     Receipt stale = staleReceipt();
     // After any repair, older receipts are checked with their source.
