@@ -25,7 +25,7 @@ public interface Workers {
    */
   void start(Runnable job);
 
-  /** The same, for a job that live writes may be waiting for. */
+  /** The same, for a job that other work waits for. */
   default void startUrgent(Runnable job) {
     start(job);
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * concern, so that the partition's thread has only to look at what is not committed yet.
  */
 final class Arrivals {
-  private static final int JOB_BYTES = 12 << 10;
+  private static final int JOB_BYTES = 32 << 10;
 
   private final Parts parts;
   private final Links<Message> links;
@@ -93,6 +93,11 @@ final class Arrivals {
     ReadJob(List<Links.Arrival> packets, long through) {
       this.packets = packets;
       this.through = through;
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return true;
     }
 
     @Override

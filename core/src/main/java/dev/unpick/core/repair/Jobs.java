@@ -14,6 +14,7 @@ final class Jobs {
   private final Store store;
   private final Workers workers;
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
+  private final Queue<Finished> urgent = new ConcurrentLinkedQueue<>();
   private int underway;
 
   /** A piece of work that changes nothing but itself until it is merged. */
@@ -22,7 +23,10 @@ final class Jobs {
 
     void merge(long now);
 
-    /** Whether live writes may be refused until it has been merged. */
+    /**
+     * Whether other work waits for it: live writes, or the next job of its kind. It then goes
+     * first.
+     */
     default boolean isUrgent() {
       return false;
     }
@@ -41,30 +45,29 @@ final class Jobs {
 
   void start(Job job) {
     underway++;
-    Runnable run = () -> finished.add(new Finished(job, attempt(job)));
     if (job.isUrgent()) {
-      workers.startUrgent(run);
+      workers.startUrgent(() -> urgent.add(attempt(job)));
     } else {
-      workers.start(run);
+      workers.start(() -> finished.add(attempt(job)));
     }
   }
 
-  private @Nullable Throwable attempt(Job job) {
+  private Finished attempt(Job job) {
     try {
       store.read(job::run);
-      return null;
+      return new Finished(job, null);
     } catch (RuntimeException | Error e) {
-      return e;
+      return new Finished(job, e);
     }
   }
 
   boolean hasFinished() {
-    return !finished.isEmpty();
+    return !urgent.isEmpty() || !finished.isEmpty();
   }
 
   /** A job that failed may have left its keys' drafts half changed, so it spoils the machine. */
   void mergeOne(long now) {
-    Finished next = finished.remove();
+    Finished next = (urgent.isEmpty() ? finished : urgent).remove();
     underway--;
     switch (next.failure) {
       case null -> next.job.merge(now);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * and queues them. Sweeps over the same term merge where they overlap.
  */
 final class Sweeps {
-  private static final int SEEDS_PER_SLICE_STEP = 8;
+  private static final int SEEDS_PER_SLICE_STEP = 16;
 
   private final History history;
   private final Staging staging;
@@ -149,6 +149,11 @@ final class Sweeps {
       this.taken = taken;
       this.most = most;
       this.through = through;
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return true;
     }
 
     @Override

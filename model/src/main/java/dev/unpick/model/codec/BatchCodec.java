@@ -16,6 +16,9 @@ public final class BatchCodec {
     for (Batch.Put put : batch.puts()) {
       bytes += PUT_BYTES + put.key().length + (put.value() == null ? 0 : put.value().length);
     }
+    for (Batch.Append record : batch.records()) {
+      bytes += PUT_BYTES + record.bytes().length + (long) record.postings().length * Long.BYTES;
+    }
     out.reserve((int) Math.min(bytes, Integer.MAX_VALUE / 2));
     out.number(FORMAT)
         .number(batch.id())
