@@ -72,7 +72,7 @@ final class ForgottenNoticeTest extends ThreeDepots {
     bot.set(north.value, "a", 9L);
     Receipt stale = receiptFrom(north);
     RepairView plan = unpick.plan("bot");
-    pass((int) LONG_AGO.toMillis());
+    pass(LONG_AGO.toMillis());
 
     Reply.Done edit = ann.cite(stale).set(south.value, "a", 9L);
     unpick.apply(plan);
