@@ -59,7 +59,7 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     var jar = new Jar(new Tidewell(), Map.of(Tidewell.REGIONS, Integer.toString(regions)));
     int each = Objects.requireNonNullElse(partitions, shape.partitions());
     var layout = new Layout(shape, List.of(), Map.of()).with(jar, each);
-    if (shape != Shape.TIDEWELL || each == 1) {
+    if (!shape.isPartitioned() || each == 1) {
       return layout;
     }
     var counts = new LinkedHashMap<>(layout.partitions());

@@ -7,6 +7,9 @@ public enum Shape {
   /** The five services, partitioned to suit the machine, with one process a replica. */
   TIDEWELL(1, true, 1024),
 
+  /** The same partitions on three processes, as three machines would hold them. */
+  SHARED(1, false, 4096),
+
   /** Ten regions of the five, with one process a replica: 153 processes. */
   FLEET(10, true, 256),
 
@@ -37,9 +40,13 @@ public enum Shape {
     return heapMegabytes;
   }
 
+  boolean isPartitioned() {
+    return this == TIDEWELL || this == SHARED;
+  }
+
   /** Of each service. Orders gets twice as many, since it takes most of the damage. */
   int partitions() {
-    return this == TIDEWELL
+    return isPartitioned()
         ? Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_PARTITION)
         : 1;
   }

@@ -88,6 +88,8 @@ public final class NodeCommandLine {
    * compiler in a slow form that gathers profiles. These flags keep it in the quick form, with no
    * profiling, for as long as that compiler has a queue. With less inlining, it needs under half
    * the CPU, makes code that is as quick, and loses less when one of its guesses turns out wrong.
+   * It may not guess that a branch is never taken: a repair takes hundreds of such branches at
+   * once, and each would discard compiled code. See journal/repair-budget.md.
    */
   private static List<String> compilerFlags(Cluster cluster, NodeSpec node) {
     int cores = Runtime.getRuntime().availableProcessors();
@@ -98,7 +100,11 @@ public final class NodeCommandLine {
             "-XX:Tier3DelayOff=0",
             "-XX:MaxInlineLevel=6",
             "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=800");
+            "-XX:InlineSmallCode=800",
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            "-XX:TypeProfileLevel=0",
+            "-XX:-UseTypeSpeculation");
   }
 
   /**
@@ -118,9 +124,9 @@ public final class NodeCommandLine {
   private static List<String> collectorFlags(int heapMegabytes, int replicas) {
     var flags =
         new ArrayList<>(List.of("-Xms" + heapMegabytes + "m", "-XX:MaxTenuringThreshold=1"));
+    flags.addAll(hugePages());
     if (heapMegabytes <= SMALL_HEAP_MEGABYTES) {
       flags.addAll(List.of("-XX:+UseSerialGC", "-Xmn" + heapMegabytes / 5 + "m"));
-      flags.addAll(hugePages());
     } else if (heapMegabytes <= MEDIUM_HEAP_MEGABYTES && replicas == 1) {
       flags.addAll(
           List.of(
@@ -128,7 +134,6 @@ public final class NodeCommandLine {
               "-XX:ParallelGCThreads=4",
               "-XX:-UseAdaptiveSizePolicy",
               "-Xmn" + heapMegabytes / 4 + "m"));
-      flags.addAll(hugePages());
     } else {
       flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
     }
