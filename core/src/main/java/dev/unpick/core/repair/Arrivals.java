@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * concern, so that the partition's thread has only to look at what is not committed yet.
  */
 final class Arrivals {
-  private static final int JOB_BYTES = 32 << 10;
+  private static final int JOB_BYTES = 12 << 10;
+
+  /**
+   * Drafting waits while notices do, so they are taken in fewer turns. A chain would lose by it.
+   */
+  private static final int NOTICES_JOB_BYTES = 32 << 10;
 
   private final Parts parts;
   private final Links<Message> links;
@@ -72,7 +77,8 @@ final class Arrivals {
       return null;
     }
     var packets = new ArrayList<Links.Arrival>();
-    for (int bytes = 0; bytes < JOB_BYTES; ) {
+    int most = hasFreshNotice() ? NOTICES_JOB_BYTES : JOB_BYTES;
+    for (int bytes = 0; bytes < most; ) {
       links.loopBack(parts.id(), now);
       if (!links.hasArrivals()) {
         break;

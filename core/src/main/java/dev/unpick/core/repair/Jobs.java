@@ -14,7 +14,7 @@ final class Jobs {
   private final Store store;
   private final Workers workers;
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
-  private final Queue<Finished> urgent = new ConcurrentLinkedQueue<>();
+
   private int underway;
 
   /** A piece of work that changes nothing but itself until it is merged. */
@@ -46,7 +46,7 @@ final class Jobs {
   void start(Job job) {
     underway++;
     if (job.isUrgent()) {
-      workers.startUrgent(() -> urgent.add(attempt(job)));
+      workers.startUrgent(() -> finished.add(attempt(job)));
     } else {
       workers.start(() -> finished.add(attempt(job)));
     }
@@ -62,12 +62,12 @@ final class Jobs {
   }
 
   boolean hasFinished() {
-    return !urgent.isEmpty() || !finished.isEmpty();
+    return !finished.isEmpty();
   }
 
   /** A job that failed may have left its keys' drafts half changed, so it spoils the machine. */
   void mergeOne(long now) {
-    Finished next = (urgent.isEmpty() ? finished : urgent).remove();
+    Finished next = finished.remove();
     underway--;
     switch (next.failure) {
       case null -> next.job.merge(now);

@@ -52,6 +52,8 @@ final class OpenKey {
   /** About how much memory its segments and the rest of it take. */
   long weight;
 
+  long storedWeight;
+
   /** Those after the stored ones, as they are logged. */
   final List<PendingLog.Entry<byte[]>> segments = new ArrayList<>(1);
 

@@ -46,8 +46,13 @@ final class OpenKeys {
   private static final int KEY_BYTES = 400;
   private static final int SEGMENT_BYTES = 64;
 
-  /** A heavier key stays in memory, since each visit would write all of it again. */
-  private static final int MOST_STORED_BYTES = 16 << 10;
+  /** A heavier key stays in memory, since loading it would hold the partition's thread up. */
+  private static final int MOST_STORED_BYTES = 64 << 10;
+
+  /**
+   * Storing writes all of a key, so a heavier one must have grown by a quarter since it last was.
+   */
+  private static final int LIGHT_BYTES = 1024;
 
   private final Staging staging;
   private final Clock clock;
@@ -152,6 +157,7 @@ final class OpenKeys {
     if (storedIndexedIn > staging.committedBatch()) {
       key.indexed(Position.END, storedIndexedIn);
     }
+    key.storedWeight = key.weight;
     loadProgress(key);
     loaded.add(key);
     return key;
@@ -173,7 +179,11 @@ final class OpenKeys {
 
   /** Whether a key that waits for the frontier should do so in the store. */
   boolean shouldStore(OpenKey key) {
-    return weight > maxWeight && key.weight <= MOST_STORED_BYTES && !key.overdue && isIdle(key);
+    return weight > maxWeight
+        && key.weight <= MOST_STORED_BYTES
+        && (key.weight <= LIGHT_BYTES || 4 * key.weight >= 5 * key.storedWeight)
+        && !key.overdue
+        && isIdle(key);
   }
 
   /** It must not be used again, but opened afresh. */
@@ -320,6 +330,7 @@ final class OpenKeys {
     drafted--;
     weight -= key.weight;
     key.weight = 0;
+    key.storedWeight = 0;
     key.stored = null;
     key.marks = null;
     key.status = null;
