@@ -121,20 +121,18 @@ public final class Serials {
    * the end. The first call is from an empty key.
    */
   byte @Nullable [] sweep(byte[] from, int limit, long expiredBefore) {
-    var claims =
-        replayed.scan(
-            from.length == 0 ? new byte[] {CLAIMS} : from, new byte[] {CLAIMS + 1}, limit);
-    for (Shelf.Found<Granted> found : claims) {
-      Granted granted = found.value();
-      if (granted.clock == UNDATED) {
-        replayed.put(Claim.of(found.key()), new Granted(granted.number, clock.read()));
-      } else if (granted.clock < expiredBefore) {
-        replayed.put(Claim.of(found.key()), null);
-      }
-    }
-    return claims.size() < limit
-        ? null
-        : Arrays.copyOf(claims.getLast().key(), claims.getLast().key().length + 1);
+    return replayed.visitPage(
+        from.length == 0 ? new byte[] {CLAIMS} : from,
+        new byte[] {CLAIMS + 1},
+        limit,
+        found -> {
+          Granted granted = found.value();
+          if (granted.clock == UNDATED) {
+            replayed.put(Claim.of(found.key()), new Granted(granted.number, clock.read()));
+          } else if (granted.clock < expiredBefore) {
+            replayed.put(Claim.of(found.key()), null);
+          }
+        });
   }
 
   private static byte[] key(String sequence) {

@@ -11,7 +11,6 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -142,16 +141,16 @@ public final class Readers {
    * to go on from, or null at the end.
    */
   public byte @Nullable [] sweep(byte[] from, int limit, long expiredBefore) {
-    var rows = byRow.scan(from, null, limit);
-    for (Shelf.Found<OfRow> found : rows) {
-      // A value may be used a little after its period, so the next must have expired too.
-      if (found.value().period + 1 < expiredBefore >> PERIOD_SHIFT) {
-        byRow.put(Keys.row(found.key()), null);
-      }
-    }
-    return rows.size() < limit
-        ? null
-        : Arrays.copyOf(rows.getLast().key(), rows.getLast().key().length + 1);
+    return byRow.visitPage(
+        from,
+        null,
+        limit,
+        found -> {
+          // A value may be used a little after its period, so the next must have expired too.
+          if (found.value().period + 1 < expiredBefore >> PERIOD_SHIFT) {
+            byRow.put(Keys.row(found.key()), null);
+          }
+        });
   }
 
   private void renew(RowRef row, OfRow known) {

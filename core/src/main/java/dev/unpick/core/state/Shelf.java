@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -192,6 +193,16 @@ public final class Shelf<K, V> {
       visit(from, to, limit, entry -> found.add(entry) && found.size() < limit);
     }
     return found;
+  }
+
+  /** Visits what {@link #scan} finds. Returns where to go on from, or null at the end. */
+  public byte @Nullable [] visitPage(
+      byte[] from, byte @Nullable [] to, int limit, Consumer<Found<V>> visitor) {
+    List<Found<V>> page = scan(from, to, limit);
+    page.forEach(visitor);
+    return page.size() < limit
+        ? null
+        : Arrays.copyOf(page.getLast().key, page.getLast().key.length + 1);
   }
 
   /**
