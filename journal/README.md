@@ -12,6 +12,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Counters](counters.md) | Making a changed counter cost nothing for the adds and guards that it leaves alone |
 | [The night's speed](night-speed.md) | The baseline, where a repair's time goes, and what was done about it |
 | [Deep chains](deep-chains.md) | Hints that lost to a scout, for a chain that the first engine never finished |
+| [What bounds a repair](what-bounds-a-repair.md) | Coupled keys in virtual time, scouts that made wide damage worse, TPC-C, and the work that is not linear |
+| [Notices by cell](notices-by-cell.md) | Telling only those who read a field of a row, the age of a read, and answers that last |
 | [Look-ups](look-ups.md) | Damage that travels by reads of other partitions, and the notices that nobody needed |
 | [Edited handlers](edited-handlers.md) | Noticing that a version's logic has changed, by its behaviour and not its bytes |
 | [Expiry's pace](expiry-pace.md) | History ages by uptime, so that a wrong clock cannot destroy it |

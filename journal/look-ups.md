@@ -92,3 +92,4 @@ pairs, and 17.7 to 19.6 s against 14.9 to 17.9. Its reads, puts, bytes and messa
 
 Every notice still goes to every reader of its table. The packets are now 28% of the bytes, and receiving them is a fifth of the repair work.
 A cell's last version is announced up to the present, so all readers still store it. Damage that changes each row once gains nothing, and neither does the night.
+The first option was [built later](notices-by-cell.md).

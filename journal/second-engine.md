@@ -103,8 +103,6 @@ engine took 72,039, and 35.8 s against 12.9 s (one run each, on a busy machine, 
 
 1. Flat drafts and queue entries, and an append-only listing and revision index, to take the partition's thread from 40 µs to under 10.
 2. Records, postings and rows of a job fetched in one pass, in file order.
-3. Notices go to every reader of a table, so messages still grow with the number of partitions.
-4. An open epoch keeps its segments and row marks in the heap, so memory grows with the keys that wait to switch.
-5. Each notice sweeps its row's look-ups for 3 s past its interval, which is quadratic for a row that is both changed and read often.
-   Postings that carry a look-up's age in their mask would bound it.
-6. Tightly coupled keys replayed in one process, in place of the scout and the pace.
+3. An open epoch keeps its segments and row marks in the heap, so memory grows with the keys that wait to switch.
+
+[Notices](notices-by-cell.md) and [coupled keys](what-bounds-a-repair.md) have entries of their own.
