@@ -3,6 +3,7 @@ package dev.unpick.lab.bench;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.unpick.lab.load.LoadGenerator;
+import dev.unpick.lab.load.PeakSearch;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.postgres.PostgresReference;
 import dev.unpick.terminal.Terminal;
@@ -24,13 +25,7 @@ import picocli.CommandLine.Command;
 final class Live extends Scenario {
   private static final double P99_LIMIT_MILLIS = 50;
   private static final Duration STEP = Duration.ofSeconds(5);
-  private static final double GROWTH = 1.5;
-
-  /** The search ends when the rates that passed and failed are this close. */
-  private static final double PRECISION = 1.06;
-
   private static final int TRIES = 2;
-  private static final int LOWEST_RATE = 100;
 
   /**
    * One rate, held for one step.
@@ -122,26 +117,17 @@ final class Live extends Scenario {
         .orElse(new Step(0, 0, 0, 0, 0));
   }
 
-  /**
-   * Raises the rate until it fails, then halves the gap. A rate may fail once, while code warms.
-   */
+  /** A rate may fail once, while code warms. */
   private List<Step> search(Traffic traffic, Testbed bed, Terminal terminal) {
     traffic.warmUp(options.rate, Duration.ofSeconds(options.warmUpSeconds), terminal::progress);
     var steps = new ArrayList<Step>();
-    double passed = 0;
-    double failed = Double.POSITIVE_INFINITY;
-    for (int rate = options.rate; rate >= LOWEST_RATE && failed > PRECISION * passed; ) {
+    for (var search = PeakSearch.from(options.rate); !search.isOver(); ) {
       boolean held = false;
       for (int tries = 0; tries < TRIES && !held; tries++) {
-        steps.add(hold(rate, traffic, bed, terminal));
+        steps.add(hold((int) search.rate(), traffic, bed, terminal));
         held = steps.getLast().passes();
       }
-      if (held) {
-        passed = rate;
-      } else {
-        failed = rate;
-      }
-      rate = (int) (Double.isInfinite(failed) ? GROWTH * passed : (passed + failed) / 2);
+      search.record(held);
     }
     return steps;
   }

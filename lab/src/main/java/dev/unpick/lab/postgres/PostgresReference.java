@@ -1,5 +1,6 @@
 package dev.unpick.lab.postgres;
 
+import dev.unpick.lab.load.PeakSearch;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
@@ -21,10 +22,7 @@ public record PostgresReference(
     Commits commits, int primaries, int connections, Duration trialLength) {
   private static final double MAX_P99_MS = 50;
   private static final long FIRST_RATE_PER_CORE = 2000;
-  private static final long LEAST_RATE = 100;
   private static final int ATTEMPTS = 2;
-  private static final double GROWTH = 1.5;
-  private static final double PRECISION = 1.07;
   private static final int CORES_PER_PRIMARY = 2;
 
   /** The best rate, and how many primaries gave it. */
@@ -81,21 +79,14 @@ public record PostgresReference(
           programs,
           folder,
           IntStream.range(firstPort, firstPort + Servers.COUNT * primaries).boxed().toList());
-      long held = above;
-      long missed = Long.MAX_VALUE;
-      long rate =
+      PeakSearch search =
           above > 0
-              ? (long) (GROWTH * above)
-              : FIRST_RATE_PER_CORE * Runtime.getRuntime().availableProcessors();
-      while (missed > PRECISION * held && rate >= LEAST_RATE) {
-        if (holds(shards, rate, progress)) {
-          held = rate;
-        } else {
-          missed = rate;
-        }
-        rate = missed == Long.MAX_VALUE ? (long) (GROWTH * rate) : (held + missed) / 2;
+              ? PeakSearch.above(above)
+              : PeakSearch.from(FIRST_RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
+      while (!search.isOver()) {
+        search.record(holds(shards, search.rate(), progress));
       }
-      return held;
+      return search.peak();
     } catch (SQLException | ExecutionException e) {
       if (e.getCause() instanceof CommandFailure explained) {
         throw explained;
