@@ -34,8 +34,22 @@ entry too. With the limit of 50 ms it held 80,000 writes/s, and `PIPELINED` 48,0
 machine's load average was between 55 and 180. Both are lower bounds. `./unpick lab postgres` repeats
 the search.
 
+## Sharded
+
+One primary stops at its log, and Unpick is partitioned, so the fair peer has several primaries, each with two standbys of its own. A row's requests all go to one.
+`live` doubles them for as long as that raises the rate. Each has the cores' share of sessions, from 2 to 12. One run each, with the limit of 50 ms:
+
+| Machine | Primaries | Sessions on each | Writes/s |
+|---|---|---|---|
+| 32 cores | 8 | 4 | 216,000 |
+| 8 cores in a quiet spell, trials of 3 s | 2 | 4 | 216,000 |
+| | 2 | 2 | 159,000 |
+| | 4 | 1 | 175,000 |
+| Another 8 cores, much slower | 2 | 4 | 57,000 |
+
+The machine matters more than its cores. On the quiet 8 cores Unpick, in three processes, held 180,000 at a p99 of 16 ms, unchecked, and was not taken higher.
+On the slow ones it gave 19,000 to 38,000, and 0.3.0 gave 19,000, with searches that a cold start had capped. **Sharded PostgreSQL is about as quick as Unpick, or quicker.**
+
 ## What the ratio does not say
 
-The reference is one primary, and Unpick is partitioned. Three independent primaries with two standbys
-each, run at once on the busy machine, took 182,000 writes/s in all when saturated. A team that shards
-PostgreSQL itself would close much of any gap. Set-based updates, which merge requests, were not tried.
+PostgreSQL has no HTTP, JSON or tokens to pay for, and its audit row records no reads. Set-based updates, which merge requests, were not tried.
