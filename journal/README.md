@@ -43,6 +43,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | The node | |
 |---|---|
 | [The front door](front-door.md) | Batches, tokens and the client's failover |
+| [A cheaper way in](cheaper-door.md) | Plain records, tokens, streams, chains of look-ups, and what sets the peak |
 | [The live path](live-path.md) | Where a write spends its time, and doing fewer operations for each |
 | [Metering handlers](metering-handlers.md) | Stopping a handler that never returns |
 | [A handler's stack, heap and outside state](outside-state.md) | Errors inside the engine, counted depth, and telling a cache from a counter |
