@@ -96,6 +96,10 @@ public final class Listings {
         own == null ? null : own.position(), old == null ? null : old.position());
   }
 
+  public int countUndecided(int limit) {
+    return undecided.count(true, _ -> 1, limit);
+  }
+
   public @Nullable Position nextUndecided(Position after) {
     var item = undecided.next(true, after, 1);
     return item == null ? null : item.position();

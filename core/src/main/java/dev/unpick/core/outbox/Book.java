@@ -162,6 +162,10 @@ final class Book {
     return queues.page(Queue.of(stage, lane), after, limit);
   }
 
+  int size(Stage stage, int lane, int limit) {
+    return queues.count(Queue.of(stage, lane), limit);
+  }
+
   List<EffectId> gathered(String recipient, int limit) {
     return recipients.page(recipient, null, limit);
   }

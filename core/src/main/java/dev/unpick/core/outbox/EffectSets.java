@@ -75,6 +75,10 @@ final class EffectSets<K> {
         : new EffectId(new ActionId(partition, item.position()), item.value().get(place));
   }
 
+  int count(K set, int limit) {
+    return names.count(set, List::size, limit);
+  }
+
   List<EffectId> page(K set, @Nullable EffectId after, int limit) {
     var page = new ArrayList<EffectId>();
     EffectId id = after;

@@ -18,9 +18,10 @@ record Sampler(Book book, Lanes lanes, SteadyClock clock) {
     for (Stage stage : Stage.values()) {
       int queues = stage.isInLane() ? lanes.count() : stage == Stage.DELAYED ? 1 : 0;
       for (int lane = 0; lane < queues; lane++) {
-        List<EffectId> ids = book.page(stage, lane, null, Math.max(room, EXAMINED));
-        waiting.count(ids.size());
-        room -= ids.size();
+        int size = book.size(stage, lane, room);
+        waiting.count(size);
+        room -= size;
+        List<EffectId> ids = book.page(stage, lane, null, EXAMINED);
         var quota = Quota.page(EXAMINED);
         for (int index = 0; index < ids.size() && !quota.isSpent(); index++) {
           Entry entry = book.get(ids.get(index));

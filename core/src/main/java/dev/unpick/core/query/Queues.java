@@ -47,13 +47,14 @@ final class Queues {
 
   private static void sampleDecisions(Evidence evidence, QueueSample sample) {
     Parts parts = evidence.parts;
+    sample.count(parts.listings().countUndecided(Backlogs.MOST_COUNTED));
     Position at = Position.START;
     for (int seen = 0;
-        seen < Backlogs.MOST_COUNTED && (at = parts.listings().nextUndecided(at)) != null;
+        seen < DECISIONS_EXAMINED
+            && !evidence.budget.isSpent()
+            && (at = parts.listings().nextUndecided(at)) != null;
         seen++) {
-      sample.count(1);
-      Revised action =
-          seen < DECISIONS_EXAMINED && !evidence.budget.isSpent() ? parts.history().get(at) : null;
+      Revised action = parts.history().get(at);
       if (action != null) {
         sample.madeBy(action.standing().repair(), at);
       }

@@ -7,6 +7,7 @@ import dev.unpick.model.codec.Encoder;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,23 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
 
   public boolean isEmpty(K list) {
     return root(list) == null;
+  }
+
+  /** The sum of the items' weights. It reads no further page once that has reached a limit. */
+  public int count(K list, ToIntFunction<V> weight, int limit) {
+    TimelinePage<V> root = root(list);
+    return root == null ? 0 : count(list, root, weight, limit);
+  }
+
+  private int count(K list, TimelinePage<V> page, ToIntFunction<V> weight, int limit) {
+    int sum = 0;
+    for (int i = 0; i < page.size() && sum < limit; i++) {
+      sum +=
+          page.isLeaf()
+              ? weight.applyAsInt(page.item(i).value())
+              : count(list, page(list, page.child(i)), weight, limit - sum);
+    }
+    return sum;
   }
 
   /** The last item before a position with any bit of a mask. */

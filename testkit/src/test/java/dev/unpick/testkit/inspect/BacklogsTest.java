@@ -32,7 +32,7 @@ class BacklogsTest {
 
   @Test
   void correctionsThatCannotBeSentAreNamedWithTheirErrorAcrossAFailover() {
-    Teashop.spoil(test, 100);
+    Teashop.spoil(test, 700);
     assertThat(troublesAfter(Duration.ofDays(3))).isEmpty();
     test.receivers().behave(Teashop.INVOICE, _ -> Outcome.notSent("Connection refused", 0));
     RepairView repair = test.await(test.startRevoking("pricer"), RepairView.State.DONE);
@@ -49,7 +49,7 @@ class BacklogsTest {
         .filteredOn(each -> each.outbox().seconds() / 10 == 7)
         .as("those that were in flight at the failover may have gone to a person")
         .map(each -> each.outbox().count() + each.decisions().count())
-        .containsExactly(100L);
+        .containsExactly(700L);
 
     test.receivers().behave(Teashop.INVOICE, _ -> Outcome.done(""));
     for (int step = 0; step < 20; step++) {
