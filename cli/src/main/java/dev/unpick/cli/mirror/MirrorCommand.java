@@ -98,9 +98,11 @@ public final class MirrorCommand extends ConnectedCommand {
       Connection used = connection;
       try {
         return question.apply(used);
-      } catch (Refusal refusal) {
-        if (refusal.problem() != Problem.UNAUTHENTICATED) {
-          throw refusal;
+      } catch (RuntimeException e) {
+        boolean expired = e instanceof Refusal it && it.problem() == Problem.UNAUTHENTICATED;
+        // Otherwise another service's thread may have renewed it, and closed this client.
+        if (!expired && connection.equals(used)) {
+          throw e;
         }
         return question.apply(renew(used));
       }
