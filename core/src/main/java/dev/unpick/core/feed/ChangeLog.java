@@ -38,7 +38,7 @@ public final class ChangeLog {
   private static final long HALF_MICROS = TimeUnit.MICROSECONDS.convert(HALF_AGE);
   private static final long NEW_LEADER_GRACE_MICROS = TimeUnit.MINUTES.toMicros(5);
   private static final int ENTRY_BYTES = 128 << 10;
-  private static final int ANSWER_BYTES = 256 << 10;
+  private static final int COPIED_BYTES = 256 << 10;
   private static final int COPIED_ROWS = 2048;
 
   /** The log never makes a batch larger than this. Its followers copy every row again instead. */
@@ -207,7 +207,7 @@ public final class ChangeLog {
    * What is committed after a place. Rows are copied only at the log's end, so that no later answer
    * takes one of them back to an older value.
    */
-  public Query.Changes read(@Nullable FeedPlace from, long now) {
+  public Query.Changes read(@Nullable FeedPlace from, int bytes, long now) {
     readMicros = now;
     if (from == null) {
       if (!state.on) {
@@ -224,7 +224,8 @@ public final class ChangeLog {
       return LOST;
     }
     boolean betweenBatches = true;
-    while (!mark.equals(head) && out.size() < (betweenBatches ? ANSWER_BYTES : Quota.PAGE_BYTES)) {
+    while (!mark.equals(head)
+        && out.size() < (betweenBatches ? bytes : Math.max(bytes, Quota.PAGE_BYTES))) {
       byte[] entry = store.get(Spaces.FEED, key(mark));
       if (entry == null) {
         return LOST;
@@ -253,7 +254,7 @@ public final class ChangeLog {
 
   /** Returns where to go on, or null at the end. */
   private byte @Nullable [] copy(byte[] from, Encoder out) {
-    var quota = new Quota(COPIED_ROWS, ANSWER_BYTES);
+    var quota = new Quota(COPIED_ROWS, COPIED_BYTES);
     List<Store.Entry> rows = store.scan(Spaces.ROWS, from, null, quota);
     rows.forEach(row -> write(out, row.key(), row.value()));
     if (!quota.isSpent()) {

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Joins the change logs of a service's partitions into pages with one cursor. */
 final class ChangeFeed {
   private static final int PARTITIONS_AT_ONCE = 8;
-  private static final int PAGE_BYTES = 1 << 20;
+
+  /** A question waits behind a busy leader's writes, so a page must hold seconds of changes. */
+  private static final int PAGE_BYTES = 2 << 20;
 
   /**
    * Followers never look inside, so they need not know how a service is partitioned.
@@ -77,11 +79,13 @@ final class ChangeFeed {
     var unavailable = new ArrayList<String>();
     boolean more = false;
     int asked = 0;
-    for (long bytes = 0; asked < order.size() && bytes < PAGE_BYTES; ) {
+    for (long bytes = 0; asked < order.size() && bytes < PAGE_BYTES / 2; ) {
       List<Integer> some = order.subList(asked, Math.min(order.size(), asked + PARTITIONS_AT_ONCE));
       for (Reply reply :
           partitions.tryAll(
-              Partitions.asks(some, each -> new Query.ReadChanges(places.get(each))))) {
+              Partitions.asks(
+                  some,
+                  each -> new Query.ReadChanges(places.get(each), PAGE_BYTES / some.size())))) {
         int partition = order.get(asked++);
         if (reply instanceof Reply.Refused refused) {
           unavailable.add(absence(partition, refused));

@@ -48,13 +48,13 @@ class ChangeLogTest {
     }
 
     FeedPlace join() {
-      FeedPlace start = requireNonNull(log.read(null, now).next());
+      FeedPlace start = requireNonNull(log.read(null, 0, now).next());
       write(0, 0);
       return requireNonNull(read(start).next());
     }
 
     Query.Changes read(FeedPlace place) {
-      return log.read(place, now);
+      return log.read(place, 256 << 10, now);
     }
 
     int loggedBytes() {

@@ -54,8 +54,10 @@ public sealed interface Query extends Command {
   /**
    * Answered with {@link Changes}. Without a place, it has the partition begin to log them, and
    * gives the place from which to copy its rows.
+   *
+   * @param bytes about how much of the log to give
    */
-  record ReadChanges(@Nullable FeedPlace from) implements Query {}
+  record ReadChanges(@Nullable FeedPlace from, int bytes) implements Query {}
 
   /** Answered with {@link Effects}. */
   record ListEffects(Repair repair, EffectFilter filter, Paging paging) implements Query {}
