@@ -8,102 +8,123 @@ import dev.unpick.model.store.RevisionPage;
 import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.Spaces;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Where the published revisions of each action are: the leader's side of the pages. */
+/**
+ * Where the published revisions of each action are: the leader's side of the pages. It remembers
+ * the ranges of far more pages than are cached, since a seek costs many times a read by key.
+ */
 final class RevisionIndex {
-  /** Each takes a kilobyte. Keys that switch late publish all over the index at once. */
-  private static final int CACHED_PAGES = 2048;
+  private static final int RANGES_PER_CACHE_ENTRY = 16;
 
   private final Staging staging;
   private final Shelf<Position, RevisionPage> stored;
+  private final int keptRanges;
 
-  /** By the end of their ranges. Every page with a change that is not committed is here. */
-  private final TreeMap<Position, Cached> pages = new TreeMap<>();
+  /** By their ends. That of every page with a change that is not committed is here. */
+  private final TreeMap<Position, Range> ranges = new TreeMap<>();
 
-  private @Nullable Cached recent;
-  private int trimAt = CACHED_PAGES;
+  private @Nullable Range recent;
+  private int trimAt;
 
-  private static final class Cached {
-    final RevisionPage page;
+  private static final class Range {
+    Position from;
+    final Position until;
+
+    /** The shelf has no page for it, though it may still show one that has expired. */
+    boolean empty;
+
     long changedIn;
 
-    /** The store can answer for it once this batch is committed. */
-    long pinnedIn;
+    Range(Position from, Position until, boolean empty) {
+      this.from = from;
+      this.until = until;
+      this.empty = empty;
+    }
 
-    Cached(RevisionPage page) {
-      this.page = page;
+    boolean covers(Position position) {
+      return !position.isBefore(from) && position.isBefore(until);
     }
   }
 
   RevisionIndex(Staging staging) {
     this.staging = staging;
     stored = staging.shelf(Spaces.REVISION_INDEX, Keys::of, RevisionPage.CODEC);
+    keptRanges = RANGES_PER_CACHE_ENTRY * staging.cacheEntries();
+    trimAt = keptRanges;
   }
 
   List<RevisionRef> refs(Position position) {
-    return find(position).page.refs(position);
+    return page(find(position)).refs(position);
   }
 
   void add(Position position, RevisionRef ref) {
-    Cached cached = find(position);
-    RevisionPage lower = cached.page.add(position, ref);
+    Range range = find(position);
+    RevisionPage page = page(range);
+    RevisionPage lower = page.add(position, ref);
     if (lower != null) {
-      var split = new Cached(lower);
-      pages.put(lower.until(), split);
-      save(split);
+      range.from = page.from();
+      save(remember(lower.from(), lower.until(), false), lower);
     }
-    save(cached);
+    save(range, page);
   }
 
   void expireBefore(Position end) {
-    Cached first = find(end);
-    if (first.page.remove(Position.START, end)) {
-      save(first);
+    Range first = find(end);
+    RevisionPage page = page(first);
+    if (page.remove(Position.START, end)) {
+      save(first, page);
     }
     // What is left must not be found in the store again before the batch is committed.
-    pages.headMap(end, true).clear();
-    Position from = first.page.from();
-    if (!from.equals(Position.START)) {
-      var nothing = new Cached(new RevisionPage(Position.START, from));
-      nothing.pinnedIn = staging.openBatch();
-      pages.put(from, nothing);
+    ranges.headMap(end, true).clear();
+    if (!first.from.equals(Position.START)) {
+      remember(Position.START, first.from, true).changedIn = staging.openBatch();
     }
     staging.clearBelow(Spaces.REVISION_INDEX, Keys.of(end.successor()));
   }
 
-  private void save(Cached cached) {
-    if (cached.changedIn != staging.openBatch()) {
-      cached.changedIn = staging.openBatch();
-      cached.pinnedIn = cached.changedIn;
-      stored.put(cached.page.until(), cached.page);
-    }
+  int knownRanges() {
+    return ranges.size();
   }
 
-  int cachedPages() {
-    return pages.size();
+  private RevisionPage page(Range range) {
+    return range.empty
+        ? new RevisionPage(range.from, range.until)
+        : Objects.requireNonNull(stored.get(range.until));
   }
 
-  private Cached find(Position position) {
-    if (pages.size() >= trimAt) {
-      pages.values().removeIf(cached -> cached.pinnedIn <= staging.committedBatch());
-      trimAt = pages.size() + CACHED_PAGES;
+  private void save(Range range, RevisionPage page) {
+    range.empty = false;
+    range.changedIn = staging.openBatch();
+    stored.put(range.until, page);
+  }
+
+  private Range remember(Position from, Position until, boolean empty) {
+    var range = new Range(from, until, empty);
+    ranges.put(until, range);
+    return range;
+  }
+
+  private Range find(Position position) {
+    if (ranges.size() >= trimAt) {
+      ranges.values().removeIf(range -> range.changedIn <= staging.committedBatch());
+      trimAt = ranges.size() + keptRanges;
       recent = null;
     }
-    if (recent == null || !recent.page.covers(position)) {
+    if (recent == null || !recent.covers(position)) {
       recent = load(position);
     }
     return recent;
   }
 
-  private Cached load(Position position) {
-    var known = pages.higherEntry(position);
-    if (known != null && known.getValue().page.covers(position)) {
+  private Range load(Position position) {
+    var known = ranges.higherEntry(position);
+    if (known != null && known.getValue().covers(position)) {
       return known.getValue();
     }
-    var loaded = new Cached(RevisionPage.of(staging.store(), position));
-    pages.put(loaded.page.until(), loaded);
-    return loaded;
+    RevisionPage page = RevisionPage.of(staging.store(), position);
+    return remember(page.from(), page.until(), page.isEmpty());
   }
 }

@@ -78,7 +78,7 @@ class RevisionIndexTest {
       }
     }
 
-    assertThat(index.cachedPages()).isLessThan(2100);
+    assertThat(index.knownRanges()).isLessThan(600);
     expected.forEach((clock, refs) -> assertThat(index.refs(at(clock))).isEqualTo(refs));
   }
 

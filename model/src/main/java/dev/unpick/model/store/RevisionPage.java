@@ -65,6 +65,10 @@ public final class RevisionPage {
     return until;
   }
 
+  public boolean isEmpty() {
+    return refs.size() == 0;
+  }
+
   public boolean covers(Position position) {
     return !position.isBefore(from) && position.isBefore(until);
   }
