@@ -15,6 +15,7 @@ final class RocksSettings implements AutoCloseable {
   static final int MEMTABLES = 2;
   static final int MAX_LEVEL0_FILES = 36;
 
+  private static final int COMPACTED_LEVEL0_FILES = 10;
   private static final int FILTER_BITS_PER_KEY = 10;
   private static final int MAX_OPEN_FILES = 512;
   private static final long LEAST_SHARD_BYTES = 1 << 20;
@@ -50,6 +51,9 @@ final class RocksSettings implements AutoCloseable {
             .setTableFormatConfig(tables)
             .setWriteBufferSize(memoryBytes / 4)
             .setMaxWriteBufferNumber(MEMTABLES)
+            // Each compaction rewrites the whole level below, and a repair fills memtables all the
+            // time.
+            .setLevel0FileNumCompactionTrigger(COMPACTED_LEVEL0_FILES)
             // A write that may not wait would be refused from the first of these limits on.
             .setLevel0SlowdownWritesTrigger(MAX_LEVEL0_FILES)
             .setLevel0StopWritesTrigger(MAX_LEVEL0_FILES)
