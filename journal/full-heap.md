@@ -25,6 +25,10 @@ To see it, an agent filled the heaps of three idle nodes for 4 s and let go. Tha
 | Stop if a soft reference has been cleared | The JVM clears them all before it throws, so no error goes unseen. But that huge allocation clears them too, and so does age. |
 | The same, if the old generation was also over 90% full after a collection | Chosen (`HeapWatch`). Only then can a small allocation have failed. A large one fails in code that expects it. |
 
+That alone stopped healthy nodes. Under a plan of a million actions, G1 in 512 MB falls behind and makes a full collection, from 511 MB down to
+about 180. With no room just before, that clears soft references too. It stopped a majority of three nodes in each of four runs, and looked like a plan that
+needs too much memory. So a node goes on if there was just one full collection and it left room. The same load then came through five of them.
+
 A heap that is nearly full may throw nothing, and collect for ever. So the node also stops after 10 s in which each half second went over 80% to
 collecting, with the old generation that full. Counting looks, and not time, keeps a paused process from being taken for one.
 

@@ -6,6 +6,7 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -31,6 +32,10 @@ final class HeapWatch implements Runnable {
       new OutOfMemoryError("The heap was full. Give this node more memory");
   private final GarbageCollectorMXBean[] collectors =
       ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
+  private final GarbageCollectorMXBean[] fullCollectors =
+      Arrays.stream(collectors)
+          .filter(each -> each.getName().contains("Old") || each.getName().contains("MarkSweep"))
+          .toArray(GarbageCollectorMXBean[]::new);
   private final MemoryPoolMXBean[] oldGenerations =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
@@ -45,6 +50,8 @@ final class HeapWatch implements Runnable {
   private boolean wasCleared;
   private boolean wasCrowded;
   private int thrashingLooks;
+  private long fullAtLastLook;
+  private long fullTwoLooksAgo;
 
   private HeapWatch() {
     for (MemoryPoolMXBean pool : oldGenerations) {
@@ -69,7 +76,12 @@ final class HeapWatch implements Runnable {
     boolean crowded = hasBeenCrowded();
     thrashingLooks = hasMostlyCollected() && crowded ? thrashingLooks + 1 : 0;
     // The JVM tells of the two at slightly different times.
-    if (((cleared || wasCleared) && (crowded || wasCrowded)) || thrashingLooks == THRASHING_LOOKS) {
+    long fullCollections = fullCollections();
+    boolean recovered = fullCollections - fullTwoLooksAgo <= 1 && !isCrowded();
+    fullTwoLooksAgo = fullAtLastLook;
+    fullAtLastLook = fullCollections;
+    if (((cleared || wasCleared) && (crowded || wasCrowded) && !recovered)
+        || thrashingLooks == THRASHING_LOOKS) {
       throw full;
     }
     wasCleared = cleared;
@@ -77,6 +89,27 @@ final class HeapWatch implements Runnable {
     if (cleared) {
       canary = new SoftReference<>(new Object());
     }
+  }
+
+  /**
+   * When G1 falls behind, garbage fills the heap, and one full collection clears the canary and
+   * makes room. The JVM throws only after one that has made none.
+   */
+  private long fullCollections() {
+    long count = 0;
+    for (GarbageCollectorMXBean collector : fullCollectors) {
+      count += collector.getCollectionCount();
+    }
+    return count;
+  }
+
+  private boolean isCrowded() {
+    for (MemoryPoolMXBean pool : oldGenerations) {
+      if (pool.isCollectionUsageThresholdExceeded()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasBeenCrowded() {
