@@ -12,6 +12,7 @@ import jakarta.mail.internet.AddressException;
 import jakarta.mail.internet.InternetAddress;
 import jakarta.mail.internet.MimeMessage;
 import jakarta.mail.internet.MimeUtility;
+import jakarta.mail.util.StreamProvider;
 import java.io.UnsupportedEncodingException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -40,6 +41,13 @@ final class Mails {
 
   /** With these, "Subject: " and one encoded word fit the 76 characters of RFC 2047. */
   private static final int WORD_BYTES = 39;
+
+  static {
+    // Unless its class is named, the library searches every jar for it, several times for each
+    // mail.
+    System.setProperty(
+        StreamProvider.class.getName(), StreamProvider.provider().getClass().getName());
+  }
 
   private Mails() {}
 
