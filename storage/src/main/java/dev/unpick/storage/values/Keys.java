@@ -3,6 +3,7 @@ package dev.unpick.storage.values;
 import dev.unpick.storage.file.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,6 +16,9 @@ final class Keys {
 
   /** Clients choose keys, so they must not know which ones collide. No hash is ever stored. */
   private static final long SEED = ThreadLocalRandom.current().nextLong();
+
+  private static final int FEW_TIES = 32;
+  private static final int MOST_ROUNDS = 4;
 
   private Keys() {}
 
@@ -32,9 +36,13 @@ final class Keys {
 
   /**
    * Sorts items with distinct keys. Comparing arrays costs a cache miss each time, so it sorts
-   * numbers made of the first bits in which keys differ, and compares arrays only among ties.
+   * numbers made of the first bits in which keys differ, and then the ties among themselves.
    */
   static <T> List<T> sorted(List<T> items, Function<T, byte[]> keyOf) {
+    return sorted(items, keyOf, MOST_ROUNDS);
+  }
+
+  private static <T> List<T> sorted(List<T> items, Function<T, byte[]> keyOf, int rounds) {
     int shared = Integer.MAX_VALUE;
     for (T item : items) {
       int mismatch = Arrays.mismatch(keyOf.apply(items.getFirst()), keyOf.apply(item));
@@ -51,7 +59,12 @@ final class Keys {
       sorted.add(items.get((int) (ranks[index] & indexBits)));
       if (index + 1 == ranks.length || ((ranks[index] ^ ranks[index + 1]) & ~indexBits) != 0) {
         if (firstTie < index) {
-          sorted.subList(firstTie, index + 1).sort(Comparator.comparing(keyOf, ORDER));
+          List<T> ties = sorted.subList(firstTie, index + 1);
+          if (ties.size() > FEW_TIES && rounds > 1) {
+            Collections.copy(ties, sorted(ties, keyOf, rounds - 1));
+          } else {
+            ties.sort(Comparator.comparing(keyOf, ORDER));
+          }
         }
         firstTie = index + 1;
       }
