@@ -73,7 +73,8 @@ A fetched row leaves its source only with a commit. A handler whose next look-up
 | **Previews** | Chosen. The source shows the row at once, committed or not. The handler is run on that only to find its next rows, whose real answers then share a commit. |
 
 Nothing rests on a preview, so the protocol's arguments stand as they were. A handler gets previews only once it has needed a second round, and then runs once more in all.
-In `LookAheadTest`, eleven dependent look-ups end within five commits' time. **It was not timed on real nodes.** A single look-up still waits for its source's entry.
+In the region, an order with ten lines at list price took 80 and 71 ms at the median before, and 27 and 27 after (rounds of 60, one build after the other, with other changes between them).
+A single look-up still waits for its source's entry: 14 to 15 ms on both.
 
 ## The Python client
 
@@ -86,6 +87,8 @@ It stayed with one node, which passed two thirds of its requests on, and it sent
 | Writes a second | 3,835 to 4,188 | 3,840 to 4,516 |
 
 It still sends one request at a time, on `http.client`.
+
+A fault run of two minutes on `compact` with TLS (seed 157386409468129, 30 faults) was right with streams and previews. So was `failover`, with gaps of 128 to 279 ms after a kill.
 
 ## The peak
 
