@@ -71,6 +71,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Measuring a repair](measuring-a-repair.md) | Judging reads during a repair, counting work that is put off, and applications that the engine has not seen |
 | [The benchmark harness](benchmark-harness.md) | Loading history, fixed-schedule load, and checking from outside |
 | [The PostgreSQL reference](postgres-reference.md) | Making the comparison fair to PostgreSQL |
+| [Precise repairs](precise-repairs.md) | Ending a revocation, a million verdicts, and a patch that leaves no trace on what it does not change |
 | [Stored data](stored-data.md) | A data folder that later releases must still read |
 | [New rules on old history](new-rules-on-old-history.md) | Fixes by hand, failed calls and prefix scans in what 0.3.0 recorded |
 | [Outside assumptions](outside-assumptions.md) | The code read against its libraries and protocols |
