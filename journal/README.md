@@ -32,11 +32,12 @@ their day. The current ones are in [performance](../docs/performance.md).
 | Replication and storage | |
 |---|---|
 | [Replication](replication.md) | Our own links and log, and why SOFAJRaft came first |
-| [MicroRaft](microraft.md) | Where the fleet's cores go, why it replaced SOFAJRaft, its faults, and what is left |
+| [MicroRaft](microraft.md) | Where the fleet's cores go, why it replaced SOFAJRaft, and its faults |
 | [Failed syncs](failed-syncs.md) | Bytes that only the page cache has |
 | [Empty and rolled-back disks](disk-rule.md) | Keeping a replica that has forgotten from voting |
 | [Elections](elections.md) | Telling a dead leader from a slow one |
 | [Catching up](catching-up.md) | Why skipping files by name copied the whole store, and the scrub |
+| [The cost of an entry](cheap-entries.md) | Cold caches, links without Vert.x, the shared log, fixed threads, and what is left |
 | [Pacing entries](pacing-entries.md) | How often a leader writes to its log |
 | [The history store](history-store.md) | Segments, index runs, and reading against mapping |
 

@@ -32,6 +32,10 @@ Two details came from working through counterexamples, and no test forces either
   follows L. D now votes for C, who wins with X's old vote, while L still commits with B and X. So a vote counts only for
   2 s after it was asked for, and X waits that long before it asks. With three replicas the confirming majority includes C.
 
+A third came from the simulation (seed 500236). Until a group has a log, each replica takes its members from its own cluster file. Three
+replicas became five just after the first boot, and each list elected a leader in term 1. So blank replicas must also agree on the members.
+If they do not, the group waits until the files agree and the nodes are restarted.
+
 ## Checked
 
 `DiskRuleTest` leaves an entry on only the leader and one follower, harms that follower's disk in four ways, and stops

@@ -47,7 +47,7 @@ took 4.97 cores and then 4.47 (medians of six). **Extrapolated, the fleet takes 
 The library gained 6 to 10%, not the 25% that the spike implied. Its links are still Vert.x's, the engine still has its own
 thread, and quicker commits make the pacer write up to 13% more entries. Raft's share fell from ≈38% to ≈30%.
 
-**A bare majority first.** A busy leader sends each entry to just enough followers, and to the rest every 16 entries or 100 ms.
+**A bare majority first.** A busy leader sends each entry to just enough followers, and to the rest every 16 entries or 100 ms (since doubled).
 It gives that up as soon as an entry finds the one before it uncommitted. This only delays messages, so it cannot affect safety.
 It gains 8 to 11% for 2 to 16 ms at p99. Doubling the pacer's gap gained 12%, but cost 8 ms at the median and 13 at p99.
 
@@ -130,13 +130,4 @@ so nothing is converted. The vote file's version rose only so that 0.3.0 refuses
 `lab/upgrade/run` from 0.3.0 lost no write, but was not right: 1,342 `wrong_records`. The one that was opened differed only in where a prefix
 scan ends, which had changed the same day. It has not passed since.
 
-## What is left, largest first
-
-1. **The front door**, at ≈29% with tokens, is now as large as Raft. A fleet's HTTP request carries few writes. Raising the client's gap
-   from 1.5 to 4 ms a flight gained 7% in one pair, for 20 ms at p99. Of the token's 7%, the MAC is 2.3 and parsing 3.1.
-2. **One log and one sync for a process** was not built. With 26 groups in three processes, writing and syncing were 10% of all CPU, and
-   entries seldom coincide. It needs all of a process's leaders to drain on one tick, and links that flush once a turn. `WriteQueue`
-   is the place: nothing above it knows when a write happens. Such a process already has one connection for Raft to each peer, and
-   borrows threads only while it writes or applies. Each replica still has its engine's thread, and an idle group still has heartbeats.
-3. **The engine on the links' loop** was not built. It would save two wake-ups an entry, but a long handler would silence the heartbeat.
-4. A restart's compiler storm, the Python client, and sharded PostgreSQL as the peer were not looked at.
+What it left is taken up in [the cost of an entry](cheap-entries.md).
