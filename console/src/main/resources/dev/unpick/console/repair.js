@@ -76,7 +76,7 @@ function stop(repair) {
   const body = h(
     "p",
     {},
-    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Replaced inputs stand, and the agent stays blocked until you unblock it.",
+    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Decisions to replace stand, and the agent stays blocked until you unblock it.",
   );
   confirmWithReason({ title: `Stop repair ${repair.id}`, body, verb: "Stop" }, (reason, key) =>
     post(`repairs/${repair.id}/stop`, { reason }, key),
@@ -110,7 +110,7 @@ function reopen({ repair }) {
   const body = h(
     "p",
     {},
-    "What this repair kept or undid gets its recorded results back, and awaits a decision again. Outside effects follow, which may mean sending them again. Replacements stand.",
+    "What this repair kept or undid gets its recorded results back, and awaits a decision again. Outside effects follow, which may mean sending them again. Decisions to replace stand, and amended actions get their own input back.",
   );
   confirmWithReason(
     { title: "Take the decisions back", body, verb: "Take back" },

@@ -296,10 +296,9 @@ final class Orders {
     require(
         repair.doneMicros != 0
             && !repair.isAutomatic()
-            && docket
-                .verdicts()
-                .of(repair)
-                .anyMatch(verdict -> verdict.choice() != Ruling.Choice.REPLACE),
+            && (repair.amendedActions() > 0
+                || repair.rulingsOf(Ruling.Verdict.class).stream()
+                    .anyMatch(verdict -> verdict.choice() != Ruling.Choice.REPLACE)),
         Problem.CONFLICT,
         "Repair "
             + repair.id

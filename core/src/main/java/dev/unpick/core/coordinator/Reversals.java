@@ -6,6 +6,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,12 @@ final class Reversals {
         .forEach(patch -> rulings.add(new Ruling.Unpatch(repair.id, patch)));
     Map<ActionId, Ruling.Verdict> earlier = lastByAction(repair.overruled.stream());
     for (Ruling.Verdict reopening : reopenings(repair)) {
-      rulings.add(earlier.getOrDefault(reopening.action(), reopening));
+      Ruling.Verdict restored = earlier.getOrDefault(reopening.action(), reopening);
+      // A keep would go on with the amended input.
+      rulings.add(
+          restored.choice() == Ruling.Choice.KEEP && reopening.choice() == Ruling.Choice.REPLACE
+              ? reopening
+              : restored);
     }
     if (rulings.isEmpty()) {
       docket.release(repair);
@@ -117,8 +123,8 @@ final class Reversals {
   }
 
   /**
-   * Verdicts that take back those of a repair's keeps and undos that are still the last word. A
-   * decision to keep that has seen nothing holds for nothing, so each action asks again.
+   * Verdicts that take back those of a repair's keeps, undos and amendments that are still the last
+   * word. A decision to keep that has seen nothing holds for nothing, so each action asks again.
    */
   List<Ruling.Verdict> reopenings(Repair repair) {
     Map<ActionId, Ruling.Verdict> own = lastByAction(docket.verdicts().of(repair));
@@ -131,12 +137,17 @@ final class Reversals {
             .forEach(verdict -> own.remove(verdict.action()));
       }
     }
+    var decisions = new HashSet<>(repair.rulingsOf(Ruling.Verdict.class));
     return own.values().stream()
-        .filter(verdict -> verdict.choice() != Ruling.Choice.REPLACE)
-        .map(Ruling.Verdict::action)
-        .filter(action -> action.position().clock() >= docket.books().horizon)
-        .filter(action -> index.repairOf(action) == repair.id)
-        .map(action -> new Ruling.Verdict(action, Ruling.Choice.KEEP, "", 0))
+        .filter(
+            verdict -> verdict.choice() != Ruling.Choice.REPLACE || !decisions.contains(verdict))
+        .filter(verdict -> verdict.action().position().clock() >= docket.books().horizon)
+        .filter(verdict -> index.repairOf(verdict.action()) == repair.id)
+        .map(
+            verdict ->
+                verdict.choice() == Ruling.Choice.REPLACE
+                    ? Ruling.Verdict.run(verdict.action())
+                    : new Ruling.Verdict(verdict.action(), Ruling.Choice.KEEP, "", 0))
         .toList();
   }
 

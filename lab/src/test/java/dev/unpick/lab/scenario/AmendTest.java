@@ -88,6 +88,20 @@ class AmendTest extends Scenario {
   }
 
   @Test
+  void aStoppedAmendmentGetsItsOwnInputBackAndSendsNothing() {
+    ActionId reprice = a.call(Shop.REPRICE, new Amount("tea", 12)).action();
+    b.call(Office.ORDER, order("ann", Office.MAIL));
+    RepairView plan = send(null, false, amount(reprice, "1200"));
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), 0L));
+    unpick.await(plan, RepairView.State.NEEDS_APPROVAL);
+
+    unpick.stop(plan);
+
+    assertThat(unpick.get(Office.BALANCE, "ann")).isEqualTo(12);
+    assertThat(inbox("ann")).containsExactly("Pay 12");
+  }
+
+  @Test
   void aFixByHandIsAskedAbout() {
     ActionId wrong = a.call(Shop.TAKE, new Amount("tea", 30)).action();
     ActionId fix = h.call(Shop.TAKE, new Amount("tea", -30)).action();
