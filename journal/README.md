@@ -51,6 +51,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Bounds in bytes](byte-bounds.md) | One rule for memory, who gives way, and the largest action that a heap takes |
 | [Wrong clocks](wrong-clocks.md) | What may hang on the wall clock: idempotency keys, deduplication windows and a request's time |
 | [Faults at the edges](edges.md) | Scope leaks, citing from the command line, locales and files, and why no check saw them |
+| [The change feed](change-feed.md) | Logging rows where batches are sealed, a cursor that notices a restore, and a page that was too small |
+| [Queries, and what to alert on](protecting-and-watching.md) | Why a query is recorded, ages without timestamps, and the console's false statements |
 | [Revoked operators](revoked-operators.md) | Checking revocation beside each question, and while every group is halted |
 | [JVM flags](jvm-and-layout.md) | Compilers, collectors and partition counts, measured on a first repair |
 | [A first repair](first-repair.md) | Less inlining, the drill, collectors side by side, and what survived their pauses |
