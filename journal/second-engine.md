@@ -99,10 +99,4 @@ At full size on a quiet machine it then took 11.9 s and 1.29 executions, beside 
 Running ahead is still the engine's worst side. `app arena`, whose ratings feed each other through look-ups, took 168,789 executions where the old
 engine took 72,039, and 35.8 s against 12.9 s (one run each, on a busy machine, before these changes). The pace tolerates 60% of repeats, and a scout cannot follow look-ups.
 
-## What is left
-
-1. Flat drafts and queue entries, and an append-only listing and revision index, to take the partition's thread from 40 µs to under 10.
-2. Records, postings and rows of a job fetched in one pass, in file order.
-3. An open epoch keeps its segments and row marks in the heap, so memory grows with the keys that wait to switch.
-
-[Notices](notices-by-cell.md) and [coupled keys](what-bounds-a-repair.md) have entries of their own.
+[The cost of an action](cost-of-an-action.md), [notices](notices-by-cell.md) and [coupled keys](what-bounds-a-repair.md) go on from here.
