@@ -17,7 +17,8 @@ final class NodeLogs {
       Pattern.compile(
           "the machine"
               + " failed|(NullPointer|IndexOutOfBounds|ClassCast|ConcurrentModification)Exception"
-              + "|(OutOfMemory|StackOverflow|Assertion)Error");
+              + "|(OutOfMemory|StackOverflow|Assertion)Error"
+              + "|error has occurred while processing the AOT cache");
   private static final Pattern DISK_FAULT = Pattern.compile("No space left|Corrupt\\w*Exception");
 
   private NodeLogs() {}

@@ -19,11 +19,12 @@ class NodeLogsTest {
         group-1: the machine failed, and is being replaced: No space left on device
         group-1: the machine failed, and is being replaced: java.lang.IllegalStateException
         Unhandled: java.lang.ArrayIndexOutOfBoundsException
+        [0.008s][error][aot] An error has occurred while processing the AOT cache.
         """);
     var logbook = new Logbook(Writer.nullWriter(), _ -> {});
 
     NodeLogs.judge(folder, logbook);
 
-    assertThat(logbook.count(Violation.INTERNAL_ERRORS)).isEqualTo(2);
+    assertThat(logbook.count(Violation.INTERNAL_ERRORS)).isEqualTo(3);
   }
 }

@@ -67,7 +67,9 @@ public final class NodeCommandLine {
     return List.of(
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
+        // Whoever makes or uses the start cache must agree on these two, the launcher included.
         "-XX:+UseCompactObjectHeaders",
+        "-XX:TypeProfileLevel=0",
         // A mapped statistics file makes a pause wait for a disk that is busy with fsyncs.
         "-XX:+PerfDisableSharedMem");
   }
@@ -103,7 +105,6 @@ public final class NodeCommandLine {
             "-XX:InlineSmallCode=800",
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
-            "-XX:TypeProfileLevel=0",
             "-XX:-UseTypeSpeculation");
   }
 

@@ -104,7 +104,7 @@ final class HostedGroups implements Groups {
     codeExchange = new CodeExchange(links, new KeptCode(config.data()), WORKERS);
     links.serve(Lane.CODE, codeExchange);
     startReplicas();
-    WORKERS.execute(this::warmUp);
+    Thread.ofPlatform().daemon().name("warm-up").start(this::warmUp);
     Chores.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
     scheduleScrub(config.scrubPeriod());
   }

@@ -38,7 +38,11 @@ final class Replica implements LocalReplica {
   private final Services services;
   private final Supplier<List<String>> placedOn;
 
-  /** It opens and closes the files. In between, the work is done in the slot. */
+  /**
+   * It opens and closes the files. In between, the work is done in the slot. It must not be
+   * virtual: replicas that load classes together would pin every carrier, and can then wait for
+   * ever for a monitor that an unmounted thread is to have next. See journal/outside-check.md.
+   */
   private final Thread thread;
 
   private final ReplicaThreads.Slot slot;
@@ -57,7 +61,7 @@ final class Replica implements LocalReplica {
     this.group = group;
     this.services = services;
     this.placedOn = placedOn;
-    thread = Thread.ofVirtual().name("group-" + group).unstarted(this::run);
+    thread = Thread.ofPlatform().daemon().name("group-" + group).unstarted(this::run);
     inbox = new Inbox(slot::wake);
     stall = new Stall(slot.thread());
   }
