@@ -163,6 +163,7 @@ final class Judge {
     if (drafted != null
         && hasSameOrders(drafted)
         && !isOrderedSince(drafted)
+        && !runsLaterCode()
         && !drafted.run().isCancelled()
         && source.firstChange(drafted.run().reads()) == null) {
       // The difference that first brought it in may since have been drafted away.
@@ -180,6 +181,11 @@ final class Judge {
   private boolean isOrderedSince(Revision drafted) {
     Doubt doubt = drafted.doubt();
     return doubt != null && doubt.cause() == Doubt.Cause.FACT_CHANGED && isGivenInput();
+  }
+
+  /** Its last run may have come to hold again, which the reads of other code cannot tell. */
+  private boolean runsLaterCode() {
+    return verdict != null && isLetRun() && verdict.seen() != 0;
   }
 
   private boolean hasItsCodeBack() {
