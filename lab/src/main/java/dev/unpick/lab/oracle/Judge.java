@@ -42,9 +42,6 @@ final class Judge {
   Judgement judge(Subject subject) {
     boolean suspected = handFixes.isSuspected(subject);
     Judgement replayed = replay(isRecodedSince(subject) ? withoutChange(subject) : subject);
-    if (suspected && replayed.cause() == Cause.FACT_CHANGED && wasNotReplayed(subject)) {
-      replayed = new Judgement(subject.earlier().standing().run(), null, false, false, false);
-    }
     Ruling.Verdict verdict = rulings.verdict(subject.id());
     if (suspected
         && replayed.cause() == null
@@ -63,19 +60,6 @@ final class Judge {
       return new Judgement(shown.run(), Cause.FIXED_BY_HAND, true, false, false);
     }
     return replayed.cause() == null ? withQuestionAboutRows(subject, replayed) : replayed;
-  }
-
-  /** An earlier patch is no reason to replay a fact that has only been paired as a fix by hand. */
-  private boolean wasNotReplayed(Subject subject) {
-    Revision latest = subject.recorded().latest();
-    Revision previous = subject.earlier().standing();
-    return latest != null
-        && previous.doubt() == null
-        && previous.run().isDone()
-        && Objects.equals(previous.verdict(), latest.verdict())
-        && Objects.equals(previous.offered(), subject.offered())
-        && world.stillShows(subject.partition(), previous.run().reads())
-        && world.stillShows(previous.run().reads().citations());
   }
 
   private Patches.Naming patches(Subject subject) {

@@ -195,6 +195,10 @@ public final class UnaffectedValues {
     long unaffected = Cells.ALL;
     boolean differed;
     private Cells is = Cells.EMPTY;
+
+    /** Whether the later repairs have brought the row back since the earlier ones last had it. */
+    private boolean restored;
+
     private final List<Long> before;
     private final List<Long> after;
 
@@ -211,7 +215,8 @@ public final class UnaffectedValues {
       was = old == null ? was : World.after(was, old);
       is = repaired == null ? is : World.after(is, repaired);
       long differences = visible(was).differences(visible(is));
-      if (old != null && !was.exists() && !old.isWholeRow() && !old.dormant()) {
+      restored = !was.exists() && (restored || is.exists());
+      if (old != null && restored && !old.isWholeRow() && !old.dormant()) {
         // It ran on a row that this repair had just brought back, and so is in its closure.
         differences |= old.setMask() | old.addMask();
       }

@@ -24,6 +24,8 @@ final class RevokedAgentsAreBlocked implements Checker {
   private final Replicas replicas;
   private final Map<String, Long> unblockedAfter = new TreeMap<>();
 
+  private final Map<String, Long> unblockedBy = new TreeMap<>();
+
   /** By principal, the repairs whose revocations are in force and have no end yet. */
   private final Map<String, Set<Long>> endlessRevocations = new TreeMap<>();
 
@@ -85,11 +87,17 @@ final class RevokedAgentsAreBlocked implements Checker {
       Set<Long> endless =
           endlessRevocations.computeIfAbsent(named.principal(), _ -> new HashSet<>());
       switch (named) {
-        case Ruling.Revoke revocation when revocation.lastClock() == null -> endless.add(repair);
+        case Ruling.Revoke revocation when revocation.lastClock() == null -> {
+          require(
+              repair > unblockedBy.getOrDefault(named.principal(), 0L),
+              () -> "Repair " + repair + " outlives a later unblocking: " + revocation);
+          endless.add(repair);
+        }
         case Ruling.Retract retraction -> endless.remove(retraction.repair());
         case Ruling.Reinstate _ -> endless.clear();
         case Ruling.Unblock order when order.lastClock() != 0 -> {
           checkEnd(order);
+          unblockedBy.merge(order.principal(), repair, Math::max);
           // A plan that was discarded blocks, but leaves no revocation to fall inside.
           if (!endless.isEmpty()) {
             unblockedAfter.merge(order.principal(), order.lastClock(), Math::max);

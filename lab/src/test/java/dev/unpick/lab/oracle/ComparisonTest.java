@@ -32,6 +32,13 @@ final class ComparisonTest {
   }
 
   @Test
+  void aWriteToARowThatThisRepairNeverRestoredMayNot() {
+    comparison.take(note(false), null);
+
+    assertThat(comparison.unaffected).isEqualTo(Cells.ALL);
+  }
+
+  @Test
   void aWriteThatOnlyWaitedForItsRowMayNot() {
     comparison.take(null, INSERT);
     comparison.take(note(true), null);

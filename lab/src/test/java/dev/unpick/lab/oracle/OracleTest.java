@@ -14,8 +14,6 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Doubt;
-import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
@@ -35,7 +33,6 @@ import dev.unpick.testkit.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Each count must rise when a right repair's stores are spoilt in the way that it names. */
@@ -57,6 +54,7 @@ final class OracleTest {
   private final Catalog catalog = new Catalog().add(shop, 1);
   private final TestCluster unpick = TestCluster.of(catalog, Settings.defaults("test"));
   private final Store store = unpick.cluster().group(1).store();
+  private final Spoiler spoiler = new Spoiler(store);
   private final ActionId billed;
   private final ActionId cited;
   private final ActionId bystander;
@@ -83,35 +81,15 @@ final class OracleTest {
     return Oracle.of(catalog, List.of(store), repairs).check();
   }
 
-  private void put(int space, byte[] key, byte @Nullable [] value) {
-    var put = new Batch.Put(space, key, value);
-    store.apply(
-        new Batch(store.lastBatch() + 1, store.lastBatch(), List.of(put), List.of(), List.of(), 0));
-  }
-
   private void setCell(String key, Field<Long> field, long value) {
     byte[] row = Keys.of(new RowRef(0, key));
     Cells cells = Codec.CELLS.decode(Objects.requireNonNull(store.get(Spaces.ROWS, row)));
-    put(Spaces.ROWS, row, Codec.CELLS.encode(cells.with(field.number(), new Value.Whole(value))));
+    spoiler.put(
+        Spaces.ROWS, row, Codec.CELLS.encode(cells.with(field.number(), new Value.Whole(value))));
   }
 
   private Revision latest(ActionId action) {
     return Objects.requireNonNull(unpick.revised().get(action)).revisions().getLast();
-  }
-
-  private Action recorded(ActionId action) {
-    return new Archive(store).actions(action.position().clock() - 1, 1).getFirst();
-  }
-
-  private void revise(ActionId action, Revision... revisions) {
-    var revised = new Revised(recorded(action), List.of(revisions), null);
-    Batch.Put forgotten = Forgery.forgetting(store, action.position());
-    put(forgotten.space(), forgotten.key(), forgotten.value());
-    put(Spaces.REVISED, Keys.of(action.position()), HistoryCodec.REVISED.encode(revised));
-  }
-
-  private static Revision withDoubt(Revision r, @Nullable Doubt doubt) {
-    return new Revision(r.repair(), r.offered(), r.verdict(), r.run(), doubt, false, r.trigger());
   }
 
   @Test
@@ -132,7 +110,7 @@ final class OracleTest {
     Map<Long, Position> earlier = Map.of(right.repair(), billed.position());
     assertThat(oracle.checkEarlier(earlier).examples()).isEmpty();
 
-    revise(billed, right.with(right.run().withWrites(List.of())), back);
+    spoiler.revise(billed, right.with(right.run().withWrites(List.of())), back);
 
     assertThat(oracle.check().examples()).isEmpty();
     assertThat(oracle.checkEarlier(earlier).wrongRecords()).isEqualTo(1);
@@ -155,16 +133,16 @@ final class OracleTest {
 
   @Test
   void aLostRow() {
-    put(Spaces.ROWS, Keys.of(new RowRef(0, "b")), null);
+    spoiler.put(Spaces.ROWS, Keys.of(new RowRef(0, "b")), null);
 
     assertThat(check().wrongCells()).isEqualTo(2);
   }
 
   @Test
   void aNeedlessRevision() {
-    Run run = recorded(bystander).run();
+    Run run = spoiler.recorded(bystander).run();
     long repair = repairs.getFirst().id();
-    revise(
+    spoiler.revise(
         bystander, new Revision(repair, run.input(), null, run, null, false, new Trigger.Ruled()));
 
     assertThat(check().changedOutsideClosure()).isEqualTo(1);
@@ -172,35 +150,35 @@ final class OracleTest {
 
   @Test
   void aSkippedReExecution() {
-    revise(billed);
+    spoiler.revise(billed);
 
     assertThat(check().unlistedEffects()).isEqualTo(1);
   }
 
   @Test
   void aDoubledReExecution() {
-    revise(billed, latest(billed), latest(billed));
+    spoiler.revise(billed, latest(billed), latest(billed));
 
     assertThat(check().wrongStatuses()).isEqualTo(1);
   }
 
   @Test
   void aWrongResult() {
-    revise(billed, latest(billed).with(latest(billed).run().withWrites(List.of())));
+    spoiler.revise(billed, latest(billed).with(latest(billed).run().withWrites(List.of())));
 
     assertThat(check().wrongRecords()).isEqualTo(1);
   }
 
   @Test
   void aNeedlessDecision() {
-    revise(billed, withDoubt(latest(billed), latest(cited).doubt()));
+    spoiler.revise(billed, Spoiler.withDoubt(latest(billed), latest(cited).doubt()));
 
     assertThat(check().needlessDecisions()).isEqualTo(1);
   }
 
   @Test
   void aMissingDecision() {
-    revise(cited, withDoubt(latest(cited), null));
+    spoiler.revise(cited, Spoiler.withDoubt(latest(cited), null));
 
     assertThat(check().missingDecisions()).isEqualTo(1);
   }

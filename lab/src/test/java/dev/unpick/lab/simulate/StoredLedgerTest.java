@@ -70,10 +70,13 @@ class StoredLedgerTest {
   @Test
   void aPlanThatWasOpenAsksToo() throws IOException {
     upgrade(8);
+    decide("keep", CHARGES);
+    decide("keep", REFUNDS);
 
     unpick.apply(unpick.await(repair(OPEN_PLAN), RepairView.State.PLANNED));
 
     assertThat(notes(FIXES)).containsExactly("fix for the plan");
+    assertNothingIsWrong();
   }
 
   @Test
@@ -108,6 +111,10 @@ class StoredLedgerTest {
 
   private void assertNothingIsOpenOrWrong() {
     assertThat(open()).isEmpty();
+    assertNothingIsWrong();
+  }
+
+  private void assertNothingIsWrong() {
     var stores = cluster.partitions().stream().map(Group::store).toList();
     assertThat(Oracle.of(cluster.catalog(), stores, unpick.repairs()).check().examples()).isEmpty();
   }
