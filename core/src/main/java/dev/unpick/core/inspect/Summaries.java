@@ -76,7 +76,7 @@ final class Summaries {
     List<Ruling> rulings =
         repair.rulings().stream().filter(ruling -> !(ruling instanceof Ruling.Verdict)).toList();
     return new RepairSummary(
-        withRulings(repair, rulings),
+        repair.withRulings(rulings),
         repair.rulings().size() - rulings.size() + repair.amendedActions(),
         services.stream().map(RepairSummary.Impact::actions).reduce(NO_ACTIONS, Summaries::plus),
         services.stream().mapToLong(RepairSummary.Impact::published).sum(),
@@ -134,25 +134,5 @@ final class Summaries {
         one.sent() + other.sent(),
         one.compensated() + other.compensated(),
         one.awaitingDecision() + other.awaitingDecision());
-  }
-
-  private static RepairView withRulings(RepairView view, List<Ruling> rulings) {
-    return new RepairView(
-        view.id(),
-        view.state(),
-        rulings,
-        view.orders(),
-        view.order(),
-        view.outsideLimit(),
-        view.createdMicros(),
-        view.blockedMicros(),
-        view.doneMicros(),
-        view.expiredBeforeMicros(),
-        view.frontierMicros(),
-        view.notBlocked(),
-        view.holdingUp(),
-        view.fences(),
-        view.settled(),
-        view.partitions());
   }
 }

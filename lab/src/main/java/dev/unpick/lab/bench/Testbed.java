@@ -1,6 +1,8 @@
 package dev.unpick.lab.bench;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.Operator;
+import dev.unpick.client.Request;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.connectors.Connectors;
@@ -10,9 +12,14 @@ import dev.unpick.lab.load.ClientGateway;
 import dev.unpick.lab.standin.DirectStandIns;
 import dev.unpick.lab.standin.Quirks;
 import dev.unpick.lab.standin.StandIns;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Page;
 import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
@@ -23,6 +30,7 @@ import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.node.services.KeptCode;
+import dev.unpick.sdk.Table;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.DiskStore;
 import dev.unpick.terminal.Terminal;
@@ -35,6 +43,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -254,6 +263,12 @@ public final class Testbed implements AutoCloseable {
     return operatorClient().inspect();
   }
 
+  /** A row's fields, or null if it does not exist. */
+  public @Nullable ObjectNode read(Table table, String key) {
+    var request = Request.get(table.service(), table.name(), key);
+    return UnpickClient.await(operatorClient().get(operatorToken(), request)).fields();
+  }
+
   /** Every repair, with its verdicts, newest first. */
   public List<RepairView> repairs() {
     var all = new ArrayList<RepairView>();
@@ -264,8 +279,32 @@ public final class Testbed implements AutoCloseable {
         return all;
       }
       // A listing leaves out the verdicts.
-      page.forEach(repair -> all.add(UnpickClient.await(asking.show(repair.id()))));
+      page.forEach(repair -> all.add(withAmendments(UnpickClient.await(asking.show(repair.id())))));
     }
+  }
+
+  /** A repair only counts its amendments. They are the decisions that it does not show. */
+  private RepairView withAmendments(RepairView repair) {
+    if (repair.amendedActions() == 0) {
+      return repair;
+    }
+    var shown = new HashSet<ActionId>();
+    var rulings = new ArrayList<>(repair.rulings());
+    for (Ruling ruling : rulings) {
+      if (ruling instanceof Ruling.Verdict verdict) {
+        shown.add(verdict.action());
+      }
+    }
+    for (DecisionRecord one : Page.all(paging -> inspector().decided(repair.id(), paging))) {
+      if (!shown.contains(one.action())) {
+        rulings.add(
+            one.input() == null
+                ? Ruling.Verdict.cancel(one.action())
+                : new Ruling.Verdict(
+                    one.action(), Ruling.Choice.REPLACE, Json.write(one.input()), 0));
+      }
+    }
+    return repair.withRulings(rulings);
   }
 
   /** The process that leads a group, or its preferred one while nobody does. */

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** The repairs as the operator last saw them. One thread updates it, and any may read. */
 final class Board {
@@ -81,7 +82,11 @@ final class Board {
   }
 
   Optional<RepairView> anyIn(Stage stage) {
-    return open().stream().filter(repair -> Stage.of(repair) == stage).findFirst();
+    return in(stage).findFirst();
+  }
+
+  Stream<RepairView> in(Stage stage) {
+    return open().stream().filter(repair -> Stage.of(repair) == stage);
   }
 
   /** Those whose listings can still change. */
@@ -90,6 +95,8 @@ final class Board {
   }
 
   static boolean hasEnded(RepairView repair) {
-    return repair.state() == RepairView.State.DONE || repair.state() == RepairView.State.DISCARDED;
+    return repair.state() == RepairView.State.DONE
+        || repair.state() == RepairView.State.DISCARDED
+        || repair.state() == RepairView.State.STOPPED;
   }
 }

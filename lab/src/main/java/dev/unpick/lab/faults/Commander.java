@@ -92,7 +92,12 @@ final class Commander {
           noteBlocks();
           if (Span.nowMicros() >= nextOrderMicros) {
             nextOrderMicros = Span.starting(Span.nowMicros(), THINKING).toMicros();
-            board.anyIn(Stage.PLANNED).ifPresent(this::review);
+            // Contractors approve their own amendments, and a second approval leaves no record.
+            board
+                .in(Stage.PLANNED)
+                .filter(plan -> plan.amendedActions() == 0)
+                .findFirst()
+                .ifPresent(this::review);
             if (hasRoom()) {
               order(mayReinstate);
             }

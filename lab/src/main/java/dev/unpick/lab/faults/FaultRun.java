@@ -156,6 +156,11 @@ final class FaultRun implements AutoCloseable {
     probes.start(watching, not(Topology::isLate), topology);
     probes.tryBlocks(watching, () -> witness.lastBlocked().map(bed::token));
     bystander.start(watching, board);
+    var subscribers = new Subscribers(bed.inspector(), bed.catalog().services(), probes, logbook);
+    subscribers.start(watching);
+    var contractors =
+        new Contractors(
+            bed, witness, probes.fields(not(Topology::isLate)), logbook, random.split());
     watching.start(HIRING, deputies::hire);
     LoadGenerator load = startLoad(deputies);
     try {
@@ -163,6 +168,7 @@ final class FaultRun implements AutoCloseable {
       Span span = Span.starting(Span.nowMicros(), options.length());
       long lastReinstatement = span.fromMicros() + (long) (span.micros() * REINSTATING_SHARE);
       ordering.start(POLL, () -> commander.work(Span.nowMicros() < lastReinstatement));
+      ordering.start(HIRING, contractors::hire);
       watching.start(POLL.multipliedBy(2), () -> listings.poll(board.moving()));
       for (int repeater = 0; repeater < REPEATERS; repeater++) {
         SplittableRandom own = random.split();
@@ -188,6 +194,8 @@ final class FaultRun implements AutoCloseable {
     probes.report(figures);
     figures.put("repeated_writes", witness.repeats());
     listings.finish(figures);
+    subscribers.finish(figures);
+    contractors.finish(figures);
     List<RepairView> repairs = bed.repairs();
     commander.audit(repairs);
     reportRepairs(repairs);

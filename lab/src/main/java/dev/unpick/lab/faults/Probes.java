@@ -29,7 +29,7 @@ final class Probes {
   /** Several elections, and a time-out at each replica that does not answer. */
   private static final Duration STALL_LIMIT = Duration.ofSeconds(20);
 
-  private record Probe(GroupSpec group, Field<?> field, String key, Register register) {
+  record Probe(GroupSpec group, Field<?> field, String key, Register register) {
     ObjectNode request() {
       return Json.MAPPER
           .createObjectNode()
@@ -58,6 +58,20 @@ final class Probes {
             .skip(1)
             .map(group -> probe(group, bed.catalog().ofPartition(group.number())))
             .toList();
+  }
+
+  List<Probe> in(String service) {
+    return probes.stream()
+        .filter(probe -> probe.field().table().service().equals(service))
+        .toList();
+  }
+
+  /** For each of these groups, a text field that takes any value. */
+  List<Field<?>> fields(Predicate<GroupSpec> wanted) {
+    return probes.stream()
+        .filter(probe -> wanted.test(probe.group()))
+        .<Field<?>>map(Probe::field)
+        .toList();
   }
 
   /** Stalls can be judged only by a run that knows its own outages and moves. */

@@ -18,6 +18,13 @@ enum Violation {
   CHANGED_ANSWERS,
   /** A record that lacks a grant behind its request, or the input that a decision gave. */
   WRONG_RECORDS,
+  /** A change feed that lost a cursor, lagged although it had caught up, or left a wrong copy. */
+  WRONG_FEED,
+  /**
+   * A row that is not as a narrowed revocation, a stop, an unblocking or an amendment must leave
+   * it.
+   */
+  WRONG_PRECISE_REPAIRS,
   STATUS_REGRESSIONS,
   NEEDLESS_DECISIONS,
   /** A write that was kept waiting although its partition had a working majority. */

@@ -44,6 +44,26 @@ public record RepairView(
         .sum();
   }
 
+  public RepairView withRulings(List<Ruling> others) {
+    return new RepairView(
+        id,
+        state,
+        others,
+        orders,
+        order,
+        outsideLimit,
+        createdMicros,
+        blockedMicros,
+        doneMicros,
+        expiredBeforeMicros,
+        frontierMicros,
+        notBlocked,
+        holdingUp,
+        fences,
+        settled,
+        partitions);
+  }
+
   /** A repair's stage. */
   public enum State {
     /**
