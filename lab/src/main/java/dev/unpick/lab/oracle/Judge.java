@@ -51,7 +51,11 @@ final class Judge {
       return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, kept, false, false);
     }
     Revision shown = subject.earlier().standing();
-    if ((replayed.cause() == Cause.HANDLER_MISSING || replayed.cause() == Cause.FACT_CHANGED)
+    boolean amendedToo =
+        verdict != null && !verdict.input().isEmpty() && !replayed.run().isCancelled();
+    if ((replayed.cause() == Cause.HANDLER_MISSING
+            || replayed.cause() == Cause.FACT_CHANGED
+            || amendedToo)
         && !isRecoded(subject)
         && shown.doubt() != null
         && shown.doubt().cause() == Cause.FIXED_BY_HAND

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
@@ -31,18 +35,20 @@ final class PairedFactTest {
   private final Field<Long> stock = table.counter("stock");
   private final Endpoint<Amount> count = new Endpoint<>("shop", "count", Amount.class, "key");
   private final Endpoint<Amount> take = new Endpoint<>("shop", "take", Amount.class, "key");
-  private final Service shop =
-      Service.named("shop")
-          .tables(table)
-          .handler(Handler.of(count, 1, this::count).fact())
-          .handler(
-              Handler.of(
-                  take, 1, (context, in) -> context.row(table, in.key()).add(stock, in.added())))
-          .build();
-  private final Catalog catalog = new Catalog().add(shop, 1);
+  private final Catalog catalog = new Catalog().add(shop(1), 1);
   private final TestCluster unpick = TestCluster.of(catalog, Settings.defaults("test"));
   private final Store store = unpick.cluster().group(1).store();
   private final ActionId fact;
+
+  private Service shop(int version) {
+    return Service.named("shop")
+        .tables(table)
+        .handler(Handler.of(count, version, this::count).fact())
+        .handler(
+            Handler.of(
+                take, 1, (context, in) -> context.row(table, in.key()).add(stock, in.added())))
+        .build();
+  }
 
   private void count(Context context, Amount in) {
     Row row = context.row(table, in.key());
@@ -58,7 +64,7 @@ final class PairedFactTest {
   }
 
   private Report check() {
-    return Oracle.of(catalog, List.of(store), unpick.repairs()).check();
+    return Oracle.of(unpick.cluster().catalog(), List.of(store), unpick.repairs()).check();
   }
 
   /** Gives the latest revision the question of a fix by hand in place of its own. */
@@ -80,6 +86,32 @@ final class PairedFactTest {
     askOnlyAboutTheFix(false);
 
     assertThat(check().wrongStatuses()).isOne();
+  }
+
+  @Test
+  void underAPatchThatLeftItAlone() {
+    unpick.deploy(shop(2));
+    unpick.patch(count, 1, 2);
+    unpick.revoke("taker", "pricer");
+
+    askOnlyAboutTheFix(false);
+
+    assertThat(check().wrongStatuses()).isOne();
+  }
+
+  @Test
+  void aKeepSettlesTheQuestion_alsoIfItsPlanAmendsTheFact() {
+    unpick.revoke("taker");
+    Ruling.Verdict keep = unpick.decisions().getFirst().keep();
+    var amended =
+        new Ruling.Verdict(fact, Ruling.Choice.REPLACE, Json.write(new Amount("a", 30)), 0);
+    RepairView plan =
+        unpick.order(new Control.Amend(unpick.author(), null, List.of(amended), false));
+    unpick.order(new Control.Decide(unpick.author(), plan.id(), List.of(keep)));
+    unpick.apply(unpick.await(plan, RepairView.State.PLANNED));
+
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(check().examples()).isEmpty();
   }
 
   @Test
