@@ -108,6 +108,9 @@ So the door does not set the peak. Three things do.
 3. **The first minute.** The drill and the compilers then take more than half of the machine. With `--warm-up 15`, which does not wait for the drill, `live --rate 200000` gave 96,875 three times, against
    237,500, 250,000 and 206,250 for 0.3.0's engine and its shorter drill. Writes cost 260 µs at 100,000 a second, and 80 once the drill had ended.
 
+With a warm-up that waits for the drill, two pairs gave 215,625 and 281,250, against 215,625 twice. A write was about a sixth cheaper, and the median never passed 18 ms, even at 337,500.
+Every failed step failed by its tail alone, so the pauses are what to mend next.
+
 The third also showed a fault of the search, and probably the cause of its earlier results as low as 48,000: a rate that failed once, cold, stayed its ceiling. `PeakSearch` now tries the ceiling again when
 three rates in a row have held below it. PostgreSQL gets the same search.
 
