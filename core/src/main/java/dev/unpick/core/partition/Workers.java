@@ -29,4 +29,21 @@ public interface Workers {
   default void startUrgent(Runnable job) {
     start(job);
   }
+
+  /**
+   * Waits, on a job's thread, until the host has room for one more job that holds many bytes. A job
+   * asks at most once.
+   */
+  default Room awaitRoom() {
+    return new Room() {};
+  }
+
+  /** What a large job takes of its host's memory. The host may take it back from one that stalls. */
+  interface Room {
+    /** The job has run, and holds at most this much. */
+    default void shrinkTo(long bytes) {}
+
+    /** What the job made has been committed. */
+    default void release() {}
+  }
 }

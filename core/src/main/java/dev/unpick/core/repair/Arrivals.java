@@ -3,12 +3,12 @@ package dev.unpick.core.repair;
 import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.Message;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +107,7 @@ final class Arrivals {
     }
 
     @Override
-    public void run(StoreReader store) {
+    public void run(JobStore store) {
       HistoryView history = parts.history().committedIn(store);
       for (Links.Arrival arrival : packets) {
         var read = new ArrayList<Read>();

@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Finding;
+import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyReplay;
 import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
@@ -9,7 +10,6 @@ import dev.unpick.core.replay.Visit;
 import dev.unpick.core.replay.Workbench;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
-import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +87,7 @@ final class Drafter {
     }
 
     @Override
-    public void run(StoreReader store) {
+    public void run(JobStore store) {
       bench = new Workbench(setting, store);
       int spare = visits - taken.stream().mapToInt(each -> each.entries().size()).sum();
       for (RepairQueue.Taken each : taken) {

@@ -69,7 +69,7 @@ public final class Epoch {
     this.parts = parts;
     applying = staging.register(space, 'y', FLAG, false);
     frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
-    jobs = new Jobs(staging.store(), parts.workers());
+    jobs = new Jobs(staging, parts.workers());
     rulings = new Rulings(parts, space);
     tallies = new Tallies(staging, space);
     messenger = new Messenger(parts, space, number);
@@ -226,6 +226,7 @@ public final class Epoch {
 
   /** One slice. Returns whether there is more to do before the next drain. */
   boolean work(long now) {
+    jobs.releaseCommitted();
     if (rulings.count() == 0 || growth.isFull()) {
       return false;
     }
@@ -335,6 +336,7 @@ public final class Epoch {
 
   /** Drops all of it but what history points into. */
   void close() {
+    jobs.close();
     parts.staging().drop(Spaces.ofEpoch(number));
     if (publisher.hasPublished()) {
       parts.history().revisions().keep(number, repair(), parts.clock().read());

@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.Segment;
@@ -14,7 +15,6 @@ import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
-import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -195,7 +195,7 @@ final class Publisher {
     }
 
     @Override
-    public void run(StoreReader store) {
+    public void run(JobStore store) {
       var bench = new Workbench(setting, store);
       // It is a little more than was expected, so that few keys need a second step.
       var quota = Quota.page(items + items / 4);

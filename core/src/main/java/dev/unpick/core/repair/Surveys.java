@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.replay.Surveyor;
@@ -10,7 +11,6 @@ import dev.unpick.core.scout.Signal;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -115,7 +115,7 @@ final class Surveys {
     }
 
     @Override
-    public void run(StoreReader store) {
+    public void run(JobStore store) {
       var view = new KeyView(new Workbench(setting, store), lease.open());
       survey.search.accept(new Surveyor(view, survey.found));
     }

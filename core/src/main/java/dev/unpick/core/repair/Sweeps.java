@@ -2,13 +2,13 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.PendingLog;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -157,7 +157,7 @@ final class Sweeps {
     }
 
     @Override
-    public void run(StoreReader store) {
+    public void run(JobStore store) {
       var committed = history.committedIn(store);
       var quota = Quota.page(most);
       for (Open open : taken) {

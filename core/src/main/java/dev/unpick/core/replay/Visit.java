@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -75,8 +76,12 @@ public record Visit(
     }
   }
 
+  /** Thousands may be queued, so one keeps its action only if that is small. */
   public static Visit of(@Nullable Offer offer, @Nullable Action recorded) {
-    return new Visit(true, List.of(), offer, List.of(), null, recorded, List.of());
+    boolean small =
+        recorded != null
+            && recorded.run().loadedChars() + recorded.run().outputChars() <= Growth.ORDINARY;
+    return new Visit(true, List.of(), offer, List.of(), null, small ? recorded : null, List.of());
   }
 
   public static Visit inheriting(Offer offer, @Nullable Revision draft) {

@@ -6,7 +6,6 @@ import dev.unpick.core.state.Growth;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.RevisionBlocks;
-import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,7 +14,7 @@ public final class Workbench {
   private static final int WALK_STEPS_PER_SLICE_STEP = 64;
 
   final Setting setting;
-  final StoreReader store;
+  final JobStore store;
   final CommittedHistory history;
   final BlockWriter writer;
   final List<Finding> findings = new ArrayList<>();
@@ -33,7 +32,7 @@ public final class Workbench {
   /** The longest text that this job has drafted, if history knows of none as long. */
   int longestText;
 
-  public Workbench(Setting setting, StoreReader store) {
+  public Workbench(Setting setting, JobStore store) {
     this.setting = setting;
     this.store = store;
     writer = new BlockWriter(setting.job());
@@ -82,6 +81,7 @@ public final class Workbench {
   /** Counts bytes that stay in memory until the job is merged. */
   void spend(long bytes) {
     output.spend(bytes);
+    store.hold(bytes);
   }
 
   /** Counts a step of a search, and returns whether the search may go on. */

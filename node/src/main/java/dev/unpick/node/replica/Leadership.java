@@ -112,6 +112,7 @@ final class Leadership {
     private final long term;
     private final long beganNanos = System.nanoTime();
     private final LargeEntries.Turn turn = services.largeEntries().new Turn();
+    private final JobRoom.Share room = services.workers().newShare();
     private @Nullable MachineDriver driver;
     private @Nullable String successor;
     private long leaveAtNanos;
@@ -127,7 +128,7 @@ final class Leadership {
               replica.store(),
               term,
               services.clock().micros(),
-              services.workers().forMachine(() -> replica.post(() -> resume(this::jobFinished))),
+              services.workers().forMachine(room, () -> replica.post(() -> resume(this::jobFinished))),
               turn::claim);
       var pacer =
           new Pacer(System.nanoTime(), Pacer.usualGapNanos(services.config().replicasPerCore()));
@@ -273,6 +274,7 @@ final class Leadership {
       inbox.close();
       serving = false;
       turn.abandon();
+      room.abandon();
       MachineDriver dropped = driver;
       driver = null;
       if (dropped != null) {

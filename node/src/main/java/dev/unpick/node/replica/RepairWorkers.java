@@ -19,7 +19,11 @@ final class RepairWorkers implements AutoCloseable {
   /** Of the node's cores, what a repair gets however slow live requests are. */
   private static final double FLOOR_SHARE = 0.125;
 
+  /** For how long this thread's job has waited for room, which is not charged to the budget. */
+  private static final ThreadLocal<Long> WAITED_NANOS = ThreadLocal.withInitial(() -> 0L);
+
   private final RepairBudget budget;
+  private final JobRoom room;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition added = lock.newCondition();
   private final Queue<Runnable> urgent = new ArrayDeque<>();
@@ -29,7 +33,8 @@ final class RepairWorkers implements AutoCloseable {
   private boolean closed;
 
   /** Replicas, collections and compactions need about as many cores again as the jobs do. */
-  RepairWorkers(int cores) {
+  RepairWorkers(int cores, JobRoom room) {
+    this.room = room;
     size = Math.max(LEAST_THREADS, cores / 2);
     budget = new RepairBudget(size, FLOOR_SHARE * cores, System.nanoTime());
   }
@@ -38,8 +43,12 @@ final class RepairWorkers implements AutoCloseable {
     return budget;
   }
 
+  JobRoom.Share newShare() {
+    return room.new Share();
+  }
+
   /** For one machine. The callback follows each of its jobs, on the job's thread. */
-  Workers forMachine(Runnable finished) {
+  Workers forMachine(JobRoom.Share share, Runnable finished) {
     return new Workers() {
       // More than can run, so that no thread waits for a merge.
       @Override
@@ -55,6 +64,14 @@ final class RepairWorkers implements AutoCloseable {
       @Override
       public void startUrgent(Runnable job) {
         add(urgent, job, finished);
+      }
+
+      @Override
+      public Room awaitRoom() {
+        long start = System.nanoTime();
+        Room claim = share.await();
+        WAITED_NANOS.set(System.nanoTime() - start);
+        return claim;
       }
     };
   }
@@ -82,9 +99,10 @@ final class RepairWorkers implements AutoCloseable {
     try {
       for (Runnable job; (job = take()) != null; ) {
         long start = System.nanoTime();
+        WAITED_NANOS.set(0L);
         job.run();
         long now = System.nanoTime();
-        budget.spent(now - start, now);
+        budget.spent(now - start - WAITED_NANOS.get(), now);
       }
     } catch (InterruptedException _) {
       // Nothing interrupts it but the end of the process.
