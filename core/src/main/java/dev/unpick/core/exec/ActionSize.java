@@ -2,6 +2,7 @@ package dev.unpick.core.exec;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.Limits;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Call;
@@ -22,6 +23,24 @@ public final class ActionSize {
   private ActionSize() {}
 
   /**
+   * Whether a run does little but make one row shorter. That is allowed at any size, since an undo
+   * can join a row that is past every limit.
+   */
+  public static boolean onlyShrinksARow(Run run, Source source, IntToLongFunction texts) {
+    if (run.writes().size() != 1) {
+      return false;
+    }
+    Write write = run.writes().getFirst();
+    long replaced = 0;
+    long set = write.setMask() & texts.applyAsLong(write.row().table());
+    for (long rest = set; rest != 0; rest &= rest - 1) {
+      replaced += source.replaced(write.row(), Cells.first(rest)).textBytes();
+    }
+    long written = bytesOf(write.values());
+    return written < replaced && written + bytesBesideWrites(run) <= Quota.PAGE_BYTES;
+  }
+
+  /**
    * Why the run cannot be saved, or null if it can. Past values are dear, so none is loaded for a
    * run that would fit whatever its rows hold.
    *
@@ -38,7 +57,7 @@ public final class ActionSize {
   private static @Nullable String weigh(
       Run run, ToIntBiFunction<RowRef, Integer> oldBytes, IntToLongFunction texts, long mostBytes) {
     long rowBytes = 0;
-    long bytes = bytesOf(run.input()) + bytesOf(run.answer());
+    long bytes = bytesBesideWrites(run);
     for (Write write : run.writes()) {
       for (long rest = texts.applyAsLong(write.row().table()); rest != 0; rest &= rest - 1) {
         int cell = Cells.first(rest);
@@ -54,6 +73,18 @@ public final class ActionSize {
             + " bytes of values";
       }
     }
+    bytes += rowBytes;
+    return bytes <= mostBytes
+        ? null
+        : Run.TOO_LARGE
+            + "it would save "
+            + bytes
+            + " bytes, and this node's memory allows "
+            + mostBytes;
+  }
+
+  private static long bytesBesideWrites(Run run) {
+    long bytes = bytesOf(run.input()) + bytesOf(run.answer());
     for (Reads.Local read : run.reads().rows()) {
       bytes += bytesOf(read.values());
     }
@@ -67,14 +98,7 @@ public final class ActionSize {
     for (Run.Effect effect : run.effects()) {
       bytes += 2 * bytesOf(effect.payload());
     }
-    bytes += rowBytes;
-    return bytes <= mostBytes
-        ? null
-        : Run.TOO_LARGE
-            + "it would save "
-            + bytes
-            + " bytes, and this node's memory allows "
-            + mostBytes;
+    return bytes;
   }
 
   private static long bytesOf(String text) {

@@ -6,6 +6,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.JsonValues;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
@@ -117,8 +118,12 @@ final class Execution implements Context {
             .sum();
     long recorded =
         bytesOf(input) + bytesOf(answer) + readBytes + replaced + sum(ReplayRow::writtenBytes);
-    require(
-        saved <= Limits.ROW_BYTES && recorded + 2 * sent + saved <= ACTION_BYTES, Run.TOO_LARGE);
+    boolean onlyShrinksARow =
+        rows.values().stream().filter(row -> row.write().isPresent()).count() == 1
+            && sum(ReplayRow::writtenBytes) < replaced
+            && recorded - replaced + 2 * sent <= Quota.PAGE_BYTES;
+    boolean fits = saved <= Limits.ROW_BYTES && recorded + 2 * sent + saved <= ACTION_BYTES;
+    require(fits || onlyShrinksARow, Run.TOO_LARGE);
   }
 
   private long sum(ToLongFunction<ReplayRow> bytes) {
