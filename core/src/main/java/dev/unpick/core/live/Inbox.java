@@ -55,6 +55,9 @@ public final class Inbox {
     /** What has been fetched is fresh for the calls up to this one, which had arrived by then. */
     long freshThrough = -1;
 
+    /** Its first call is large, and is not worth running again without the host's turn. */
+    boolean awaitsTurn;
+
     Worker(Delivery.Lane lane) {
       this.lane = lane;
     }
@@ -186,6 +189,10 @@ public final class Inbox {
       lackingCode.add(worker);
       return false;
     }
+    if (worker.awaitsTurn && !parts.settings().largeTurn().getAsBoolean()) {
+      refused.add(worker);
+      return false;
+    }
     int version =
         switch (program) {
           case null -> parts.code().releases().active().versionOf(delivery.handler());
@@ -205,6 +212,7 @@ public final class Inbox {
     long held = parts.staging().heldBytes();
     Runner.Outcome outcome = runner.run(task, worker.reader, now);
     growth.add(parts.staging().heldBytes() - held);
+    worker.awaitsTurn = outcome.equals(Runner.NO_TURN);
     if (outcome instanceof Runner.Committed(Action action)) {
       if (waited) {
         parts.waiting().removeFirst(worker.lane);

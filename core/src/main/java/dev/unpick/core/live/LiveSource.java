@@ -44,7 +44,9 @@ class LiveSource implements Source {
   public @Nullable String whyTooLarge(Run run) {
     long most = parts.settings().actionBytes();
     large = excess(run, Math.min(most, Growth.LARGE)) != null;
-    return large && !ActionSize.onlyShrinksARow(run, this, parts.schema()::texts) ? excess(run, most) : null;
+    return large && !ActionSize.onlyShrinksARow(run, this, parts.schema()::texts)
+        ? excess(run, most)
+        : null;
   }
 
   /** Whether the last run that succeeded needs the host's turn. */

@@ -26,6 +26,9 @@ public final class Runner {
   /** With this many packets waiting for a partition, requests that would call it are refused. */
   private static final long MAX_BACKLOG_PACKETS = 500_000;
 
+  static final Refused NO_TURN =
+      new Refused(Problem.OVERLOADED, "This node is saving another large action");
+
   private final Parts parts;
   private final Repairs repairs;
   private final Outbox outbox;
@@ -119,7 +122,7 @@ public final class Runner {
       }
     }
     if (run.isDone() && live.wasLarge() && !parts.settings().largeTurn().getAsBoolean()) {
-      return new Refused(Problem.OVERLOADED, "This node is saving another large action");
+      return NO_TURN;
     }
     Action action = commit(header, run);
     admission.committed(action);

@@ -35,11 +35,15 @@ public interface Workers {
    * asks at most once.
    */
   default Room awaitRoom() {
-    return new Room() {};
+    return Room.NONE;
   }
 
-  /** What a large job takes of its host's memory. The host may take it back from one that stalls. */
+  /**
+   * What a large job takes of its host's memory. The host may take it back from one that stalls.
+   */
   interface Room {
+    Room NONE = new Room() {};
+
     /** The job has run, and holds at most this much. */
     default void shrinkTo(long bytes) {}
 

@@ -133,9 +133,12 @@ final class DraftSource implements Source {
       view.bench.longestText = written;
       view.bench.findings.add(new Finding.WroteText(written));
     }
-    String excess = ActionSize.excess(
-        replay, this, setting.schema()::texts, longest, setting.executor().actionBytes());
-    return excess == null || ActionSize.onlyShrinksARow(replay, this, setting.schema()::texts) ? null : excess;
+    String excess =
+        ActionSize.excess(
+            replay, this, setting.schema()::texts, longest, setting.executor().actionBytes());
+    return excess == null || ActionSize.onlyShrinksARow(replay, this, setting.schema()::texts)
+        ? null
+        : excess;
   }
 
   @Override

@@ -222,6 +222,7 @@ public final class Staging {
       changed = false;
     }
     shelves.forEach(Shelf::trim);
+    scratch.clear();
     return batch;
   }
 

@@ -111,6 +111,8 @@ final class DraftSourceTest {
             1,
             true,
             true);
-    return new KeyView(new Workbench(setting, new JobStore(store, Workers.INLINE)), new KeyDraft("line", List.of()));
+    return new KeyView(
+        new Workbench(setting, new JobStore(store, Workers.INLINE)),
+        new KeyDraft("line", List.of()));
   }
 }

@@ -83,6 +83,7 @@ final class ReplacedValuesTest {
                   .build(),
               1);
   private boolean turnIsFree = true;
+  private long purges;
   private final TestCluster unpick =
       TestCluster.of(catalog, Settings.defaults("test").withLargeTurn(() -> turnIsFree));
   private final Actor ann = unpick.as("ann");
@@ -108,6 +109,7 @@ final class ReplacedValuesTest {
   }
 
   private void purge(Context context, Purge in) {
+    purges++;
     long pages = context.row(page, in.id()).get(doomed);
     for (int number = 0; number < pages; number++) {
       Row row = context.row(page, in.id() + "/" + number);
@@ -302,6 +304,9 @@ final class ReplacedValuesTest {
     ann.call(orderOne, new Purge(BOOK, Way.STAMP));
     unpick.cluster().timeline().runFor(Duration.ofMillis(50));
     assertThat(unpick.get(stamps, BOOK + "/0")).isZero();
+    long attempts = purges;
+    unpick.cluster().timeline().runFor(Duration.ofMillis(500));
+    assertThat(purges).as("runs without a turn").isEqualTo(attempts);
 
     turnIsFree = true;
     unpick.settle();

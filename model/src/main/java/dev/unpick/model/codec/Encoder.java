@@ -14,19 +14,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends the primitives that {@link Decoder} reads. Numbers are little-endian base 128. */
 public final class Encoder {
+  private static final int USUAL_BYTES = 64;
+  private static final int MOST_KEPT_BYTES = 2 << 20;
+
   private byte[] bytes;
   private int size;
 
   public Encoder() {
-    this(64);
+    this(USUAL_BYTES);
   }
 
   public Encoder(int expectedBytes) {
     bytes = new byte[expectedBytes];
   }
 
-  /** Starts again, keeping the buffer. */
+  /** Starts again, keeping the buffer unless one large value has stretched it. */
   public Encoder clear() {
+    if (bytes.length > MOST_KEPT_BYTES) {
+      bytes = new byte[USUAL_BYTES];
+    }
     size = 0;
     return this;
   }

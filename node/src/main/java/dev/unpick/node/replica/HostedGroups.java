@@ -96,7 +96,10 @@ final class HostedGroups implements Groups {
             dispatcher,
             new LongAdder(),
             new LargeEntries(LargeEntries.USUAL_PATIENCE),
-            new RepairWorkers(Runtime.getRuntime().availableProcessors(), new JobRoom(config.settings().actionBytes(), JobRoom.USUAL_PATIENCE)),
+            new HeapRoom(config.settings().actionBytes(), HeapRoom.USUAL_PATIENCE),
+            new RepairWorkers(
+                Runtime.getRuntime().availableProcessors(),
+                new HeapRoom(config.settings().actionBytes(), HeapRoom.USUAL_PATIENCE)),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);

@@ -49,6 +49,14 @@ final class LargeEntries {
       return true;
     }
 
+    /** A drain has made no batch, so whatever claimed the turn has not used it. */
+    void pass() {
+      claimed = false;
+      if (unsettled == 0) {
+        abandon();
+      }
+    }
+
     /** One large batch has been applied. */
     void end() {
       if (--unsettled == 0 && !claimed) {

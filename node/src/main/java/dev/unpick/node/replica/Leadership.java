@@ -112,7 +112,7 @@ final class Leadership {
     private final long term;
     private final long beganNanos = System.nanoTime();
     private final LargeEntries.Turn turn = services.largeEntries().new Turn();
-    private final JobRoom.Share room = services.workers().newShare();
+    private final HeapRoom.Share room = services.workers().newShare();
     private @Nullable MachineDriver driver;
     private @Nullable String successor;
     private long leaveAtNanos;
@@ -128,7 +128,9 @@ final class Leadership {
               replica.store(),
               term,
               services.clock().micros(),
-              services.workers().forMachine(room, () -> replica.post(() -> resume(this::jobFinished))),
+              services
+                  .workers()
+                  .forMachine(room, () -> replica.post(() -> resume(this::jobFinished))),
               turn::claim);
       var pacer =
           new Pacer(System.nanoTime(), Pacer.usualGapNanos(services.config().replicasPerCore()));
@@ -202,6 +204,11 @@ final class Leadership {
             resume(applied);
           };
       return replica.propose(term, batch, settled, reason -> resume(() -> giveUp(reason)));
+    }
+
+    @Override
+    public void proposeNothing() {
+      turn.pass();
     }
 
     @Override

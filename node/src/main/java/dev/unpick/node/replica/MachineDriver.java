@@ -45,6 +45,9 @@ final class MachineDriver {
     /** Returns the size of the entry. The callback follows the batch into the store. */
     int propose(Batch batch, Runnable applied);
 
+    /** A drain has made no batch. */
+    default void proposeNothing() {}
+
     void confirmLeadership(Runnable confirmed);
 
     void send(Output.Send message);
@@ -258,6 +261,9 @@ final class MachineDriver {
     inputs = 0;
     inputBytes = 0;
     Batch batch = ready.batch();
+    if (batch == null) {
+      host.proposeNothing();
+    }
     if (batch == null && ready.outputs().isEmpty()) {
       return;
     }

@@ -23,7 +23,7 @@ final class RepairWorkers implements AutoCloseable {
   private static final ThreadLocal<Long> WAITED_NANOS = ThreadLocal.withInitial(() -> 0L);
 
   private final RepairBudget budget;
-  private final JobRoom room;
+  private final HeapRoom room;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition added = lock.newCondition();
   private final Queue<Runnable> urgent = new ArrayDeque<>();
@@ -33,7 +33,7 @@ final class RepairWorkers implements AutoCloseable {
   private boolean closed;
 
   /** Replicas, collections and compactions need about as many cores again as the jobs do. */
-  RepairWorkers(int cores, JobRoom room) {
+  RepairWorkers(int cores, HeapRoom room) {
     this.room = room;
     size = Math.max(LEAST_THREADS, cores / 2);
     budget = new RepairBudget(size, FLOOR_SHARE * cores, System.nanoTime());
@@ -43,12 +43,12 @@ final class RepairWorkers implements AutoCloseable {
     return budget;
   }
 
-  JobRoom.Share newShare() {
+  HeapRoom.Share newShare() {
     return room.new Share();
   }
 
   /** For one machine. The callback follows each of its jobs, on the job's thread. */
-  Workers forMachine(JobRoom.Share share, Runnable finished) {
+  Workers forMachine(HeapRoom.Share share, Runnable finished) {
     return new Workers() {
       // More than can run, so that no thread waits for a merge.
       @Override

@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.partition.Workers;
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.node.replica.ReplicaStatus.State;
@@ -46,6 +47,7 @@ final class RunningReplica implements AutoCloseable {
 
   private final int group;
   private final Services services;
+  private final HeapRoom.Share room;
   private final Inbox inbox;
   private final EventQueue events;
   private final ReplicaStore store;
@@ -64,6 +66,7 @@ final class RunningReplica implements AutoCloseable {
     events = new EventQueue(wake);
     this.group = group;
     this.services = services;
+    room = services.followersRoom().new Share();
     this.inbox = inbox;
     leadership = new Leadership(this, services, inbox);
     GroupsConfig config = services.config();
@@ -231,12 +234,13 @@ final class RunningReplica implements AutoCloseable {
   /** Lets the log be closed although this replica's thread is stuck. Any thread may ask. */
   void abandon() {
     events.close();
+    room.abandon();
   }
 
   @Override
   public void close() {
     leadership.end("The replica stopped");
-    events.close();
+    abandon();
     ReplicatedLog open = log;
     try (store) {
       if (open != null) {
@@ -286,15 +290,18 @@ final class RunningReplica implements AutoCloseable {
   private final class Listener implements LogListener {
     @Override
     public void committed(long index, ByteBuffer data) {
-      byte[] bytes = new byte[data.remaining()];
+      int size = data.remaining();
+      // A node that has fallen behind would otherwise decode several for each of its groups.
+      Workers.Room claim = size > Growth.LIMIT ? room.await(size) : Workers.Room.NONE;
+      byte[] bytes = new byte[size];
       data.get(bytes);
       Entry entry = Entry.CODEC.decode(bytes);
-      int size = bytes.length;
       events.postEntry(
           size,
           () -> {
             practise(entry.batch());
             apply(index, entry, size);
+            claim.release();
           });
     }
 

@@ -29,6 +29,7 @@ record Services(
     Dispatcher dispatcher,
     LongAdder proposedBytes,
     LargeEntries largeEntries,
+    HeapRoom followersRoom,
     RepairWorkers workers,
     IntFunction<CompletableFuture<List<ReplicaStatus>>> survey) {
 

@@ -53,6 +53,14 @@ final class LargeEntriesTest {
   }
 
   @Test
+  void aClaimThatLeadsToNoBatchIsGivenUp() {
+    assertThat(first.claim()).isTrue();
+    first.pass();
+
+    assertThat(patient.new Turn().claim()).isTrue();
+  }
+
+  @Test
   void anOrdinaryBatchNeverWaits() {
     first.begin(large);
 

@@ -39,6 +39,9 @@ final class Segment implements Closeable {
   private static final int SMALL_APPEND_BYTES = 64 << 10;
   private static final int ZEROS_AHEAD_BYTES = 1 << 20;
 
+  /** The JDK keeps a direct buffer as large as a thread's largest write. */
+  private static final int SLICE_BYTES = 1 << 20;
+
   private final Path path;
   private final long firstIndex;
   private final FileChannel writer;
@@ -105,21 +108,42 @@ final class Segment implements Closeable {
     int size = sizeOf(payloads);
     long start = bytes();
     int zeros = start + size > fileBytes && size < SMALL_APPEND_BYTES ? zerosAhead() : 0;
-    ByteBuffer buffer = ByteBuffer.allocate(size + zeros);
+    // A large entry is written from its own array. Small ones are gathered.
+    var gathered = ByteBuffer.allocate(size + zeros - bytesOfLarge(payloads));
     long index = nextIndex();
+    long end = start;
     for (byte[] payload : payloads) {
-      buffer.putInt(payload.length).putInt(checksum(index++, payload)).put(payload);
+      gathered.putInt(payload.length).putInt(checksum(index++, payload));
+      if (payload.length > SLICE_BYTES) {
+        end = write(ByteBuffer.wrap(payload), write(gathered.slice(0, gathered.position()), end));
+        gathered = gathered.slice();
+      } else {
+        gathered.put(payload);
+      }
     }
-    // In slices, because the JDK keeps a direct buffer as large as a thread's largest write.
-    for (int done = 0; done < buffer.capacity(); ) {
-      int slice = Math.min(buffer.capacity() - done, ZEROS_AHEAD_BYTES);
-      done += writer.write(buffer.slice(done, slice), start + done);
-    }
+    end = write(gathered.clear(), end);
     writer.force(false);
-    fileBytes = Math.max(fileBytes, start + buffer.capacity());
+    fileBytes = Math.max(fileBytes, end);
     for (byte[] payload : payloads) {
       add(payload.length);
     }
+  }
+
+  private static int bytesOfLarge(List<byte[]> payloads) {
+    int bytes = 0;
+    for (byte[] payload : payloads) {
+      bytes += payload.length > SLICE_BYTES ? payload.length : 0;
+    }
+    return bytes;
+  }
+
+  /** Writes a whole buffer, and returns where it ends. */
+  private long write(ByteBuffer buffer, long start) throws IOException {
+    for (int done = 0; done < buffer.capacity(); ) {
+      int slice = Math.min(buffer.capacity() - done, SLICE_BYTES);
+      done += writer.write(buffer.slice(done, slice), start + done);
+    }
+    return start + buffer.capacity();
   }
 
   /**

@@ -63,6 +63,25 @@ class SegmentLogTest {
   }
 
   @Test
+  void largeAndSmallRecordsCanShareAnAppend() throws IOException {
+    var random = new Random(1);
+    var records = new ArrayList<byte[]>();
+    for (int length : new int[] {3 << 20, 5, 7, (1 << 20) + 1, 2 << 20, 9}) {
+      records.add(new byte[length]);
+      random.nextBytes(records.getLast());
+    }
+    try (SegmentLog log = open(8 << 20)) {
+      log.append(records);
+    }
+
+    try (SegmentLog log = open(8 << 20)) {
+      for (int index = 0; index < records.size(); index++) {
+        assertThat(log.read(index + 1)).isEqualTo(records.get(index));
+      }
+    }
+  }
+
+  @Test
   void aRecordAfterATornOneNeverComesBack() throws IOException {
     write(1000, "aaaa", "bbbb", "cccc");
     flipByte(1, RECORD_BYTES + 9);

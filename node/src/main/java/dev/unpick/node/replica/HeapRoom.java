@@ -10,43 +10,57 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The bytes that all of a node's large repair jobs may hold until their work is committed. A job
- * that runs takes as much as the largest action, and afterwards what it has weighed. It asks only
- * once, and needs no worker to give it back, so jobs cannot wait for each other in a circle.
+ * The bytes that one kind of large work may hold in all of a node's replicas. Each piece asks once.
+ * Whatever it waits for afterwards, its room comes back in the end, so nothing waits in a circle.
  */
-final class JobRoom {
-  /** A group that cannot commit must not stop the others' repairs. */
+final class HeapRoom {
+  /** A group that cannot commit must not stop the others. */
   static final Duration USUAL_PATIENCE = Duration.ofSeconds(10);
 
   private final int actionBytes;
   private final Semaphore free;
   private final Executor afterPatience;
 
-  /** Beside one job that runs, others may wait for their commits with half as much. */
-  JobRoom(long actionBytes, Duration patience) {
+  /** Beside the largest action there is room for half as much. */
+  HeapRoom(long actionBytes, Duration patience) {
     this.actionBytes = Math.toIntExact(actionBytes);
     free = new Semaphore(this.actionBytes + this.actionBytes / 2, true);
     afterPatience = CompletableFuture.delayedExecutor(patience.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** One machine's claims. */
+  /** The claims of one machine or replica. */
   final class Share {
     private final Set<Claim> finished = ConcurrentHashMap.newKeySet();
     private volatile boolean abandoned;
 
+    /** For work whose size is not known until it has run. */
     Workers.Room await() {
-      free.acquireUninterruptibly(actionBytes);
-      return new Claim();
+      return take(actionBytes);
     }
 
-    /** The machine has gone, and will merge nothing more. */
+    Workers.Room await(int bytes) {
+      Claim claim = take(Math.min(bytes, actionBytes));
+      claim.shrinkTo(bytes);
+      return claim;
+    }
+
+    private Claim take(int bytes) {
+      free.acquireUninterruptibly(bytes);
+      return new Claim(bytes);
+    }
+
+    /** Its owner has gone, and will release nothing more. */
     void abandon() {
       abandoned = true;
       finished.forEach(Claim::release);
     }
 
     private final class Claim implements Workers.Room {
-      private int held = actionBytes;
+      private int held;
+
+      Claim(int bytes) {
+        held = bytes;
+      }
 
       @Override
       public void shrinkTo(long bytes) {
