@@ -35,7 +35,10 @@ public final class DiskStore implements Store, AutoCloseable {
   /** More than a full batch of small actions, which must not wait for the disk. */
   private static final long SLACK_BYTES = 6 << 20;
 
-  private static final int LARGE_RECORD_BYTES = 2 << 20;
+  /** A batch with more than this in long records and values gets no slack. */
+  private static final int LARGE_BATCH_BYTES = 2 << 20;
+
+  private static final int LONG_BYTES = 128 << 10;
 
   private final StoreFolder folder;
   private final boolean readOnly;
@@ -220,16 +223,24 @@ public final class DiskStore implements Store, AutoCloseable {
    * A budget counts buffers, so each that a large batch had filled would hold many times its share.
    */
   private void shed(Batch batch) {
-    long slack = SLACK_BYTES;
+    long longBytes = 0;
     for (Batch.Append record : batch.records()) {
-      slack = record.bytes().length > LARGE_RECORD_BYTES ? 0 : slack;
+      longBytes += lengthIfLong(record.bytes());
     }
+    for (Batch.Put put : batch.puts()) {
+      longBytes += lengthIfLong(put.value());
+    }
+    long slack = longBytes > LARGE_BATCH_BYTES ? 0 : SLACK_BYTES;
     try {
       values.shedIfOver(slack);
       history.shedIfOver(slack);
     } catch (StoreException _) {
       // This batch is applied. The failure refuses the next.
     }
+  }
+
+  private static int lengthIfLong(byte @Nullable [] bytes) {
+    return bytes != null && bytes.length > LONG_BYTES ? bytes.length : 0;
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +39,25 @@ final class LargeBatchTest {
         assertThat(store.record(1)).isEqualTo(filled(1, 10));
         assertThat(store.next(7, 1, 1)).isEqualTo(2);
       }
+    } finally {
+      stores.forEach(DiskStore::close);
+    }
+  }
+
+  /** A repair's batches have no records. */
+  @Test
+  void soDoLongValuesAlone(@TempDir Path folder) {
+    int length = 5 << 20;
+    var stores = new ArrayList<DiskStore>();
+    try {
+      long before = liveBytes();
+      for (int number = 0; number < STORES; number++) {
+        stores.add(DiskStore.open(folder.resolve("s" + number), StoreOptions.ofMemory(4 << 20)));
+        var put = new Batch.Put(1, KEY, filled(1, length));
+        stores.getLast().apply(new Batch(1, 0, List.of(put), List.of(), List.of(), 0));
+      }
+
+      assertThat(liveBytes() - before).isLessThan((long) STORES * length / 2);
     } finally {
       stores.forEach(DiskStore::close);
     }

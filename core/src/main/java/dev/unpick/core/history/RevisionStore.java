@@ -6,6 +6,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.RevisionBlocks;
 import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayDeque;
@@ -31,6 +32,12 @@ public final class RevisionStore {
   private final Map<BlockId, byte[]> recent = new ConcurrentHashMap<>();
 
   private final ArrayDeque<Written> written = new ArrayDeque<>();
+
+  /**
+   * Long blocks leave once they are committed, or every partition's cache would be full of them.
+   */
+  private final ArrayDeque<Written> writtenLong = new ArrayDeque<>();
+
   private final long maxRecentBytes;
   private long recentBytes;
 
@@ -60,8 +67,9 @@ public final class RevisionStore {
   public void put(long epoch, long block, byte[] bytes) {
     var id = new BlockId(epoch, block);
     recent.put(id, bytes);
-    recentBytes += bytes.length;
-    written.add(new Written(id, staging.openBatch()));
+    boolean isLong = bytes.length > RevisionBlocks.MAX_KEPT_BYTES;
+    recentBytes += isLong ? 0 : bytes.length;
+    (isLong ? writtenLong : written).add(new Written(id, staging.openBatch()));
     staging.put(Spaces.ofRevisions(epoch), RevisionRef.blockKey(block), bytes);
   }
 
@@ -75,6 +83,9 @@ public final class RevisionStore {
   }
 
   private void trimTo(long bytes) {
+    while (!writtenLong.isEmpty() && writtenLong.getFirst().batch <= staging.committedBatch()) {
+      recent.remove(writtenLong.remove().id);
+    }
     while (recentBytes > bytes && written.getFirst().batch <= staging.committedBatch()) {
       recentBytes -= Objects.requireNonNull(recent.remove(written.remove().id)).length;
     }

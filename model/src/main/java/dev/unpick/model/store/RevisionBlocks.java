@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the blocks that epochs have written, for one thread, and keeps the last few. */
 public final class RevisionBlocks {
+  /** No cache keeps a longer block. */
+  public static final int MAX_KEPT_BYTES = 64 << 10;
+
   private static final int SLOTS = 16;
-  private static final int MAX_KEPT_BYTES = 64 << 10;
 
   private final StoreReader store;
   private final BiFunction<Long, Long, byte @Nullable []> recent;

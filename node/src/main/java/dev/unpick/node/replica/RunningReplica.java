@@ -288,11 +288,23 @@ final class RunningReplica implements AutoCloseable {
 
   /** While the log is opening, the owner waits for it, so those calls may touch the store. */
   private final class Listener implements LogListener {
+    private Workers.@Nullable Room expected;
+
+    @Override
+    public void expect(int bytes) {
+      expected = bytes == 0 ? null : roomFor(bytes);
+    }
+
+    /** A node that has fallen behind would otherwise hold large entries for each of its groups. */
+    private Workers.Room roomFor(int bytes) {
+      return bytes > Growth.LIMIT ? room.await(bytes) : Workers.Room.NONE;
+    }
+
     @Override
     public void committed(long index, ByteBuffer data) {
       int size = data.remaining();
-      // A node that has fallen behind would otherwise decode several for each of its groups.
-      Workers.Room claim = size > Growth.LIMIT ? room.await(size) : Workers.Room.NONE;
+      Workers.Room claim = expected != null ? expected : roomFor(size);
+      expected = null;
       byte[] bytes = new byte[size];
       data.get(bytes);
       Entry entry = Entry.CODEC.decode(bytes);

@@ -144,6 +144,7 @@ final class Applier {
       members = Model.members(change);
     } else if (operation instanceof Payload payload
         && (payload.proposal == null || !payload.proposal.commit(index))) {
+      listener.expect(payload.bytes);
       byte[] cached = payload.record;
       LogRecord record = cached == null ? disk.read(index) : LogRecord.decode(cached);
       if (record instanceof LogRecord.Data data) {

@@ -1,0 +1,38 @@
+package dev.unpick.core.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.store.MemoryStore;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** What a leader keeps of a large action afterwards, every leader on its node may keep. */
+final class LeftoverBytesTest {
+  private final Staging staging = new Staging(new MemoryStore(), 1, 2048);
+
+  @Test
+  void aStretchedBufferGoesWithItsBatch() {
+    staging.scratch().bytes(new byte[8 << 20]);
+
+    staging.seal();
+
+    assertThat(staging.scratch().array().length).isLessThan(1 << 20);
+  }
+
+  @Test
+  void aLongBlockIsKeptOnlyUntilItIsCommitted() {
+    var revisions = new RevisionStore(staging);
+    revisions.put(1, 1, new byte[1 << 20]);
+    revisions.put(1, 2, new byte[16 << 10]);
+    long batch = Objects.requireNonNull(staging.seal()).id();
+    revisions.forgetCommitted();
+    assertThat(revisions.recent(1, 1)).isNotNull();
+
+    staging.committed(batch);
+    revisions.forgetCommitted();
+
+    assertThat(revisions.recent(1, 1)).isNull();
+    assertThat(revisions.recent(1, 2)).isNotNull();
+  }
+}
