@@ -43,7 +43,7 @@ class LiveSource implements Source {
   @Override
   public @Nullable String whyTooLarge(Run run) {
     long most = parts.settings().actionBytes();
-    large = excess(run, Math.min(most, Growth.LARGE)) != null;
+    large = excess(run, Math.min(most, Growth.LIMIT)) != null;
     return large && !ActionSize.onlyShrinksARow(run, this, parts.schema()::texts)
         ? excess(run, most)
         : null;

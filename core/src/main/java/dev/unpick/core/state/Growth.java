@@ -8,13 +8,8 @@ import dev.unpick.model.Quota;
  * characters, whichever is at hand.
  */
 public final class Growth {
-  /** The step that passes it is the last. */
+  /** The step that passes it is the last. An action that passes it alone needs its host's turn. */
   public static final long LIMIT = 4 << 20;
-
-  /**
-   * A host's leaders take turns with more than this. Full batches of small actions stay below it.
-   */
-  public static final long LARGE = 3L * LIMIT;
 
   /** This much of each step is not counted, since the number of steps bounds it. */
   public static final int ORDINARY = 1024;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.store.MemoryStore;
+import java.lang.management.ManagementFactory;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -13,11 +14,15 @@ final class LeftoverBytesTest {
 
   @Test
   void aStretchedBufferGoesWithItsBatch() {
-    staging.scratch().bytes(new byte[8 << 20]);
+    var memory = ManagementFactory.getMemoryMXBean();
+    staging.scratch().reserve(32 << 20);
+    memory.gc();
+    long stretched = memory.getHeapMemoryUsage().getUsed();
 
     staging.seal();
 
-    assertThat(staging.scratch().array().length).isLessThan(1 << 20);
+    memory.gc();
+    assertThat(memory.getHeapMemoryUsage().getUsed()).isLessThan(stretched - (16 << 20));
   }
 
   @Test

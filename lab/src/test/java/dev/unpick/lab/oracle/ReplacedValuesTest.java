@@ -294,7 +294,7 @@ final class ReplacedValuesTest {
 
   @Test
   void whileItsNodeSavesAnotherALargeRequestIsRefusedAndALargeCallWaits() {
-    print("ann", "汉", 5);
+    print("ann", "汉", 2);
     turnIsFree = false;
 
     assertThatThrownBy(() -> ann.call(purge, new Purge(BOOK, Way.REPRINT)))

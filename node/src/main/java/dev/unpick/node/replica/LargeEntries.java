@@ -14,6 +14,9 @@ final class LargeEntries {
   /** A group that cannot commit must not stop the others. */
   static final Duration USUAL_PATIENCE = Duration.ofSeconds(2);
 
+  /** Full batches of small actions stay below it, and never wait. */
+  private static final long LARGE_BYTES = 3 * Growth.LIMIT;
+
   private final Semaphore free = new Semaphore(1, true);
   private final Duration patience;
 
@@ -36,7 +39,7 @@ final class LargeEntries {
 
     /** Waits, if the batch is large, for other leaders' large ones. Returns whether it is. */
     boolean begin(Batch batch) {
-      if (!claimed && bytesOf(batch) <= Growth.LARGE) {
+      if (!claimed && bytesOf(batch) <= LARGE_BYTES) {
         return false;
       }
       claimed = false;
