@@ -50,7 +50,7 @@ Weighing the others showed that a key's draft kept every past value that it had 
 58 texts that the agent had blanked came to 15 MB, with no bound. It now stops after a page of changed values, which is enough to show that the recorded run does not hold.
 
 An undo cannot be refused, so a repair can still join fields that were never in a row together. On default nodes, rows of 33 and 49 MB were repaired in 2 s with no lack of memory. No action
-can then change or delete such a row, until a reinstatement or an undo shrinks it. It takes some 37 texts of one row at their limit, in a script of three bytes a character.
+could then change such a row, so one that only shortens a row is now allowed at any size (`JoinedRowTest`). It takes some 37 texts of one row at their limit, in a script of three bytes a character.
 
 ## Many partitions at once
 
@@ -66,7 +66,7 @@ at once, to eight partitions.
 | | Both | 0 | All done, in 2.0 to 3.6 s a round |
 | 64 of 8 MB | Both | 3 | All done |
 | | Both, and no slack after a record over 2 MiB | 0 | All done |
-| 32 of 21 MB | The same, with turns only over 12 MiB, as now | 0 | All done, in 1.2 to 2.5 s a round |
+| 32 of 21 MB | The same, with turns only over 12 MiB | 0 | All done, in 1.2 to 2.5 s a round |
 
 The first guess was too many copies in flight, and taking turns alone did nothing. A heap dump showed 360 MB in the stores: 120 each in history's blocks, the encoder behind
 them, and values' pages. A store's budget was kept by counting buffers, and a buffer of 1 MB that had taken 10 stayed until later batches pushed it out.
@@ -86,7 +86,41 @@ That was not enough where CPU is short. Five rounds of 16 requests of 21 MB went
 
 A leader that waited for its turn had already built its batch, so each of a node's leaders held one.
 
-**Still open:** a repair of those 48 calls stopped a node in both runs, after 10 and 17 s. Jobs replay such actions side by side, and only their batches take turns. We did not find what holds the heap there, nor try it on free cores.
+## Repairs, and what heap dumps showed
+
+A repair of those 48 calls stopped a node in both runs. With calls whose texts all differ, the live calls alone stopped one in six runs of six.
+The JVM threw no error in those, and the watch then still stopped a node after one full collection, but the heap was tight. So we summed the long arrays
+in heap dumps by their path from a root. No one thing was large. Each partition held a little in many places:
+
+| Holder | Now |
+|---|---|
+| Each leader's buffer for encoding stayed at 16 MB for good | It is let go with its batch |
+| A call without a turn ran again at every tick, in every leader, with about 25 MB each time | It claims the turn first |
+| A follower that was behind loaded and decoded entries for all its groups: five at once in one dump | Entries over 4 MiB wait for a `HeapRoom` before they are loaded |
+| The log copied an entry to write it | It writes from the entry's array |
+| A repair's batches have no records, so stores kept their slack: 97 MB | Long values end the slack too |
+| Leaders cached long blocks of drafts: 43 MB | They go once committed |
+| Calls of 12 MB took no turn: 298 and 363 MB in two dumps | Turns begin at 4 MiB |
+
+Two more were found by reading. A queued visit kept its whole action, and weighed 256 bytes. And nothing bounded a node's jobs by bytes. A job's size is not known
+until it has run, so `JobStore` weighs it as it goes. Past 1 MiB it waits for room for the largest action, and keeps what it weighed until its batch commits. Small jobs never ask.
+A claim lapses 10 s after its job, so a group that cannot commit only delays the others.
+
+Each run has 48 calls and then their repair, on three default nodes, with two such clusters on four cores. The heap is the most that a full collection left, of 512 MB.
+
+| Calls, partitions | Build | Runs that stopped a node | Heap, MB | Repair, s |
+|---|---|---|---|---|
+| 21 MB, 8 | The first four changes | 0 of 2 | 342 | 32, 40 |
+| | With the bound on jobs and visits | 0 of 6 | 276 | 22 to 45 |
+| | All | 1 of 4, before the repair | 305 | 15 to 23 |
+| 21 MB, 16 | The first four, and the bound | 2 of 2, one in the repair | 460 | |
+| | All but the last | 2 of 4, before the repair | 352 | 17, 19 |
+| 12 MB, 16 | All but the last | 1 of 2, before the repair | 490 | 20 |
+| | All | 0 of 2 | 202 | 39, 41 |
+
+**Still open:** live calls of 21 MB can stop a node. In those last cases the JVM threw no error. [The watch](full-heap.md) stopped it, with 150 MB or more free, probably since G1
+takes two full collections to find room for an entry in one piece. Regions of 2 and 4 MB did not help: 2 of 6 runs stopped. A first attempt at an action, and appends on their way to a
+follower's disk, are still bounded only for each partition.
 
 ## Wrong guesses
 
