@@ -99,7 +99,8 @@ Each on one machine of 8 cores, with a fresh seed. The first six were before the
 | fleet, 128 MB heaps, without `add-service` and `deploy` | 4 | 103 | 190670915940445 | right |
 
 Before the slower hand-back, a `fleet` run with every fault (seed 18450019380556) **had one `stalled_writes`**, across a hand-back to a cold node at a load of 250.
-It was ended unchecked, while `add-service` was still restarting its 153 nodes.
+It was ended unchecked, while `add-service` was still restarting its 153 nodes. On the final code the same seed had no violation in its four minutes
+and 107 faults, and was ended unchecked too.
 
 On three separate machines with TLS, seed 203773469772422 was right, with 602,278 writes in five minutes. It had four power losses of all machines at once
 (one in a partition, after which a disk was rolled back), two of one machine (one with a wiped disk), a pause and two more partitions.
