@@ -38,6 +38,7 @@ Fields are those of `lab faults`. "Oracle" is the serial replay of the stores at
 | Leadership returns to a group's first node | runbook | `hangs` |
 | Live writes need no coordinator, and one service's outage stalls no other | concepts | `stalled_writes` is judged for each partition, also while others are down |
 | Overload ends no node | runbook | `unexpected_exits`, `internal_errors` |
+| Narrowing, stopping, unblocking and amending; the change feed | precise repairs, mirror | [`wrong_precise_repairs`, `wrong_feed`](outside-check.md#what-no-fault-run-had-met) |
 | A running node does not follow a jump of the clock | runbook | `wrong_refusals` and the oracle, under `clock-jump` |
 
 This check does not hold these promises:

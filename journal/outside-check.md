@@ -76,3 +76,59 @@ were in `Shelf.forEachUncommitted`: each live scan passes over all uncommitted r
 | The scan's bound, `Excuses`, `TpccRepairTest`, the slip in `BlockAndDraftTest` | As strict |
 | The amounts in `manyBadAdds` and `smallChanges` | The same boundaries. They avoid sales that would now pair with a revoked add |
 | The oracle on an action that is too large, a row from before a field, and a fix by hand that an earlier repair dropped | It takes the engine's word for these new rules |
+
+## The check before the release
+
+A second outsider made this one, after the log, the links, the replicas' threads and the repair queue had changed again.
+
+### What no fault run had met
+
+The operator of `lab faults` never narrowed, stopped, unblocked or amended, and nobody read the feed. Two clients now do, and each judges from its own
+requests and answers, without the stores or the oracle.
+
+| Promise | Check |
+|---|---|
+| A narrowed revocation takes only what it names, and blocks all the same. A stopped one takes nothing | `wrong_precise_repairs`, `writes_while_blocked` |
+| After an unblocking, new work stands and old work stays undone. An amendment undoes, or gives the new value | `wrong_precise_repairs`, and now the oracle |
+| A page of the feed that has caught up has all that was acknowledged, and never goes back | `wrong_feed`, on each partition's register |
+| A cursor outlives leaders and restarts. The feed has repairs, and no plan | `wrong_feed`: no reset, and the copy equals an export at the end |
+
+Two planted faults show that they can fail. `key-prefix-ignored` gave 15 `wrong_precise_repairs`, and the oracle found nothing, since it takes
+the ruling from the record. `feed-skips-deletions` gave 569 `wrong_feed`. That run and one other also counted a lost order, which was this check's mistake: two
+operators approved one plan, and a second approval leaves no record. Only one does now.
+
+No fault run has patches, upserts, queries, rights for single handlers, `why`, the alerts or PostgreSQL. The simulator and plain tests hold those.
+
+Drafts go to the store only past 32 MB, which no ordinary fault run reaches. So four runs had a build that logged it. It happened in each, and all were right.
+
+| Run | Seed | Faults | Actions repaired |
+|---|---|---|---|
+| `bench night --scale 3 --partitions 1 --kill-every 3 --rate 2000` | 169377154305484 | 100 kills, 118 restarts of a service | 1,059,489 |
+| `faults --scale 2 --only kill,power-cut,pause` | 213959095581216 | 34 | 725,818 |
+| `faults --scale 0.2 --shape tidewell`, with the limit at 20 KB | 127662556093869 | 141 | 279,409 |
+| The same with `--shape shared` | 45311649844849 | 64 | 596,417 |
+
+### What it found
+
+**A restarted node hung for good** (seeds 181781775043099 and 100304062616241). Replicas had begun to open on virtual threads. One that loads a class is pinned to
+its carrier, and all carriers waited, through a jar's lock, for the monitor of the JDK's list of cleaners. That monitor's next owner was an unmounted thread, which had closed a file.
+Replicas and the warm-up now have platform threads. Requests and connectors still use virtual ones, as in 0.3.0. They could meet the same fate if all carriers loaded classes
+at once, which no run has shown.
+
+**Every node refused the start cache**, which is why so many classes were being loaded. Nodes had been given another `TypeProfileLevel` than the process that makes the cache.
+A node runs without it, so nothing failed. Its complaint now counts as an `internal_errors`.
+
+**The result of `run` depended on timing** (seed 765398086486). If the same plan also removes the reason why an action fails, its last run stands. But a draft that had
+already been made with the later code was kept, since its own reads still held. `RunOnLaterCodeTest` gives the two decisions in either order.
+
+### Checks that had been changed
+
+| Check | Verdict |
+|---|---|
+| `UnaffectedValues`, on writes to restored rows | Weaker than needed: it excused a write to any missing row. Now only to one that the repair has restored (`ComparisonTest`) |
+| `RevokedAgentsAreBlocked`, after a discarded plan | Right, if no revocation can come into force after its unblocking. That was taken on trust, and is now checked (`RevokedAgentsAreBlockedTest`) |
+| The oracle on a patched fact that is paired as a fix by hand | Two rules had been added for it. The one that ran no code is gone (`PairedFactTest`) |
+| The oracle on a kept fix by hand | As strict. This check extended it to a plan that also amends the action (seed 673942801853), where only the cause on record differed. Nobody else has reviewed that |
+| The oracle on adds that 0.3.0 had taken back | Exact, but nothing held it so. `StoredLedgerTest` now fails if it is widened. Such a fix does count twice, as the changelog says |
+| The oracle on upserts and queries | As strict. A query has nothing to keep, and those who cited it are judged by their cells |
+| `HeapWatch`, after one full collection | A heap that was filled and freed at once still stopped its process, in 10 of 10 tries with each of the three collectors |
