@@ -308,6 +308,10 @@ class CommandsTest {
     assertThat(run("edit", "cafe.menu", "tea", "price=cheap").err()).contains("price is \"cheap\"");
     assertThat(run("edit", "cafe.menus", "tea", "price=1").err())
         .contains("cafe has no table menus");
+    Path caller = folder.resolve("caller.token");
+    Files.writeString(caller, ok("token", "caller", "--scope=cafe.order:call").out());
+    assertThat(run("edit", "cafe.menu", "tea", "price=1", "--token-file=" + caller).err())
+        .contains("no table that this token may read");
     assertThat(run("call", "cafe.order", "{oops").err()).contains("not valid JSON");
     assertThat(run("repair", "show", "999", "--json").json().get("error").asText()).contains("999");
     Ran zoneless = run("revoke", "nobody", "--reason=x", "--since=2027-01-05T02:00");

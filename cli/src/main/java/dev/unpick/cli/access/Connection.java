@@ -82,6 +82,9 @@ public record Connection(UnpickClient client, String token) implements AutoClose
             Schema.Service::name,
             name.service(),
             "The cluster has no service");
+    if (service.tables().isEmpty()) {
+      throw new CommandFailure(name.service() + " has no table that this token may read");
+    }
     return named(
         service.tables(), Schema.Table::name, name.name(), name.service() + " has no table");
   }

@@ -30,6 +30,18 @@ public enum NumberStyle {
     this.ambiguous = Pattern.compile(ambiguous);
   }
 
+  /** The style of a CSV file with this separator, unless its user names one. */
+  public static NumberStyle beside(String delimiter) {
+    return delimiter.equals(",") ? POINT : DOUBTFUL_POINT;
+  }
+
+  /** Whether it looks like a number, but has two readings or has lost digits. */
+  public boolean isDoubtful(String text) {
+    return number.matcher(text).matches()
+        && (text.contains(".") || text.contains("+"))
+        && parse(text).isEmpty();
+  }
+
   /**
    * Keeps the scale, so 1.10 stays 1.10. An exponent may not stand for whole digits: a spreadsheet
    * that writes 1.23457E+11 has already lost them.

@@ -1,6 +1,7 @@
 package dev.unpick.cli.transfer;
 
 import dev.unpick.cli.data.FieldTypes;
+import dev.unpick.cli.data.NumberStyle;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.view.Amendment;
@@ -18,7 +19,6 @@ import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
@@ -52,7 +52,7 @@ record AmendmentFile(Path path, FileFormat format, String delimiter, List<String
   }
 
   private void readCsv(BufferedReader text, ObjLongConsumer<Amendment> visitor) throws IOException {
-    CSVParser parser = CSVFormat.RFC4180.builder().setDelimiter(delimiter).get().parse(text);
+    CSVParser parser = FileFormat.csv(text, delimiter);
     List<String> names = null;
     try {
       for (CSVRecord record : parser) {
@@ -114,7 +114,18 @@ record AmendmentFile(Path path, FileFormat format, String delimiter, List<String
     boolean undo =
         FieldTypes.flag(UNDO, Objects.requireNonNullElse(values.remove(UNDO), "no").strip())
             .booleanValue();
+    values.forEach(this::refuseDoubtful);
     return new Amendment(action, undo ? true : null, null, values.isEmpty() ? null : values);
+  }
+
+  /** Only the cluster knows which values are numbers, so this goes by how a cell looks. */
+  private void refuseDoubtful(String name, String cell) {
+    if (NumberStyle.beside(delimiter).isDoubtful(cell.strip())) {
+      throw new IllegalArgumentException(
+          ("%s is \"%.40s\", which a spreadsheet may have grouped or rounded. Write it in full and"
+                  + " without grouping, in a file with commas or in JSON Lines")
+              .formatted(name, cell));
+    }
   }
 
   private <T> T parsed(long line, Supplier<T> parsing) {

@@ -9,6 +9,9 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 enum FileFormat {
   CSV,
   JSONL;
+
+  private static final int HEADER_CHARS = 4096;
 
   static FileFormat of(Path file) {
     String name = file.toString().toLowerCase(Locale.ROOT);
@@ -43,6 +48,29 @@ enum FileFormat {
   static BufferedReader open(Path file, Charset encoding) throws IOException {
     var bytes = BOMInputStream.builder().setInputStream(Files.newInputStream(file)).get();
     return new BufferedReader(new InputStreamReader(bytes, encoding.newDecoder()));
+  }
+
+  static CSVParser csv(BufferedReader text, String delimiter) throws IOException {
+    return CSVFormat.RFC4180
+        .builder()
+        .setDelimiter(delimiter)
+        .setIgnoreSurroundingSpaces(isPadded(text, delimiter))
+        .get()
+        .parse(text);
+  }
+
+  /**
+   * Spaces around a value belong to it, as RFC 4180 has it, unless the header has them too. No
+   * column's name needs them, so there they can only be padding.
+   */
+  private static boolean isPadded(BufferedReader text, String delimiter) throws IOException {
+    var start = new char[HEADER_CHARS];
+    text.mark(start.length);
+    int length = IOUtils.read(text, start);
+    text.reset();
+    String header = new String(start, 0, length).strip().lines().findFirst().orElse("");
+    return !delimiter.equals(" ")
+        && (header.contains(delimiter + " ") || header.contains(" " + delimiter));
   }
 
   /** The column that holds a row's key unless another is named. No field can be called $key. */

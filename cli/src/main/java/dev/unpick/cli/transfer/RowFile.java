@@ -20,16 +20,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV or JSON Lines file as rows of one table. */
 final class RowFile {
-  private static final int HEADER_CHARS = 4096;
-
   private final Path file;
   private final ImportOptions options;
   private final FieldTypes types;
@@ -72,15 +68,8 @@ final class RowFile {
   private void readCsv(BufferedReader text, long skipped, Consumer<Line> visitor)
       throws IOException {
     String delimiter = options.delimiterOf(file);
-    NumberStyle numbers =
-        options.numbers(delimiter.equals(",") ? NumberStyle.POINT : NumberStyle.DOUBTFUL_POINT);
-    CSVParser parser =
-        CSVFormat.RFC4180
-            .builder()
-            .setDelimiter(delimiter)
-            .setIgnoreSurroundingSpaces(isPadded(text, delimiter))
-            .get()
-            .parse(text);
+    NumberStyle numbers = options.numbers(NumberStyle.beside(delimiter));
+    CSVParser parser = FileFormat.csv(text, delimiter);
     Header header = null;
     long next = skipped + 1;
     try {
@@ -107,20 +96,6 @@ final class RowFile {
       }
       throw e.getCause();
     }
-  }
-
-  /**
-   * Spaces around a value belong to it, as RFC 4180 has it, unless the header has them too. No
-   * column's name needs them, so there they can only be padding.
-   */
-  private static boolean isPadded(BufferedReader text, String delimiter) throws IOException {
-    var start = new char[HEADER_CHARS];
-    text.mark(start.length);
-    int length = IOUtils.read(text, start);
-    text.reset();
-    String header = new String(start, 0, length).strip().lines().findFirst().orElse("");
-    return !delimiter.equals(" ")
-        && (header.contains(delimiter + " ") || header.contains(" " + delimiter));
   }
 
   private record Header(
