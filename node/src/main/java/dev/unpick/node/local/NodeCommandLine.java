@@ -136,7 +136,8 @@ public final class NodeCommandLine {
               "-XX:-UseAdaptiveSizePolicy",
               "-Xmn" + heapMegabytes / 4 + "m"));
     } else {
-      flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+      // A lower goal is not met in a repair, and only makes pauses three times as frequent.
+      flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"));
     }
     return flags;
   }
