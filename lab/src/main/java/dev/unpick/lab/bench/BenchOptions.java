@@ -24,7 +24,7 @@ final class BenchOptions {
   @Option(
       names = "--shape",
       description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-  Shape shape = Shape.TIDEWELL;
+  Shape shape = Shape.SHARED;
 
   @Option(names = "--scale", paramLabel = "X", description = "Multiplies the damage. Default: 1.")
   double scale = 1;
