@@ -26,6 +26,11 @@ public final class DrillThread implements AutoCloseable {
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
   private static final double BUSY_LOAD = 0.9;
 
+  /** The first rounds gain most. The rest are not worth slowing live writes, so they need room. */
+  private static final int FIRST_ROUNDS = 8;
+
+  private static final double ROOMY_LOAD = 0.6;
+
   /** The optimising compiler takes a method only after it has run many thousand times. */
   private static final int OPTIMISING_ROUNDS = 40;
 
@@ -38,6 +43,7 @@ public final class DrillThread implements AutoCloseable {
   private final CountDownLatch closing = new CountDownLatch(1);
   private final Thread thread;
   private volatile boolean running;
+  private double mostLoad = BUSY_LOAD;
   private long loadSeenNanos = System.nanoTime();
 
   /** The folder is the drill's alone, and is deleted. */
@@ -78,6 +84,7 @@ public final class DrillThread implements AutoCloseable {
       int rounds = option("TieredStopAtLevel").equals("1") ? QUICK_ROUNDS : OPTIMISING_ROUNDS;
       try (var drill = new Drill(settings, folder, this::giveWay)) {
         for (int round = 0; round < rounds; round++) {
+          mostLoad = round < FIRST_ROUNDS ? BUSY_LOAD : ROOMY_LOAD;
           drill.round();
         }
         LOG.info("The drill is done, so a first repair will run on compiled code");
@@ -103,7 +110,7 @@ public final class DrillThread implements AutoCloseable {
     pause(Duration.ZERO);
     if (System.nanoTime() - loadSeenNanos > LOAD_POLL.toNanos()) {
       var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-      while (system.getCpuLoad() > BUSY_LOAD || repairs.getAsBoolean()) {
+      while (system.getCpuLoad() > mostLoad || repairs.getAsBoolean()) {
         pause(LOAD_POLL);
       }
       loadSeenNanos = System.nanoTime();
