@@ -1,6 +1,6 @@
 # A cheaper way in
 
-The fleet's front door took about 29% of its CPU, [as much as Raft](microraft.md#what-is-left-largest-first). This is where that went, and what was won back.
+The fleet's front door took about 29% of its CPU, [as much as Raft](microraft.md). This is where that went, and what was won back.
 
 ## How it was measured
 
