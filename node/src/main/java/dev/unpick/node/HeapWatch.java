@@ -1,13 +1,19 @@
 package dev.unpick.node;
 
+import com.sun.management.GarbageCollectionNotificationInfo;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import javax.management.Notification;
+import javax.management.NotificationEmitter;
+import javax.management.openmbean.CompositeData;
 
 /**
  * A thread that fails, and so halts its node, once the heap has been full. Any thread may then have
@@ -27,6 +33,7 @@ final class HeapWatch implements Runnable {
   private static final double THRASHING_SHARE = 0.8;
 
   private static final int THRASHING_LOOKS = 20;
+  private static final int NEWS_LOOKS = 3;
 
   private final OutOfMemoryError full =
       new OutOfMemoryError("The heap was full. Give this node more memory");
@@ -52,11 +59,45 @@ final class HeapWatch implements Runnable {
   private int thrashingLooks;
   private long fullAtLastLook;
   private long fullTwoLooksAgo;
+  private final AtomicLong roomyCollections = new AtomicLong();
 
   private HeapWatch() {
     for (MemoryPoolMXBean pool : oldGenerations) {
       pool.setCollectionUsageThreshold((long) (pool.getUsage().getMax() * CROWDED_SHARE));
     }
+    roomyCollections.set(fullCollections());
+    for (GarbageCollectorMXBean collector : fullCollectors) {
+      ((NotificationEmitter) collector)
+          .addNotificationListener((news, _) -> countIfRoomy(news), null, null);
+    }
+  }
+
+  private void countIfRoomy(Notification news) {
+    var after =
+        GarbageCollectionNotificationInfo.from((CompositeData) news.getUserData())
+            .getGcInfo()
+            .getMemoryUsageAfterGc();
+    for (MemoryPoolMXBean pool : oldGenerations) {
+      MemoryUsage usage = after.get(pool.getName());
+      if (usage == null || usage.getUsed() >= pool.getCollectionUsageThreshold()) {
+        return;
+      }
+    }
+    roomyCollections.incrementAndGet();
+  }
+
+  /**
+   * Whether every full collection so far is known to have left room. G1 may take several to find
+   * one piece for a large array. The news comes late, and from a full heap not at all.
+   */
+  private boolean allLeftRoom() {
+    for (int waits = 0; waits < NEWS_LOOKS; waits++) {
+      if (roomyCollections.get() >= fullCollections()) {
+        return true;
+      }
+      LockSupport.parkNanos(LOOK_NANOS);
+    }
+    return false;
   }
 
   static void start() {
@@ -80,7 +121,7 @@ final class HeapWatch implements Runnable {
     boolean recovered = fullCollections - fullTwoLooksAgo <= 1 && !isCrowded();
     fullTwoLooksAgo = fullAtLastLook;
     fullAtLastLook = fullCollections;
-    if (((cleared || wasCleared) && (crowded || wasCrowded) && !recovered)
+    if (((cleared || wasCleared) && (crowded || wasCrowded) && !recovered && !allLeftRoom())
         || thrashingLooks == THRASHING_LOOKS) {
       throw full;
     }
