@@ -36,3 +36,6 @@ collecting, with the old generation that full. Counting looks, and not time, kee
 
 A node that might have come through now restarts, which takes a supervisor: `unpick up` has none. A load that fills every node's heap stops them all.
 A handler may allocate 128 MB, so on a node with little more than that, it can. `FullHeapTest` runs each case on a real process.
+
+The watch still stopped nodes that had 150 MB free, since G1 may take several full collections to place one large array. A node now goes on if every
+full collection so far has left room. With 48 live calls of 21 MB in 8 partitions, 0 of 6 runs then stopped a node, against 1 of 4. With 16 partitions, 1 of 6 still did.
