@@ -102,7 +102,8 @@ public final class Coordinator implements Machine {
   private Reply execute(Control control, long now) {
     List<Repair> repairs =
         switch (control) {
-          case Control.Revoke c -> List.of(orders.once(c, c.author(), () -> orders.revoke(c, now)));
+          case Control.Revoke c ->
+              List.of(orders.once(c.notBefore(null), c.author(), () -> orders.revoke(c, now)));
           case Control.Reinstate c ->
               List.of(orders.once(c, c.author(), () -> orders.reinstate(c, now)));
           case Control.Unblock c ->

@@ -105,11 +105,16 @@ final class Docket {
     repair.add(rulings, 0);
     repair.createdMicros = now;
     repair.record(command, author, now);
+    long ordered =
+        repair.rulingsOf(Ruling.Revoke.class).stream()
+            .map(Ruling.Revoke::orderedMicros)
+            .filter(Objects::nonNull)
+            .reduce(now, Math::max);
     List<PrincipalState> blocked =
         repair.rulingsOf(Ruling.Revoke.class).stream()
             .map(Ruling.Revoke::principal)
             .distinct()
-            .map(principal -> stateOf(principal).block(repair.id, now))
+            .map(principal -> stateOf(principal).block(repair.id, ordered))
             .toList();
     revocations.append(blocked);
     repair.blockVersion = blocked.isEmpty() ? 0 : revocations.version();

@@ -124,8 +124,9 @@ final class Orders {
     if (repair == null
         || command.revocations().stream()
             .anyMatch(revocation -> isUnblockedAfter(revocation.principal(), id))) {
+      long ordered = Math.max(now, Objects.requireNonNullElse(command.earliestMicros(), now));
       List<Ruling.Revoke> stamped =
-          command.revocations().stream().map(each -> stamp(each, now)).toList();
+          command.revocations().stream().map(each -> stamp(each, ordered)).toList();
       repair = docket.create(stamped, "revoke", command.author(), now);
       known.put(content, repair.id);
     }

@@ -34,7 +34,6 @@ public final class Runner {
   private final Outbox outbox;
   private final LookAhead lookAhead;
   private final Citations citations;
-  private final Timestamps timestamps;
 
   /**
    * An action that is yet to run.
@@ -67,7 +66,6 @@ public final class Runner {
     this.repairs = repairs;
     this.outbox = outbox;
     citations = new Citations(parts, lookups);
-    timestamps = new Timestamps(parts.staging());
   }
 
   Outcome run(Task task, Lookups.Reader reader, long now) {
@@ -79,7 +77,7 @@ public final class Runner {
     var header =
         new Action(
             position,
-            timestamps.next(now),
+            parts.timestamps().next(now),
             task.origin,
             task.key,
             task.handler,

@@ -15,6 +15,7 @@ import dev.unpick.core.link.Post;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.store.Spaces;
@@ -29,6 +30,7 @@ public record Parts(
     Settings settings,
     Staging staging,
     Clock clock,
+    Timestamps timestamps,
     Schema schema,
     History history,
     Rows rows,
@@ -64,6 +66,7 @@ public record Parts(
         settings,
         staging,
         clock,
+        new Timestamps(staging),
         schema,
         history,
         rows,

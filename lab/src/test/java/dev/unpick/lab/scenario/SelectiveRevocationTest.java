@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.lab.scenario.Shop.Amount;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Query;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
+import dev.unpick.testkit.Group;
 import dev.unpick.testkit.RefusedException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,27 @@ class SelectiveRevocationTest extends Scenario {
     assertThat(unpick.get(PRICE, "jam")).isEqualTo(4);
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
     assertThat(unpick.get(Office.BALANCE, "ann")).isEqualTo(10);
+  }
+
+  @Test
+  void workFromBeforeTheOrderIsNoSlip_alsoIfItsPartitionsClockIsAhead() {
+    Group shop = cluster.partitionOf("shop", "tea");
+    shop.skew(Duration.ofMinutes(1));
+    a.call(Shop.REPRICE, new Amount("tea", 1000));
+    a.call(Shop.TAKE, new Amount("tea", 5));
+    var revocation =
+        new Ruling.Revoke("A", 0, Long.MAX_VALUE).narrowedTo(new Selector("shop", "reprice", null));
+    var order = new Control.Revoke(unpick.author(), List.of(revocation), false);
+    long time = ((Query.Time) cluster.call(shop, new Query.ShowTime())).micros();
+
+    RepairView plan = unpick.order(order.notBefore(time));
+    assertThat(unpick.order(order.notBefore(time + 1)).id()).isEqualTo(plan.id());
+    unpick.discard(plan);
+    var again = new Control.Revoke(unpick.author(), List.of(revocation), true, time);
+    unpick.finish(unpick.order(again));
+
+    assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
   }
 
   @Test

@@ -12,8 +12,23 @@ public sealed interface Control extends Command {
   /** Who orders something and why. The same key from the same principal is the same order. */
   record Author(String principal, String reason, String idempotencyKey) {}
 
-  /** Blocks principals at once and drafts their repair. {@code apply} publishes it as it goes. */
-  record Revoke(Author author, List<Ruling.Revoke> revocations, boolean apply) implements Control {}
+  /**
+   * Blocks principals at once and drafts their repair. {@code apply} publishes it as it goes.
+   *
+   * @param earliestMicros no action that is dated before this has slipped in, whatever the
+   *     coordinator's clock says. A retry may give another
+   */
+  record Revoke(
+      Author author, List<Ruling.Revoke> revocations, boolean apply, @Nullable Long earliestMicros)
+      implements Control {
+    public Revoke(Author author, List<Ruling.Revoke> revocations, boolean apply) {
+      this(author, revocations, apply, null);
+    }
+
+    public Revoke notBefore(@Nullable Long micros) {
+      return new Revoke(author, revocations, apply, micros);
+    }
+  }
 
   /** Drafts the return of a principal's work. It is unblocked when that repair is done. */
   record Reinstate(Author author, String principal, boolean apply) implements Control {}

@@ -118,6 +118,9 @@ public sealed interface Query extends Command {
   /** Answered with {@link ActiveCode}. */
   record ShowCode() implements Query {}
 
+  /** Answered with a {@link Time}. */
+  record ShowTime() implements Query {}
+
   /**
    * The clue's action, or the actions that made its cells what they were. Answered with {@link
    * Writers}.
@@ -281,6 +284,9 @@ public sealed interface Query extends Command {
 
   /** If {@code pending}, the leader has another release that is yet to be activated. */
   record ActiveCode(Releases.Activation activation, boolean pending) implements Answer {}
+
+  /** Just after the time of a partition's last action. */
+  record Time(long micros) implements Answer {}
 
   /** The action to whose outside effect a result answered, and the repairs that changed that. */
   record Answered(Clue action, List<Long> repairs) {}

@@ -58,7 +58,7 @@ public final class HttpApi implements AutoCloseable {
             metrics);
     data.mount(routes);
     new DiscoveryRoutes(cluster, catalog, groups, credentials).mount(routes);
-    new RepairRoutes(groups).mount(routes);
+    new RepairRoutes(catalog, groups).mount(routes);
     audit = new AuditRoutes(catalog, groups, credentials);
     audit.mount(routes);
     new AdminRoutes(cluster, groups, audit).mount(routes);

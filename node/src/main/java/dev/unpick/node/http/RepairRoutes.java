@@ -20,9 +20,11 @@ final class RepairRoutes {
   private static final int MAX_LISTED = 1000;
 
   private final Groups groups;
+  private final PartitionTimes times;
 
-  RepairRoutes(Groups groups) {
+  RepairRoutes(Catalog catalog, Groups groups) {
     this.groups = groups;
+    times = new PartitionTimes(catalog, groups);
   }
 
   void mount(Routes routes) {
@@ -49,13 +51,18 @@ final class RepairRoutes {
     if (order.targets().isEmpty()) {
       throw new IllegalArgumentException("targets must name one principal or more");
     }
-    return one(
+    List<Ruling.Revoke> revocations =
+        order.targets().stream()
+            .map(target -> ruling(Envelope.required("a target", target)))
+            .toList();
+    var command =
         new Control.Revoke(
-            exchange.author(order.reason()),
-            order.targets().stream()
-                .map(target -> ruling(Envelope.required("a target", target)))
-                .toList(),
-            Boolean.TRUE.equals(order.apply())));
+            exchange.author(order.reason()), revocations, Boolean.TRUE.equals(order.apply()));
+    // What it spares must not be taken for a slip because a partition's clock is ahead.
+    boolean sparesRecentWork =
+        revocations.stream()
+            .anyMatch(each -> each.only() != null || each.untilMicros() != Long.MAX_VALUE);
+    return one(sparesRecentWork ? command.notBefore(times.afterAll()) : command);
   }
 
   private static Ruling.Revoke ruling(Orders.Target target) {

@@ -1,7 +1,5 @@
-package dev.unpick.core.live;
+package dev.unpick.core.state;
 
-import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * new leader, so that a range of time can start or end between any two. None is above its action's
  * clock value.
  */
-final class Timestamps {
+public final class Timestamps {
   /**
    * Linked nodes differ by less. A longer step back is a wrong clock being set, and is followed.
    */
@@ -19,12 +17,17 @@ final class Timestamps {
 
   private final Register<Long> last;
 
-  Timestamps(Staging staging) {
+  public Timestamps(Staging staging) {
     last = staging.register(Spaces.META, 'T', Codec.NUMBER, 0L);
   }
 
-  long next(long now) {
-    long time = last.get() - now > MAX_SKEW_MICROS ? now : Math.max(now, last.get() + 1);
+  /** Just after the time of the last action, unless a wrong clock gave it that. */
+  public long afterLast(long now) {
+    return last.get() - now > MAX_SKEW_MICROS ? now : last.get() + 1;
+  }
+
+  public long next(long now) {
+    long time = Math.max(now, afterLast(now));
     last.setLazily(time);
     return time;
   }
