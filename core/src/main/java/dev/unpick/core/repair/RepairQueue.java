@@ -115,14 +115,12 @@ final class RepairQueue {
 
   /** The index of a key's visit to a position, or the complement of where it would be. */
   private static int indexOf(OpenKey key, Position position) {
+    List<PendingLog.Entry<Queued>> queue = Objects.requireNonNullElse(key.queue, List.of());
     int low = 0;
-    for (int high = key.queue == null ? -1 : key.queue.size() - 1; low <= high; ) {
-      // Most come in rising order.
-      int middle =
-          low == 0 && high == Objects.requireNonNull(key.queue).size() - 1
-              ? high
-              : (low + high) >>> 1;
-      int order = Objects.requireNonNull(key.queue).get(middle).item().position.compareTo(position);
+    int high = queue.size() - 1;
+    // Most come in rising order, so the last is tried first.
+    for (int middle = high; low <= high; middle = (low + high) >>> 1) {
+      int order = queue.get(middle).item().position.compareTo(position);
       if (order == 0) {
         return middle;
       }
