@@ -23,8 +23,9 @@ final class BenchOptions {
 
   @Option(
       names = "--shape",
-      description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-  Shape shape = Shape.SHARED;
+      description =
+          "One of ${COMPLETION-CANDIDATES}. Default: shared, or with --kill-every, tidewell.")
+  @Nullable Shape chosenShape;
 
   @Option(names = "--scale", paramLabel = "X", description = "Multiplies the damage. Default: 1.")
   double scale = 1;
@@ -160,8 +161,14 @@ final class BenchOptions {
     return new Firm(regions(), scale < 0.5 ? Firm.Size.SMALL : Firm.Size.FULL, seed);
   }
 
+  /** Kills are meant to hit one replica, and not a third of the cluster. */
+  Shape shape() {
+    return Objects.requireNonNullElse(
+        chosenShape, killEverySeconds == null ? Shape.SHARED : Shape.TIDEWELL);
+  }
+
   Layout layout() {
-    Layout layout = Layout.tidewell(shape, regions(), partitions);
+    Layout layout = Layout.tidewell(shape(), regions(), partitions);
     var counts = new LinkedHashMap<>(layout.partitions());
     splits.forEach(
         (service, count) -> {
@@ -169,11 +176,11 @@ final class BenchOptions {
           require(count >= 1 && count <= MAX_PARTITIONS, "--split takes 1 to " + MAX_PARTITIONS);
           counts.put(service, count);
         });
-    return new Layout(shape, layout.jars(), counts);
+    return new Layout(shape(), layout.jars(), counts);
   }
 
   int partitionsEach() {
-    return Objects.requireNonNullElse(partitions, shape.partitions());
+    return Objects.requireNonNullElse(partitions, shape().partitions());
   }
 
   long scaled(long count) {
@@ -181,7 +188,7 @@ final class BenchOptions {
   }
 
   private int regions() {
-    return Objects.requireNonNullElse(regions, shape.regions());
+    return Objects.requireNonNullElse(regions, shape().regions());
   }
 
   private static void require(boolean holds, String rule) {

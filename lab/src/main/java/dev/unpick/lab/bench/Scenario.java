@@ -31,10 +31,10 @@ abstract class Scenario extends TerminalCommand {
       throw new CommandFailure("This scenario takes no --saved-history.");
     }
     saved = options.openSavedHistory(recipeName());
-    terminal.say("Shape " + options.shape + ", seed " + options.seed);
+    terminal.say("Shape " + options.shape() + ", seed " + options.seed);
     Figures figures =
         measure(terminal)
-            .put("shape", options.shape.toString())
+            .put("shape", options.shape().toString())
             .put("scale", options.scale)
             .put("seed", options.seed)
             .put("cores", Runtime.getRuntime().availableProcessors());
