@@ -213,6 +213,14 @@ final class Judge {
         false);
   }
 
+  /** Its published run was made under today's patches and verdict, though its offer may differ. */
+  private boolean standsOnItsCode() {
+    return !isRecoded()
+        && published.doubt() == null
+        && !published.run().isCancelled()
+        && Objects.equals(published.verdict(), verdict);
+  }
+
   private boolean hasSameOrders(Revision revision) {
     return Objects.equals(revision.offered(), offered)
         && Objects.equals(revision.verdict(), verdict);
@@ -232,7 +240,7 @@ final class Judge {
     // A request that only stayed refused has the reads under which it would succeed.
     // Under a patch, the last run may be of other code.
     if (!knownChanged
-        && patches.isEmpty()
+        && (patches.isEmpty() || standsOnItsCode())
         && !action.failsUnseen(last)
         && (replaced ? last.isDone() : !last.isCancelled())
         && last.input().equals(input)) {
