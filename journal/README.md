@@ -66,7 +66,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |
 | [Fault checks](fault-checks.md) | Each promise, the check that holds it, every run, and the bugs found |
 | [A full heap](full-heap.md) | Why a node stayed up without leaders, and how it tells a full heap from one huge allocation |
-| [The promises, checked from outside](outside-check.md) | A second checker on the HTTP API, its runs, and three faults that only load showed |
+| [The promises, checked from outside](outside-check.md) | Checkers on the HTTP API, the faults that only load, cold starts and separate clocks showed, and the last runs before the release |
 | [One wrong fault run](wrong-fault-run.md) | 250 runs in search of it: a race that the simulator cannot see, a question that a new leader kept, and stalls |
 | [Judging every moment](every-moment.md) | Which values a running repair may not touch, and counting its work |
 | [Checking the engine](checking-the-engine.md) | Planted faults that seeds miss, repairs that 0.3.0 left open, and races between workers and the partition |

@@ -121,6 +121,14 @@ A node runs without it, so nothing failed. Its complaint now counts as an `inter
 **The result of `run` depended on timing** (seed 765398086486). If the same plan also removes the reason why an action fails, its last run stands. But a draft that had
 already been made with the later code was kept, since its own reads still held. `RunOnLaterCodeTest` gives the two decisions in either order.
 
+**A narrowed revocation undid sound work** (seed 280282868315225, on separate machines). Five rows of twelve agents, written and acknowledged just before the
+order, were cancelled as slips. A slip was any request dated after the coordinator's time of the order, and the hosts' clocks were some milliseconds apart. The oracle
+had the same rule and agreed. Only the client that judges by its own answers saw it. An order with an end or a filter now first asks each partition for the time of its last action,
+and is dated after them all. With one host's clock 2 s ahead, 14 agents were then right (seed 65955034320500).
+
+That leaves a partition which does not answer in half a second, and an agent that a plain revocation had already blocked. Plain revocations do not ask, so that they
+block at once. A later cut also lets more slips stand on a partition that is cut off and whose clock is behind. A cut for each partition would be exact, and was not built.
+
 ### Checks that had been changed
 
 | Check | Verdict |
@@ -131,4 +139,31 @@ already been made with the later code was kept, since its own reads still held. 
 | The oracle on a kept fix by hand | As strict. This check extended it to a plan that also amends the action (seed 673942801853), where only the cause on record differed. Nobody else has reviewed that |
 | The oracle on adds that 0.3.0 had taken back | Exact, but nothing held it so. `StoredLedgerTest` now fails if it is widened. Such a fix does count twice, as the changelog says |
 | The oracle on upserts and queries | As strict. A query has nothing to keep, and those who cited it are judged by their cells |
-| `HeapWatch`, after one full collection | A heap that was filled and freed at once still stopped its process, in 10 of 10 tries with each of the three collectors |
+| `HeapWatch`, after full collections that left room | A heap that was filled and freed at once still stopped its process, in 10 of 10 tries with each of the three collectors |
+| The links' TLS, and the shared log's token | Read only. Nothing was found |
+
+### The last runs
+
+On `1c10ba7b`, with fresh seeds, each on a virtual machine of 8 cores. All that ended were right.
+
+| Run | Seed | Faults | Writes | Repairs |
+|---|---|---|---|---|
+| `compact`, 4 minutes | 275570240868258 | 68 | 579,735 | 117 |
+| `compact`, five replicas, 3.5 minutes | 227766188198073 | 47 | 238,235 | 111 |
+| `tidewell`, 4 minutes | 229830959750420 | 137 | 434,995 | 101 |
+| `tidewell`, 3.5 minutes | 185269198906013 | 101 | 390,204 | 68 |
+| `shared`, 4 minutes | 257752560824200 | 67 | 585,884 | 194 |
+| `shared`, TLS, 3.5 minutes | 60745341538917 | 67 | 519,701 | 186 |
+| `compact` on three hosts of 4 cores, TLS, 5 minutes | 517451371217 | 4 partitions, 6 power losses (3 of all at once, 1 with a wiped disk), a pause | 612,058 | 298 |
+| `bench night --shape tidewell --scale 2 --partitions 1 --kill-every 3 --rate 2000` | 231586306511857 | 94 kills, 62 restarts of a service | | One of 706,936 actions, in 280 s |
+
+The last was first tried with `--shape shared` and `--scale 3` (seed 10442384321485). There every restart takes all nodes, and it was stopped unchecked with a quarter drafted.
+
+The simulator ran 130,000 fresh seeds: 10,000 each from 587313889206, 582385738743, 120277442670, 404153314578, 260149110840, 7230698905, 538890435068, 630289546610,
+933669221991, 929579096120, 51549547760, 22382394951 and 929039627243. Ten failed, none with a wrong value or a lost write.
+
+| Seeds | Failure |
+|---|---|
+| 587313897522, 933669225163 | A needless question about a patched fact whose input had been replaced, once its parent offered another. Mended in `d6163182` |
+| 630289549120 | **Open.** `LimitsHold`. One repair's void of a booking reached the provider after the next repair, a reinstatement, had made that booking right again. That one was over its limit, so the new booking waited, and it listed the old as compensated. Why the void still left was not traced |
+| 582385743714, 120277451321, 404153322491, 260149117412, 538890436369, 538890438047, 929579103423 | **Open.** `WorkIsLinear`, one seed in 19,000, [as before](what-bounds-a-repair.md#work-that-is-not-linear) |
