@@ -167,3 +167,6 @@ The simulator ran 130,000 fresh seeds: 10,000 each from 587313889206, 5823857387
 | 587313897522, 933669225163 | A needless question about a patched fact whose input had been replaced, once its parent offered another. Mended in `d6163182` |
 | 630289549120 | **Open.** `LimitsHold`. One repair's void of a booking reached the provider after the next repair, a reinstatement, had made that booking right again. That one was over its limit, so the new booking waited, and it listed the old as compensated. Why the void still left was not traced |
 | 582385743714, 120277451321, 404153322491, 260149117412, 538890436369, 538890438047, 929579103423 | **Open.** `WorkIsLinear`, one seed in 19,000, [as before](what-bounds-a-repair.md#work-that-is-not-linear) |
+
+The engine changed in two small places after that. On `d6163182`, CI's fault run was right (seed 141612200040086), and of 28,000 fresh seeds only 595660977401 and
+325380884663 failed, both `WorkIsLinear`. They were 7,000 each from 595660971955, 662621676013, 325380878654 and 247339671617.
