@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,12 @@ final class Entry {
       return new Listing(repair, next, subject, right, takenBack, takenBackOperation);
     }
 
+    boolean mayBeCompensated() {
+      return isOpen() && takenBack == null;
+    }
+
     Listing compensating(Run.Effect sent, int operation) {
-      return isOpen() && takenBack == null
+      return mayBeCompensated()
           ? new Listing(repair, status, subject, right, sent, operation)
           : this;
     }
@@ -87,6 +92,10 @@ final class Entry {
   String moved = "";
 
   @Nullable Operation operation;
+
+  /** How many of its listings there were when that operation left. */
+  int listingsServed;
+
   @Nullable Result result;
 
   /** A question that a person must answer before the next operation. */
@@ -204,10 +213,17 @@ final class Entry {
     question = null;
   }
 
-  /** Notes that what the receiver held has been taken back, or corrected to something else. */
-  void compensated(Run.@Nullable Effect now) {
+  /**
+   * Notes that what the receiver held has been taken back, or corrected to something else.
+   *
+   * @param credited the listings in which that counts
+   */
+  void compensated(Run.@Nullable Effect now, Predicate<Listing> credited) {
     Run.Effect sent = Objects.requireNonNull(held);
-    listings = listings.stream().map(listing -> listing.compensating(sent, heldOperation)).toList();
+    listings =
+        listings.stream()
+            .map(one -> credited.test(one) ? one.compensating(sent, heldOperation) : one)
+            .toList();
     held = now;
   }
 

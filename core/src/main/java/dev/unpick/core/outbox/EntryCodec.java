@@ -29,7 +29,7 @@ final class EntryCodec {
 
   private static final int FORMAT = 2;
 
-  /** It lacks what comes of handovers. */
+  /** It lacks what comes of handovers, and whom an operation serves. */
   private static final int FIRST_FORMAT = 1;
 
   private static final List<Stage> STAGES = List.of(Stage.values());
@@ -74,6 +74,7 @@ final class EntryCodec {
     out.optional(entry.recipient, Encoder::text);
     out.flag(entry.countsAsUnanswered).flag(entry.countsAsAwaited);
     out.map(entry.inherited, Encoder::count, Encoder::text).text(entry.moved);
+    out.count(entry.listingsServed);
   }
 
   private Entry read(Decoder in) {
@@ -116,6 +117,7 @@ final class EntryCodec {
     if (format > FIRST_FORMAT) {
       entry.inherited = in.map(Decoder::count, Decoder::text);
       entry.moved = in.text();
+      entry.listingsServed = in.count();
     }
     return entry;
   }

@@ -165,6 +165,7 @@ final class Handovers {
               named(open.subject, to),
               open.target == null ? null : named(open.target, to));
       to.operation.carryOn(open);
+      to.listingsServed = 0;
       to.operation.members = open.members.isEmpty() ? List.of() : List.of(to.id);
     }
   }

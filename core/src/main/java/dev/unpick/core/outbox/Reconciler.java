@@ -7,6 +7,7 @@ import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +111,7 @@ final class Reconciler {
       if (operation.step == Operation.Step.SEND) {
         member.received(operation.subject, operation.number, answer);
       } else {
-        member.compensated(operation.target);
+        member.compensated(operation.target, creditedBy(member));
       }
       member.operation = null;
       member.left = false;
@@ -118,9 +119,22 @@ final class Reconciler {
     }
   }
 
+  /**
+   * A compensation counts for the repairs that it left for, and not for one that found it under
+   * way. If those have all closed, it counts for any that could have sent it.
+   */
+  private Predicate<Entry.Listing> creditedBy(Entry entry) {
+    List<Entry.Listing> served = entry.listings.stream().limit(entry.listingsServed).toList();
+    return served.stream().anyMatch(Entry.Listing::mayBeCompensated)
+        ? served::contains
+        : listing -> !withheld.contains(listing.repair());
+  }
+
   /** An attempt of the carrier's operation has been dispatched. */
   void launch(Entry carrier) {
+    boolean isFresh = !Objects.requireNonNull(carrier.operation).mayHaveArrived();
     for (Entry member : groupOf(carrier)) {
+      member.listingsServed = isFresh ? member.listings.size() : member.listingsServed;
       boolean carries = member.id.equals(carrier.id);
       file(member, carries ? Stage.IN_FLIGHT : Stage.MERGED, carrier.lane, carrier);
     }

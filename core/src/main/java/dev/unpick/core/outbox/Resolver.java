@@ -136,7 +136,7 @@ final class Resolver {
     if (entry.held == null) {
       entry.received(entry.subject(), entry.operations++, answer);
     } else {
-      entry.compensated(reconciler.isCorrected(entry.held) ? entry.corrected() : null);
+      entry.compensated(reconciler.isCorrected(entry.held) ? entry.corrected() : null, _ -> true);
     }
     reconciler.reconcile(entry, now);
   }

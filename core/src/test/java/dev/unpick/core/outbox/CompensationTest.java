@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What repairs do to effects in each state, with the races that a whole cluster seldom shows. */
 class CompensationTest {
@@ -299,6 +301,45 @@ class CompensationTest {
     rig.outbox.withhold(List.of());
     assertThat(rig.outbox.awaitedResults()).isOne();
     assertThat(rig.next().verb()).isEqualTo(Verb.VOID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoidThatIsUnderWayCountsForItsOwnRepairAlone(boolean inDoubt) {
+    Run.Effect label = effect(LABEL, "p1", "far");
+    EffectId id = rig.delivered(label);
+    rig.runResults();
+    rig.repair(id, null);
+    Attempt voiding = rig.next();
+    if (inDoubt) {
+      rig.answer(voiding, Outcome.unknown("no answer"));
+    }
+    rig.outbox.withhold(List.of(2L));
+    rig.repair(id, label);
+    if (inDoubt) {
+      rig.restart();
+      rig.outbox.withhold(List.of(2L));
+      voiding = rig.next();
+    }
+    rig.answer(voiding, Outcome.done(""));
+    rig.repair(id, null);
+    assertThat(rig.soon()).isEmpty();
+
+    assertThat(rig.outbox.counts(1).get("label")).isEqualTo(Map.of(Status.COMPENSATED, 1L));
+    assertThat(rig.outbox.counts(2).get("label")).isEqualTo(Map.of(Status.UNDONE, 1L));
+  }
+
+  @Test
+  void aVoidThatHadNotLeftCountsForTheLaterRepairToo() {
+    EffectId id = rig.delivered(effect(LABEL, "p1", "far"));
+    rig.runResults();
+    rig.repair(id, effect(LABEL, "p1", "near"));
+    Attempt voiding = rig.next();
+    rig.repair(id, null);
+    rig.answer(voiding, Outcome.notSent("refused the connection", 0));
+    rig.answer(rig.next(), Outcome.done(""));
+
+    assertThat(rig.view(id).status()).isEqualTo(Status.COMPENSATED);
   }
 
   @Test
