@@ -26,6 +26,7 @@ final class Dispatcher {
   private final Lanes lanes;
   private final Reconciler reconciler;
   private final Operations operations;
+  private final LostAttempts lost;
   private final SteadyClock clock;
   private final Outbox.Host host;
 
@@ -41,6 +42,8 @@ final class Dispatcher {
       Book book,
       Lanes lanes,
       Reconciler reconciler,
+      Operations operations,
+      LostAttempts lost,
       SteadyClock clock,
       Outbox.Host host) {
     this.clock = clock;
@@ -48,7 +51,8 @@ final class Dispatcher {
     this.book = book;
     this.lanes = lanes;
     this.reconciler = reconciler;
-    this.operations = new Operations(settings, book, reconciler, host);
+    this.operations = operations;
+    this.lost = lost;
     this.host = host;
     for (Stage stage : List.of(Stage.GATHERING, Stage.AWAITING_TWINS, Stage.WITHHELD)) {
       sweeps.put(stage, new Sweep(book, stage));
@@ -182,6 +186,10 @@ final class Dispatcher {
       }
     }
     EffectKind<?> kind = reconciler.kindOrThrow(entry);
+    if (lost.mayHaveLeft(entry)) {
+      lost.doubt(entry, now);
+      operation = entry.operation;
+    }
     if (operation == null) {
       operation = operations.open(kind, entry, now);
     }

@@ -18,6 +18,7 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Installation;
 import dev.unpick.sdk.Handler;
 import java.io.IOException;
@@ -115,7 +116,8 @@ final class Admission {
             table(service, request),
             key,
             requireNonNullElse(request.select, List.of()),
-            identity.caller()));
+            identity.caller(),
+            identity.role() == Role.AGENT));
   }
 
   private Routed edit(
