@@ -27,6 +27,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Rules that were wrong](rules-that-were-wrong.md) | Fixes by hand, kept writes, a plan's serial numbers, and fields that came while a row was away |
 | [Stopping a repair](stopping-a-repair.md) | Over-limit repairs, taking rulings back, and cascades of decisions |
 | [The revocation log](revocation-log.md) | Why a revocation's cost grew, and how a returning partition learns of one |
+| [Dating a revocation](dating-a-revocation.md) | Whose clock says what has slipped in |
 | [Releases](releases.md) | Releases as replicated state, and why nodes keep old code |
 
 | Replication and storage | |

@@ -127,7 +127,7 @@ had the same rule and agreed. Only the client that judges by its own answers saw
 and is dated after them all. With one host's clock 2 s ahead, 14 agents were then right (seed 65955034320500).
 
 That leaves a partition which does not answer in half a second, and an agent that a plain revocation had already blocked. Plain revocations do not ask, so that they
-block at once. A later cut also lets more slips stand on a partition that is cut off and whose clock is behind. A cut for each partition would be exact, and was not built.
+block at once. A later cut also lets more slips stand on a partition that is cut off and whose clock is behind. [Both were closed later](dating-a-revocation.md).
 
 ### Checks that had been changed
 
@@ -165,7 +165,7 @@ The simulator ran 130,000 fresh seeds: 10,000 each from 587313889206, 5823857387
 | Seeds | Failure |
 |---|---|
 | 587313897522, 933669225163 | A needless question about a patched fact whose input had been replaced, once its parent offered another. Mended in `d6163182` |
-| 630289549120 | **Open.** `LimitsHold`. One repair's void of a booking reached the provider after the next repair, a reinstatement, had made that booking right again. That one was over its limit, so the new booking waited, and it listed the old as compensated. Why the void still left was not traced |
+| 630289549120 | `LimitsHold`. One repair's void of a booking reached the provider after the next repair, a reinstatement, had made that booking right again. That one was over its limit, so the new booking waited, and it listed the old as compensated. The void had left before that repair was published, and was counted in every listing that was open when it ended. It now counts only in those that it left for (`CompensationTest`) |
 | 582385743714, 120277451321, 404153322491, 260149117412, 538890436369, 538890438047, 929579103423 | **Open.** `WorkIsLinear`, one seed in 19,000, [as before](what-bounds-a-repair.md#work-that-is-not-linear) |
 
 The engine changed in two small places after that. On `d6163182`, CI's fault run was right (seed 141612200040086), and of 28,000 fresh seeds only 595660977401 and

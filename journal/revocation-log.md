@@ -31,7 +31,7 @@ service down at the order and the coordinator down at its return, 0.3.0 took 50 
 time, and the partition's last reported position was rejected for it: a report can be half a second old, so good work just before the order would
 be undone. The price is that a partition which reaches nobody, and whose clock is behind by more than the time since the order, dates a slip before it.
 The simulator found that the coordinator's own clock can go back between two orders, so the earlier of the two times counts.
-A clock that is ahead [made slips of sound work](outside-check.md#what-it-found), so a narrowed order now asks the partitions first.
+A clock that is ahead [made slips of sound work](outside-check.md#what-it-found), so an order is now [dated by the fastest](dating-a-revocation.md).
 
 **Why the checks missed it.** `RevokedAgentsAreBlocked` began only once a revocation was reported complete, and the oracle followed the
 documented range. It now requires every request after the order to be undone, and catches the planted `slip-stands` at seed 8.

@@ -99,17 +99,22 @@ final class Docket {
   }
 
   Repair create(List<? extends Ruling> rulings, String command, Control.Author author, long now) {
+    return create(rulings, command, author, now, now);
+  }
+
+  /** What its revoked principals do from the time {@code ordered} on has slipped in. */
+  Repair create(
+      List<? extends Ruling> rulings,
+      String command,
+      Control.Author author,
+      long now,
+      long ordered) {
     var repair = new Repair();
     Books books = amend();
     repair.id = ++books.lastRepair;
     repair.add(rulings, 0);
     repair.createdMicros = now;
     repair.record(command, author, now);
-    long ordered =
-        repair.rulingsOf(Ruling.Revoke.class).stream()
-            .map(Ruling.Revoke::orderedMicros)
-            .filter(Objects::nonNull)
-            .reduce(now, Math::max);
     List<PrincipalState> blocked =
         repair.rulingsOf(Ruling.Revoke.class).stream()
             .map(Ruling.Revoke::principal)

@@ -124,10 +124,10 @@ final class Orders {
     if (repair == null
         || command.revocations().stream()
             .anyMatch(revocation -> isUnblockedAfter(revocation.principal(), id))) {
-      long ordered = Math.max(now, Objects.requireNonNullElse(command.earliestMicros(), now));
+      long ordered = command.dateAt(now);
       List<Ruling.Revoke> stamped =
           command.revocations().stream().map(each -> stamp(each, ordered)).toList();
-      repair = docket.create(stamped, "revoke", command.author(), now);
+      repair = docket.create(stamped, "revoke", command.author(), now, ordered);
       known.put(content, repair.id);
     }
     return command.apply() ? approve(repair, null, command.author(), now) : repair;

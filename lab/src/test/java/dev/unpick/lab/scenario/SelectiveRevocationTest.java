@@ -16,6 +16,7 @@ import dev.unpick.testkit.RefusedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** The agent was wrong in only some of its work, and goes back to work once it is mended. */
@@ -58,6 +59,23 @@ class SelectiveRevocationTest extends Scenario {
     unpick.discard(plan);
     var again = new Control.Revoke(unpick.author(), List.of(revocation), true, time);
     unpick.finish(unpick.order(again));
+
+    assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+  }
+
+  @Test
+  void norIfAPlainOrderHadBlockedItsAgentFirst() {
+    Group shop = cluster.partitionOf("shop", "tea");
+    shop.skew(Duration.ofMinutes(1));
+    a.call(Shop.REPRICE, new Amount("tea", 1000));
+    a.call(Shop.TAKE, new Amount("tea", 5));
+    var all = new Ruling.Revoke("A", 0, Long.MAX_VALUE);
+    long time = cluster.timeline().now() + TimeUnit.MINUTES.toMicros(1);
+    unpick.discard(unpick.order(new Control.Revoke(unpick.author(), List.of(all), false, time)));
+
+    var narrowed = all.narrowedTo(new Selector("shop", "reprice", null));
+    unpick.finish(unpick.order(new Control.Revoke(unpick.author(), List.of(narrowed), true, time)));
 
     assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);

@@ -28,6 +28,11 @@ public sealed interface Control extends Command {
     public Revoke notBefore(@Nullable Long micros) {
       return new Revoke(author, revocations, apply, micros);
     }
+
+    /** Its date, if a clock shows this time. */
+    public long dateAt(long now) {
+      return earliestMicros == null ? now : Math.max(earliestMicros, now);
+    }
   }
 
   /** Drafts the return of a principal's work. It is unblocked when that repair is done. */

@@ -58,7 +58,7 @@ final class RepairRoutes {
     var command =
         new Control.Revoke(
             exchange.author(order.reason()), revocations, Boolean.TRUE.equals(order.apply()));
-    // What it spares must not be taken for a slip because a partition's clock is ahead.
+    // The coordinator's node knows each clock only as it was up to a second ago.
     boolean sparesRecentWork =
         revocations.stream()
             .anyMatch(each -> each.only() != null || each.untilMicros() != Long.MAX_VALUE);

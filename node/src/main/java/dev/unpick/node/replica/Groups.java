@@ -26,7 +26,7 @@ public interface Groups extends AutoCloseable {
    * @throws IOException if the port or the data folder is taken
    */
   static Groups open(GroupsConfig config) throws IOException {
-    return new HostedGroups(config, Machine::open);
+    return new HostedGroups(config, Machine::open, InstantSource.system());
   }
 
   /**

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Machine;
 import dev.unpick.core.partition.Workers;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.MemoryStore;
@@ -69,9 +70,10 @@ final class HostedGroups implements Groups {
   private final Services services;
   private volatile Placement placement;
 
-  HostedGroups(GroupsConfig config, Services.Machines machines) throws IOException {
+  HostedGroups(GroupsConfig config, Services.Machines machines, InstantSource system)
+      throws IOException {
     placement = config.placement();
-    var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
+    var clock = new SteadyClock(system, System::nanoTime);
     Connectors connectors = Connectors.open(config.connectors(), System.getenv(), clock);
     folderLock = lock(config.data());
     try {
@@ -91,6 +93,7 @@ final class HostedGroups implements Groups {
             new RaftReplication(links, config.marks(), config.data().resolve("shared-log")),
             machines,
             clock,
+            new FastestClock(links.self(), () -> System.nanoTime() / 1000),
             new DiskSpace(Files.getFileStore(config.data()), links.self()),
             courier,
             dispatcher,
@@ -104,6 +107,7 @@ final class HostedGroups implements Groups {
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
     links.serve(Lane.ADMIN, admin);
+    links.serve(Lane.CLOCKS, services.fastestClock());
     codeExchange = new CodeExchange(links, new KeptCode(config.data()), WORKERS);
     links.serve(Lane.CODE, codeExchange);
     startReplicas();
@@ -170,6 +174,7 @@ final class HostedGroups implements Groups {
   public void reconfigure(Map<String, Address> peers, Placement changed) {
     links.setAddresses(peers);
     placement = changed;
+    services.fastestClock().retain(peers.keySet());
     startReplicas();
   }
 
@@ -256,7 +261,15 @@ final class HostedGroups implements Groups {
         upkeep, pause, pause, () -> replicas.values().forEach(replica -> replica.scrub(share)));
   }
 
+  private void tellTime() {
+    byte[] times = services.fastestClock().tell(services.clock().microsAtMost());
+    placement.nodesOf(Catalog.COORDINATOR).stream()
+        .filter(node -> !node.equals(links.self()))
+        .forEach(node -> links.send(node, Lane.CLOCKS, times));
+  }
+
   private void keepUp() {
+    tellTime();
     services.diskSpace().measure();
     if (replicas.values().removeIf(Replica::hasLeft) && !closed.get()) {
       startReplicas();

@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.replica.ReplicaStatus.State;
@@ -72,7 +73,8 @@ final class Replica implements LocalReplica {
 
   @Override
   public CompletableFuture<List<Reply>> submit(List<? extends Command> commands, ReplySink each) {
-    return inbox.submit(commands, each);
+    return inbox.submit(
+        group == Catalog.COORDINATOR ? services.fastestClock().date(commands) : commands, each);
   }
 
   @Override

@@ -24,6 +24,7 @@ record Services(
     Replication replication,
     Machines machines,
     SteadyClock clock,
+    FastestClock fastestClock,
     DiskSpace diskSpace,
     Courier courier,
     Dispatcher dispatcher,

@@ -3,6 +3,7 @@ package dev.unpick.node.replica;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,11 @@ final class SteadyClock implements InstantSource {
       errorMicros = error;
     }
     return now;
+  }
+
+  /** With what it will gain in the next minute, if it is catching up with the system clock. */
+  synchronized long microsAtMost() {
+    return micros() + Math.clamp(errorMicros, 0, TimeUnit.MINUTES.toMicros(1) / SLEW_DIVISOR);
   }
 
   @Override

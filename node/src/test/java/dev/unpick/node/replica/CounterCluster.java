@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -31,6 +32,7 @@ final class CounterCluster implements AutoCloseable {
   Placement placement;
   long snapshotBytes = 1 << 20;
   Duration scrubPeriod = Duration.ofDays(1);
+  final Map<String, Duration> skews = new HashMap<>();
   private final Path root;
   private final Map<String, HostedGroups> running = new ConcurrentHashMap<>();
 
@@ -86,7 +88,8 @@ final class CounterCluster implements AutoCloseable {
         name,
         new HostedGroups(
             config,
-            (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> onHold.run())));
+            (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> onHold.run()),
+            Clock.offset(Clock.systemUTC(), skews.getOrDefault(name, Duration.ZERO))));
   }
 
   HostedGroups node(String name) {

@@ -10,8 +10,10 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Batch;
@@ -60,6 +62,9 @@ final class CounterMachine implements Machine {
       add("attempted");
     } else if (command instanceof Command.Invoke invoke) {
       obey(invoke.handler(), invoke.input(), now);
+    } else if (command instanceof Control.Revoke order) {
+      outputs.add(new Output.Respond(ticket, new Query.Time(order.dateAt(now))));
+      return;
     }
     outputs.add(new Output.Respond(ticket, new Reply.Done(ACTION, Long.toString(count), null)));
   }

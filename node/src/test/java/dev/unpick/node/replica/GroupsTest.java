@@ -6,11 +6,16 @@ import static dev.unpick.node.replica.CounterMachine.command;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.storage.DiskStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +48,24 @@ class GroupsTest {
       assertThat(cluster.add(1)).isEqualTo(1);
       assertThat(problemOf(cluster.run(7, "add", "x"))).isEqualTo(Problem.NOT_FOUND);
     }
+  }
+
+  @Test
+  void aRevocationIsDatedAfterTheClockOfANodeThatNoLongerAnswers() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(List.of("a"), List.of("d")))) {
+      cluster.skews.put("d", Duration.ofMinutes(9));
+      cluster.startAll();
+      await("its time is known", () -> datedAhead(cluster).toMinutes() >= 8);
+      cluster.kill("d");
+
+      assertThat(datedAhead(cluster)).isBetween(Duration.ofMinutes(8), Duration.ofMinutes(10));
+    }
+  }
+
+  private static Duration datedAhead(CounterCluster cluster) {
+    var order = new Control.Revoke(new Control.Author("olga", "", ""), List.of(), false);
+    var date = (Query.Time) cluster.node("out").execute(0, List.of(order)).join().getFirst();
+    return Duration.between(Instant.now(), Instant.EPOCH.plus(date.micros(), ChronoUnit.MICROS));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -85,7 +86,9 @@ public final class ReplicaBenchmark {
             Settings.defaults("bench"),
             Map.of());
     return new HostedGroups(
-        config, (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> {}));
+        config,
+        (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> {}),
+        InstantSource.system());
   }
 
   private void run(Groups driver) throws IOException, InterruptedException {

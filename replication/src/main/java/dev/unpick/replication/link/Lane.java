@@ -10,5 +10,6 @@ public enum Lane {
   COMMANDS,
   MESSAGES,
   ADMIN,
-  CODE
+  CODE,
+  CLOCKS
 }

@@ -1,0 +1,77 @@
+package dev.unpick.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+final class FastestClockTest {
+  private static final long SECOND = 1_000_000;
+
+  private long now = 1000 * SECOND;
+  private final FastestClock coordinator = on("coordinator");
+  private final FastestClock fast = on("fast");
+
+  private FastestClock on(String node) {
+    return new FastestClock(node, () -> now - node.length() * SECOND);
+  }
+
+  private void hearFast(long lead) {
+    coordinator.handle("fast", fast.tell(now + lead), _ -> {});
+  }
+
+  @Test
+  void aClockThatFallsSilentRunsOn() {
+    hearFast(2 * SECOND);
+    now += 3600 * SECOND;
+    var _ = coordinator.tell(now);
+
+    assertThat(coordinator.micros()).isEqualTo(now + 2 * SECOND);
+  }
+
+  @Test
+  void aReadingThatWasDelayedChangesNothing() {
+    hearFast(2 * SECOND);
+    byte[] late = fast.tell(now + 2 * SECOND);
+    now += 5 * SECOND;
+    coordinator.handle("fast", late, _ -> {});
+
+    assertThat(coordinator.micros()).isEqualTo(now + 2 * SECOND);
+  }
+
+  @Test
+  void aNodeThatRestartsLearnsOfASilentClockFromItsFellows() {
+    hearFast(2 * SECOND);
+    now += 60 * SECOND;
+    FastestClock restarted = on("other");
+    restarted.handle("coordinator", coordinator.tell(now), _ -> {});
+
+    assertThat(restarted.micros()).isEqualTo(now + 2 * SECOND);
+  }
+
+  @Test
+  void aClockThatIsPutRightCountsUntilItsDatesHavePassed_whateverOthersRemember() {
+    hearFast(60 * SECOND);
+    long dated = now + 60 * SECOND;
+    FastestClock fellow = on("other");
+    fellow.handle("coordinator", coordinator.tell(now), _ -> {});
+    for (int second = 0; second < 80; second++) {
+      now += SECOND;
+      hearFast(0);
+      coordinator.handle("other", fellow.tell(now), _ -> {});
+      assertThat(coordinator.micros()).isGreaterThanOrEqualTo(dated);
+    }
+
+    assertThat(coordinator.micros()).isEqualTo(now);
+  }
+
+  @Test
+  void aNodeThatHasLeftIsForgotten() {
+    hearFast(2 * SECOND);
+    coordinator.retain(Set.of("coordinator"));
+    now += 3 * SECOND;
+    var _ = coordinator.tell(now);
+
+    assertThat(coordinator.micros()).isEqualTo(now);
+  }
+}
