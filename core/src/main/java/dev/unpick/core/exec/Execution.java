@@ -1,5 +1,6 @@
 package dev.unpick.core.exec;
 
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
@@ -113,12 +114,24 @@ final class Execution implements Context {
   String output(String text) {
     outputChars += text.length();
     require(outputChars <= Limits.OUTPUT_CHARS, "characters of output", Limits.OUTPUT_CHARS);
+    claimRoomIfLarge();
     return text;
   }
 
   void read(int bytes) {
     readBytes += bytes;
     require(readBytes <= Limits.READ_BYTES, "bytes of values read", Limits.READ_BYTES);
+    claimRoomIfLarge();
+  }
+
+  private void claimRoomIfLarge() {
+    if (readBytes + outputChars > Growth.LIMIT) {
+      ask(
+          from -> {
+            from.claimRoom();
+            return true;
+          });
+    }
   }
 
   private static void require(boolean within, String what, int limit) {

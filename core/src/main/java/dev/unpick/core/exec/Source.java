@@ -24,6 +24,9 @@ public interface Source {
     return null;
   }
 
+  /** The run has grown large, and goes on only if there is room for it. This is not a read. */
+  default void claimRoom() {}
+
   boolean atLeast(RowRef row, int cell, long floor);
 
   /** The first keys of existing rows with {@code from <= key < to}. */

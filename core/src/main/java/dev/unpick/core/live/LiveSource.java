@@ -24,6 +24,7 @@ class LiveSource implements Source {
   private final List<String> sequences = new ArrayList<>(0);
   private boolean lookedUp;
   private boolean large;
+  private boolean lacksTurn;
 
   LiveSource(Parts parts, Lookups.Reader reader) {
     this.parts = parts;
@@ -47,6 +48,19 @@ class LiveSource implements Source {
     return large && !ActionSize.onlyShrinksARow(run, this, parts.schema()::texts)
         ? excess(run, most)
         : null;
+  }
+
+  @Override
+  public void claimRoom() {
+    lacksTurn = !parts.settings().largeTurn().getAsBoolean();
+    if (lacksTurn) {
+      throw new Suspended();
+    }
+  }
+
+  /** Whether the run was given up because it grew large while another had the host's turn. */
+  boolean lacksTurn() {
+    return lacksTurn;
   }
 
   /** Whether the last run that succeeded needs the host's turn. */

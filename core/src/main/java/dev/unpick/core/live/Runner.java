@@ -97,6 +97,9 @@ public final class Runner {
         run = run.withReads(run.input(), run.reads().citing(cited));
       }
     } catch (Suspended e) {
+      if (live.lacksTurn()) {
+        return reader.isWaiting() ? new Fetching() : NO_TURN;
+      }
       lookAhead.follow(task.handler, live, reader, ahead -> execute(task, header, ahead));
       return new Fetching();
     }

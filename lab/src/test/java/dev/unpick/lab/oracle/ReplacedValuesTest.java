@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.state.Growth;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
@@ -84,6 +85,7 @@ final class ReplacedValuesTest {
               1);
   private boolean turnIsFree = true;
   private long purges;
+  private int lastPage;
   private final TestCluster unpick =
       TestCluster.of(catalog, Settings.defaults("test").withLargeTurn(() -> turnIsFree));
   private final Actor ann = unpick.as("ann");
@@ -113,6 +115,7 @@ final class ReplacedValuesTest {
     long pages = context.row(page, in.id()).get(doomed);
     for (int number = 0; number < pages; number++) {
       Row row = context.row(page, in.id() + "/" + number);
+      lastPage = number;
       switch (in.way()) {
         case DELETE -> row.delete();
         case INSERT -> row.insert();
@@ -311,6 +314,18 @@ final class ReplacedValuesTest {
     turnIsFree = true;
     unpick.settle();
     assertThat(unpick.get(stamps, BOOK + "/0")).isEqualTo(1);
+  }
+
+  @Test
+  void withoutTheTurnARunEndsAsSoonAsItIsLarge() {
+    print("ann", "汉", 12);
+    ann.set(doomed, BOOK, 12L);
+    turnIsFree = false;
+
+    assertThatThrownBy(() -> ann.call(purge, new Purge(BOOK, Way.REPRINT)))
+        .hasMessageContaining("OVERLOADED");
+
+    assertThat(lastPage * 3L * Limits.VALUE_CHARS).isLessThan(Growth.LIMIT);
   }
 
   private void assertAskedWith(String detail) {

@@ -39,6 +39,12 @@ final class Followers {
 
   private static final int MAX_APPEND_BYTES = 1 << 20;
 
+  /** Full batches of small actions stay below it. */
+  private static final int LARGE_BYTES = 6 << 20;
+
+  /** An append has timed out by then. A replica that stops does not end its turn itself. */
+  private static final long TURN_MILLIS = 15_000;
+
   private static final int MAX_SPARED_ENTRIES = 32;
 
   /** Stands for MicroRaft's flow control number in a request that MicroRaft did not make. */
@@ -62,6 +68,9 @@ final class Followers {
 
     long sentIndex;
 
+    /** Of the large append that is under way. */
+    LargeAppends.@Nullable Turn turn;
+
     Follower(String name) {
       this.name = name;
     }
@@ -71,6 +80,7 @@ final class Followers {
 
   private final long term;
   private final long firstOwnIndex;
+  private final Host host;
   private final String self;
   private final GroupLock lock;
   private final Consensus consensus;
@@ -88,13 +98,14 @@ final class Followers {
   private boolean isBusy;
 
   Followers(
-      String self,
+      Host host,
       GroupLock lock,
       Consensus consensus,
       WriteQueue writes,
       ReplicaDisk disk,
       Supplier<@Nullable Position> snapshotToOffer) {
-    this.self = self;
+    this.host = host;
+    self = host.self();
     this.lock = lock;
     this.consensus = consensus;
     this.writes = writes;
@@ -254,6 +265,10 @@ final class Followers {
 
   private void sendEntries(Follower follower, AppendEntriesRequest request) {
     List<LogEntry> entries = request.getLogEntries();
+    if (!entries.isEmpty() && !mayCarry(follower, knownBytes(entries.getFirst()))) {
+      follower.stalled = true;
+      return;
+    }
     List<byte[]> cached = gather(entries, Model::record);
     if (!cached.isEmpty() || entries.isEmpty()) {
       send(follower, request, cached);
@@ -264,13 +279,38 @@ final class Followers {
           List<byte[]> read = gather(entries, this::read);
           lock.step(
               () -> {
-                if (isCurrent() && !read.isEmpty()) {
+                if (isCurrent() && !read.isEmpty() && mayCarry(follower, read.getFirst().length)) {
                   send(follower, request, read);
                 } else {
+                  endTurn(follower);
                   follower.stalled = true;
                 }
               });
         });
+  }
+
+  private static int knownBytes(LogEntry entry) {
+    return entry.getOperation() instanceof Payload payload ? payload.bytes : 0;
+  }
+
+  /** A large entry travels alone, and only with the turn. */
+  private boolean mayCarry(Follower follower, int firstEntryBytes) {
+    if (firstEntryBytes <= LARGE_BYTES || follower.turn != null) {
+      return true;
+    }
+    LargeAppends.Turn turn = host.largeAppends().claim(follower.name);
+    if (turn != null) {
+      follower.turn = turn;
+      lock.then(() -> host.schedule(TURN_MILLIS, turn::end));
+    }
+    return turn != null;
+  }
+
+  private static void endTurn(Follower follower) {
+    if (follower.turn != null) {
+      follower.turn.end();
+      follower.turn = null;
+    }
   }
 
   /** As many records from the start as can be had, and as fit into one request. */
@@ -329,10 +369,15 @@ final class Followers {
       follower.sentIndex = append.previous().index() + append.records().size();
     }
     follower.toldCommitIndex = Math.max(follower.toldCommitIndex, append.commitIndex());
+    // The entries are not kept until the answer.
+    var head = new Message.Append(term, append.previous(), 0, append.offersSnapshot(), List.of());
     lock.request(
         follower.name,
         append,
         answer -> {
+          if (flowNumber != OWN_REQUEST) {
+            endTurn(follower);
+          }
           if (answer instanceof Message.Appended appended) {
             consensus.learnTerm(appended.term());
           }
@@ -343,7 +388,7 @@ final class Followers {
             follower.ticksSinceHeard = 0;
             follower.answeredRequest = Math.max(follower.answeredRequest, number);
             settleConfirmations();
-            answered(follower, append, flowNumber, appended);
+            answered(follower, head, flowNumber, appended);
           } else {
             follower.stalled |= flowNumber != OWN_REQUEST;
           }

@@ -36,6 +36,8 @@ interface Host {
 
   GroupCommit groupCommit();
 
+  LargeAppends largeAppends();
+
   /**
    * At each multiple of this index, the entries far behind are forgotten even without a snapshot.
    */

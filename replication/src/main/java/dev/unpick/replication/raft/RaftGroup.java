@@ -395,7 +395,7 @@ final class RaftGroup implements ReplicatedLog {
       stopServing();
     }
     if (followers == null && consensus.leads()) {
-      followers = new Followers(host.self(), lock, consensus, writes, disk, snapshotter::toOffer);
+      followers = new Followers(host, lock, consensus, writes, disk, snapshotter::toOffer);
     }
   }
 

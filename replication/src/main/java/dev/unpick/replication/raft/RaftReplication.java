@@ -108,6 +108,13 @@ public final class RaftReplication implements Replication {
   }
 
   private final class ThisProcess implements Host {
+    private final LargeAppends largeAppends = new LargeAppends();
+
+    @Override
+    public LargeAppends largeAppends() {
+      return largeAppends;
+    }
+
     @Override
     public String self() {
       return links.self();

@@ -27,6 +27,8 @@ final class SimulatedNetwork {
   /** The longest that a node's background tasks wait. Its writes are lost if it stops meanwhile. */
   final Map<String, Integer> diskMillis = new HashMap<>();
 
+  final Map<String, LargeAppends> largeAppends = new HashMap<>();
+
   boolean sharesSyncs;
   int lossPercent;
   int delayMillis = 2;
@@ -74,8 +76,15 @@ final class SimulatedNetwork {
   }
 
   Host host(String self, Path marks, int logWindow, SharedLog sharedLog) {
+    var appends = new LargeAppends();
+    largeAppends.put(self, appends);
     return new Host() {
       private final GroupCommit groupCommit = new GroupCommit(sharedLog, this::execute);
+
+      @Override
+      public LargeAppends largeAppends() {
+        return appends;
+      }
 
       @Override
       public String self() {
