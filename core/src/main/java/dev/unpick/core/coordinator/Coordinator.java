@@ -71,7 +71,12 @@ public final class Coordinator implements Machine {
     reversals = new Reversals(docket, new VerdictIndex(staging));
     orders =
         new Orders(
-            staging, docket, reversals, catalog, repair -> Course.outsideCount(sharesOf(repair)));
+            staging,
+            docket,
+            reversals,
+            reports,
+            catalog,
+            repair -> Course.outsideCount(sharesOf(repair)));
     upkeep = new Upkeep(staging, docket, reports, settings.retention(), now);
     director = new Director(post, reports, term);
     schedule();

@@ -35,6 +35,7 @@ final class Orders {
 
   private final Docket docket;
   private final Reversals reversals;
+  private final Reports reports;
   private final Catalog catalog;
   private final ToLongFunction<Repair> outsideCount;
 
@@ -45,10 +46,12 @@ final class Orders {
       Staging staging,
       Docket docket,
       Reversals reversals,
+      Reports reports,
       Catalog catalog,
       ToLongFunction<Repair> outsideCount) {
     this.docket = docket;
     this.reversals = reversals;
+    this.reports = reports;
     this.catalog = catalog;
     this.outsideCount = outsideCount;
     known =
@@ -136,7 +139,15 @@ final class Orders {
   /** A principal that is blocked already may have slipped writes in ever since that order. */
   private Ruling.Revoke stamp(Ruling.Revoke revocation, long now) {
     PrincipalState state = docket.stateOf(revocation.principal());
-    return revocation.orderedAt(state.isBlocked() ? Math.min(state.blockedMicros(), now) : now);
+    if (!state.isBlocked()) {
+      return revocation.orderedAt(now, reports.clocksFrom(now));
+    }
+    Ruling.Revoke blocking =
+        findOrThrow(state.blockedBy()).rulingsOf(Ruling.Revoke.class).stream()
+            .filter(earlier -> earlier.principal().equals(revocation.principal()))
+            .findFirst()
+            .orElse(revocation);
+    return revocation.orderedAt(Math.min(state.blockedMicros(), now), blocking.priorClocks());
   }
 
   private @Nullable Repair twin(String content) {

@@ -60,6 +60,9 @@ public record PrincipalState(
                     .signed(each.revocation.sinceMicros())
                     .signed(each.revocation.untilMicros())
                     .optional(each.revocation.orderedMicros(), Encoder::number)
+                    .optional(
+                        each.revocation.priorClocks(),
+                        (p, clocks) -> p.map(clocks, Encoder::count, Encoder::number))
                     .optional(each.revocation.only(), SELECTOR.writer())
                     .optional(each.revocation.lastClock(), Encoder::number));
   }
@@ -79,6 +82,7 @@ public record PrincipalState(
                         i.signed(),
                         i.signed(),
                         i.optional(Decoder::number),
+                        i.optional(j -> j.map(Decoder::count, Decoder::number)),
                         i.optional(SELECTOR.reader()),
                         i.optional(Decoder::number)))));
   }

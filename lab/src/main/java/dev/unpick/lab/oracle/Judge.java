@@ -52,7 +52,10 @@ final class Judge {
     }
     Revision shown = subject.earlier().standing();
     boolean amendedToo =
-        verdict != null && !verdict.input().isEmpty() && !replayed.run().isCancelled();
+        verdict != null
+            && !verdict.input().isEmpty()
+            && replayed.cause() == null
+            && !replayed.run().isCancelled();
     if ((replayed.cause() == Cause.HANDLER_MISSING
             || replayed.cause() == Cause.FACT_CHANGED
             || amendedToo)
@@ -60,8 +63,9 @@ final class Judge {
         && shown.doubt() != null
         && shown.doubt().cause() == Cause.FIXED_BY_HAND
         && isKept(subject, shown, replayed.run().input())) {
-      // Keeping what was shown takes no replay.
-      return new Judgement(shown.run(), Cause.FIXED_BY_HAND, true, false, false);
+      // Keeping what was shown takes no replay, but where there is one it must agree.
+      return new Judgement(
+          amendedToo ? replayed.run() : shown.run(), Cause.FIXED_BY_HAND, true, false, false);
     }
     return replayed.cause() == null ? withQuestionAboutRows(subject, replayed) : replayed;
   }

@@ -119,7 +119,11 @@ final class Rulings {
                 || request.via().contains(revoke.principal());
         long time = action.wallMicros();
         boolean inRange = time >= revoke.sinceMicros() && time < revoke.untilMicros();
-        boolean slippedIn = revoke.orderedMicros() != null && time >= revoke.orderedMicros();
+        Map<Integer, Long> prior = Objects.requireNonNullElse(revoke.priorClocks(), Map.of());
+        boolean slippedIn =
+            revoke.orderedMicros() != null
+                && time >= revoke.orderedMicros()
+                && clock > prior.getOrDefault(action.position().partition(), 0L);
         if (named
             && clock >= revocation.fromClock
             && clock < revocation.untilClock

@@ -10,6 +10,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,9 @@ final class RevokedAgentsAreBlocked implements Checker {
   /** By principal, the repairs whose revocations are in force and have no end yet. */
   private final Map<String, Set<Long>> endlessRevocations = new TreeMap<>();
 
+  /** For each request, how many repairs had been ordered when it was committed. */
+  private final Map<Position, Integer> ordersBefore = new HashMap<>();
+
   RevokedAgentsAreBlocked(Repairs repairs, Replicas replicas) {
     this.replicas = replicas;
     this.repairs = repairs;
@@ -39,6 +43,7 @@ final class RevokedAgentsAreBlocked implements Checker {
     for (Batch.Append append : batch.records()) {
       Action action = HistoryCodec.ACTION.decode(append.bytes());
       if (action.origin() instanceof Origin.Request request) {
+        ordersBefore.put(action.position(), repairs.all().size());
         require(
             Clients.SUSPECTS.stream().noneMatch(name -> request.isBy(name) && isBlocked(name)),
             () -> "Recorded although blocked: " + action);
@@ -72,7 +77,7 @@ final class RevokedAgentsAreBlocked implements Checker {
                 && action.origin() instanceof Origin.Request request
                 && names(repair, new Caller(request.principal(), request.via()));
         require(
-            !slippedIn || undone.contains(action.position()),
+            !slippedIn || undone.contains(action.position()) || wasReportedBefore(repair, action),
             () ->
                 "It slipped in after the order of repair "
                     + repair.id()
@@ -80,6 +85,19 @@ final class RevokedAgentsAreBlocked implements Checker {
                     + action);
       }
     }
+  }
+
+  /** The oracle takes the order's word for that, so this holds it to the true order of events. */
+  private boolean wasReportedBefore(RepairView repair, Action action) {
+    Position position = action.position();
+    return ordersBefore.getOrDefault(position, 0) < repair.id()
+        && repair.rulings().stream()
+            .anyMatch(
+                ruling ->
+                    ruling instanceof Ruling.Revoke order
+                        && order.priorClocks() != null
+                        && order.priorClocks().getOrDefault(position.partition(), 0L)
+                            >= position.clock());
   }
 
   private void follow(long repair, Ruling ruling) {

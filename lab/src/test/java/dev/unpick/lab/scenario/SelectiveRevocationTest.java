@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The agent was wrong in only some of its work, and goes back to work once it is mended. */
 class SelectiveRevocationTest extends Scenario {
@@ -76,6 +78,26 @@ class SelectiveRevocationTest extends Scenario {
 
     var narrowed = all.narrowedTo(new Selector("shop", "reprice", null));
     unpick.finish(unpick.order(new Control.Revoke(unpick.author(), List.of(narrowed), true, time)));
+
+    assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfAWrongClockHasDatedItTomorrow(boolean blockedFirst) {
+    Group shop = cluster.partitionOf("shop", "tea");
+    shop.skew(Duration.ofHours(25));
+    a.call(Shop.REPRICE, new Amount("tea", 1000));
+    a.call(Shop.TAKE, new Amount("tea", 5));
+    shop.skew(Duration.ZERO);
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+    var all = new Ruling.Revoke("A", 0, Long.MAX_VALUE);
+    if (blockedFirst) {
+      unpick.discard(unpick.order(new Control.Revoke(unpick.author(), List.of(all), false)));
+    }
+
+    revokeOnly(new Selector("shop", "reprice", null));
 
     assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);

@@ -3,7 +3,9 @@ package dev.unpick.model.history;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An order about recorded actions. A repair applies a list of them on top of all earlier ones. */
@@ -19,6 +21,8 @@ public sealed interface Ruling {
    *
    * @param orderedMicros when the principal was ordered blocked. What has slipped in since is
    *     cancelled too. Null if the range covers that anyway
+   * @param priorClocks for the partitions whose clock values had passed that time, how far they had
+   *     got before the order. What is no later has not slipped in, whatever a wrong clock dated it
    * @param only narrows the range, but not what has slipped in
    * @param lastClock set once the principal is unblocked. Nothing later is covered
    */
@@ -27,27 +31,30 @@ public sealed interface Ruling {
       long sinceMicros,
       long untilMicros,
       @Nullable Long orderedMicros,
+      @Nullable Map<Integer, Long> priorClocks,
       @Nullable Selector only,
       @Nullable Long lastClock)
       implements OnPrincipal {
     public Revoke(String principal, long sinceMicros, long untilMicros) {
-      this(principal, sinceMicros, untilMicros, null, null, null);
+      this(principal, sinceMicros, untilMicros, null, null, null, null);
     }
 
     public Revoke narrowedTo(@Nullable Selector selector) {
-      return new Revoke(principal, sinceMicros, untilMicros, orderedMicros, selector, lastClock);
+      return new Revoke(
+          principal, sinceMicros, untilMicros, orderedMicros, priorClocks, selector, lastClock);
     }
 
     public Revoke endedAt(long clock) {
       return lastClock != null
           ? this
-          : new Revoke(principal, sinceMicros, untilMicros, orderedMicros, only, clock);
+          : new Revoke(
+              principal, sinceMicros, untilMicros, orderedMicros, priorClocks, only, clock);
     }
 
-    public Revoke orderedAt(long micros) {
+    public Revoke orderedAt(long micros, @Nullable Map<Integer, Long> prior) {
       boolean covered = sinceMicros <= micros && untilMicros == Long.MAX_VALUE && only == null;
       return new Revoke(
-          principal, sinceMicros, untilMicros, covered ? null : micros, only, lastClock);
+          principal, sinceMicros, untilMicros, covered ? null : micros, prior, only, lastClock);
     }
 
     /** It covers nothing before this time. */
@@ -63,7 +70,12 @@ public sealed interface Ruling {
           && ((sinceMicros <= time
                   && time < untilMicros
                   && (only == null || only.matches(service, action)))
-              || (orderedMicros != null && orderedMicros <= time));
+              || (orderedMicros != null && orderedMicros <= time && !isPrior(action.position())));
+    }
+
+    private boolean isPrior(Position position) {
+      return priorClocks != null
+          && position.clock() <= priorClocks.getOrDefault(position.partition(), 0L);
     }
   }
 
