@@ -26,6 +26,9 @@ public final class Runner {
   /** With this many packets waiting for a partition, requests that would call it are refused. */
   private static final long MAX_BACKLOG_PACKETS = 500_000;
 
+  /** How often an action runs again at once, because it has had wrong rows switched. */
+  private static final int MAX_RERUNS = 4;
+
   static final Refused NO_TURN =
       new Refused(Problem.OVERLOADED, "This node is saving another large action");
 
@@ -69,6 +72,10 @@ public final class Runner {
   }
 
   Outcome run(Task task, Lookups.Reader reader, long now) {
+    return run(task, reader, MAX_RERUNS, now);
+  }
+
+  private Outcome run(Task task, Lookups.Reader reader, int reruns, long now) {
     if (task.program instanceof Program.Handled<?> handled
         && !handled.release().equals(parts.code().active())) {
       return new Refused(Problem.UNAVAILABLE, "New code became active while it waited. Try again");
@@ -114,6 +121,9 @@ public final class Runner {
             read -> suspicions(read, reader),
             task.amended,
             now);
+    if (admission.equals(Repairs.Admission.OVERTAKEN) && reruns > 0) {
+      return run(task, reader, reruns - 1, now);
+    }
     if (admission.refusal() != null) {
       return refuse(admission.refusal());
     }

@@ -310,6 +310,11 @@ public final class Epoch {
     return new Taint(keys, fence, notices, number, frontier.get(), run, told);
   }
 
+  /** Returns whether the wrong rows that a run met have switched, so that it can run again. */
+  boolean switchRows(Taint taint) {
+    return taint.switchRows(publisher);
+  }
+
   /** A live action has been committed. It has a taint if it has to be drafted. */
   void ran(Action action, @Nullable Taint taint) {
     if (taint != null) {

@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.replay.FinalRows;
 import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.ScanIndex;
@@ -62,6 +63,9 @@ final class OpenKey {
 
   Segment.@Nullable Status status;
   Publication.Progress progress = Publication.Progress.NONE;
+
+  /** Null unless it is switching, and only rows are left. */
+  @Nullable FinalRows finalRows;
 
   /** Only a cache of its segments. */
   @Nullable KeyDraft draft;

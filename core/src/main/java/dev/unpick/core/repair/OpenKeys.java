@@ -80,7 +80,7 @@ final class OpenKeys {
   private long cachedSize;
   private int drafted;
 
-  /** How a row differs from history, and whose it is. */
+  /** How a row differs from history, and whose it is. Nothing does if it has switched early. */
   record Marked(OpenKey key, long wrong, long changed) {}
 
   /** A key's draft, on its way to a job. */
@@ -165,6 +165,9 @@ final class OpenKeys {
 
   private void loadProgress(OpenKey key) {
     key.progress = Objects.requireNonNullElse(progress.get(key.name), Publication.Progress.NONE);
+    if (key.progress.lastRow() != null) {
+      marksOf(key).keySet().removeIf(row -> !Terms.isRange(row) && key.progress.hasSwitched(row));
+    }
   }
 
   /** Some of the stored keys that the frontier has passed. */
@@ -216,7 +219,14 @@ final class OpenKeys {
 
   @Nullable Marked mark(RowRef row) {
     OpenKey key = hasDrafts() ? find(Terms.keyOf(row)) : null;
-    return key == null || key.status == null ? null : marksOf(key).get(row);
+    Marked mark = key == null || key.status == null ? null : marksOf(key).get(row);
+    return mark == null || mark.changed == 0 ? null : mark;
+  }
+
+  /** Whether a row has switched ahead of its turn. */
+  boolean hasSwitchedEarly(OpenKey key, RowRef row) {
+    Marked mark = key.marks == null ? null : key.marks.get(row);
+    return mark != null && mark.changed == 0;
   }
 
   private static Map<RowRef, Marked> marksOf(OpenKey key) {
@@ -340,6 +350,7 @@ final class OpenKeys {
   void advance(OpenKey key, Publication step) {
     key.progress = step.progress();
     key.status = step.status();
+    key.finalRows = step.rest();
     progress.put(key.name, step.progress());
     step.rows().forEach(patch -> marksOf(key).remove(patch.row()));
   }
@@ -353,6 +364,7 @@ final class OpenKeys {
     }
     key.progress = Publication.Progress.NONE;
     key.overdue = false;
+    key.finalRows = null;
     key.switchedIn = staging.openBatch();
     switched.add(key);
   }

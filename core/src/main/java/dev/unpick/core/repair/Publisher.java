@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.FinalRows;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
 import dev.unpick.core.replay.Publication;
@@ -16,6 +17,7 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -165,6 +167,38 @@ final class Publisher {
         : new PublishJob(contexts.forJob(through), frontier, leases, steps, items);
   }
 
+  /** Switches some rows of a key ahead of their turn, as many as fit a page. */
+  void switchEarly(OpenKey key, Collection<RowRef> rows) {
+    FinalRows rest = Objects.requireNonNull(key.finalRows);
+    Segment.Status status = Objects.requireNonNull(key.status);
+    var quota = Quota.ofBytes(Quota.PAGE_BYTES);
+    var switched = new ArrayList<RowRef>();
+    for (var each = rows.iterator(); each.hasNext() && !quota.isSpent(); ) {
+      Publication.RowPatch patch = rest.patch(each.next(), parts.history());
+      switchRow(patch, true, status.last());
+      quota.spend(patch.chars());
+      switched.add(patch.row());
+    }
+    keys.add(key, rest.switched(switched, status));
+  }
+
+  /** The row is current if it is still as the patch found it. */
+  private void switchRow(Publication.RowPatch patch, boolean current, Position last) {
+    RowRef row = patch.row();
+    if (patch.change() != null) {
+      Cells repaired = patch.change().applyTo(current ? patch.stored() : parts.rows().get(row));
+      parts.rows().put(row, repaired);
+      parts.staging().hold((int) repaired.chars());
+    }
+    if (patch.counters() != null) {
+      parts.counters().put(row, patch.counters().plus(parts.clock().read(), 0));
+    }
+    if (Cells.has(patch.changed(), 0)) {
+      parts.rows().remember(row);
+    }
+    fence.switched(row, patch.changed(), last);
+  }
+
   private final class PublishJob implements Jobs.Job {
     private final Setting setting;
     private final Position frontier;
@@ -202,7 +236,8 @@ final class Publisher {
       for (int index = 0; index < leases.size(); index++) {
         var view = new KeyView(bench, leases.get(index).open());
         if (!quota.isSpent()) {
-          publications.add(Publication.of(view, steps.get(index), frontier, quota));
+          FinalRows known = leases.get(index).key.finalRows;
+          publications.add(Publication.of(view, steps.get(index), known, frontier, quota));
           entries.addAll(publications.getLast().entries());
         }
       }
@@ -229,7 +264,10 @@ final class Publisher {
 
     private void publish(OpenKey key, Publication step) {
       for (int index = 0; index < step.rows().size(); index++) {
-        publish(key, step.rows().get(index), step.status().last());
+        Publication.RowPatch patch = step.rows().get(index);
+        if (!keys.hasSwitchedEarly(key, patch.row())) {
+          switchRow(patch, key.ranThrough <= setting.through(), step.status().last());
+        }
       }
       if (step.switched()) {
         keys.switched(key);
@@ -258,23 +296,6 @@ final class Publisher {
         long repair = setting.rulings().repair();
         outbox.revised(effects.action(), effects.before(), effects.after(), repair, epoch, now);
       }
-    }
-
-    private void publish(OpenKey key, Publication.RowPatch patch, Position last) {
-      RowRef row = patch.row();
-      if (patch.change() != null) {
-        boolean current = key.ranThrough <= setting.through();
-        Cells repaired = patch.change().applyTo(current ? patch.stored() : parts.rows().get(row));
-        parts.rows().put(row, repaired);
-        parts.staging().hold((int) repaired.chars());
-      }
-      if (patch.counters() != null) {
-        parts.counters().put(row, patch.counters().plus(parts.clock().read(), 0));
-      }
-      if (Cells.has(patch.changed(), 0)) {
-        parts.rows().remember(row);
-      }
-      fence.switched(row, patch.changed(), last);
     }
   }
 }

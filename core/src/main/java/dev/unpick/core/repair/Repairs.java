@@ -221,6 +221,9 @@ public final class Repairs {
     var taints = new LinkedHashMap<Epoch, @Nullable Taint>(4);
     for (Epoch each : open.values()) {
       Taint taint = each.inspect(run, told);
+      if (each.switchRows(taint)) {
+        return Admission.OVERTAKEN;
+      }
       Problem refusal =
           each.isApplying() ? refusal(each, taint, action, run, again, amended, now) : null;
       if (refusal != null) {
@@ -254,6 +257,9 @@ public final class Repairs {
   /** The answer of {@link #admit}. */
   public static final class Admission {
     private static final Admission CLEAN = new Admission(null, Map.of());
+
+    /** Rows that it met have just been given their repaired values. It may run again at once. */
+    public static final Admission OVERTAKEN = new Admission(Problem.UNDER_REPAIR, Map.of());
 
     private final @Nullable Problem refusal;
     private final Map<Epoch, @Nullable Taint> taints;

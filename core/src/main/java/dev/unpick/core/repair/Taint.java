@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.replay.FinalRows;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -11,19 +12,27 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How a live action stands against one epoch. */
 final class Taint {
+  /** How many rows a scan has switched at a time. */
+  private static final int MAX_SCANNED = 64;
+
   private final OpenKeys keys;
   private final Fence fence;
   private final Notices notices;
 
   /** The reads whose sources said that they are under repair, narrowed to those cells. */
   private final List<Reads.Remote> doubted = new ArrayList<>(0);
+
+  /** The wrong rows that it met, of a key that can switch them at once. */
+  private @Nullable Set<RowRef> switchable;
 
   private @Nullable OpenKey key;
   private boolean misreadHere;
@@ -51,7 +60,7 @@ final class Taint {
       read(guard.row(), Cells.bit(guard.cell()));
     }
     for (Reads.Scan scan : reads.scans()) {
-      read(Terms.range(scan.table(), scan.from()), Cells.EXISTENCE);
+      read(scan);
     }
     for (Write write : run.writes()) {
       touches(write.row(), write.setMask());
@@ -100,6 +109,38 @@ final class Taint {
     return staleReceipt;
   }
 
+  /** Has the wrong rows that it met switched, if that can be done at once. */
+  boolean switchRows(Publisher publisher) {
+    if (key == null || switchable == null) {
+      return false;
+    }
+    publisher.switchEarly(key, switchable);
+    return true;
+  }
+
+  private void read(Reads.Scan scan) {
+    RowRef range = Terms.range(scan.table(), scan.from());
+    OpenKeys.Marked mark = keys.mark(range);
+    FinalRows rest = mark == null ? null : mark.key().finalRows;
+    if (mark == null || rest == null) {
+      read(range, Cells.EXISTENCE);
+      return;
+    }
+    var rows = rest.replacedFrom(new RowRef(scan.table(), scan.from()), mark.key().progress);
+    for (int met = 0; met < MAX_SCANNED && rows.hasNext(); ) {
+      RowRef row = rows.next();
+      // Once a row is in its way, its next run may get further.
+      if (row.table() != scan.table() || (met == 0 && row.key().compareTo(scan.to()) >= 0)) {
+        return;
+      }
+      if (touches(row, Cells.EXISTENCE)) {
+        met++;
+      } else {
+        rows.remove();
+      }
+    }
+  }
+
   private void read(RowRef row, long cells) {
     misreadHere |= touches(row, cells);
     circulating |= fence.circulating(row, cells) != 0;
@@ -111,6 +152,10 @@ final class Taint {
       return false;
     }
     key = mark.key();
+    if (key.finalRows != null) {
+      switchable = switchable == null ? new LinkedHashSet<>() : switchable;
+      switchable.add(row);
+    }
     return true;
   }
 

@@ -132,6 +132,10 @@ public final class KeyDraft {
     return entries.size() + rows.size() + past.size() + indexed;
   }
 
+  int rowCount() {
+    return rows.size();
+  }
+
   @Nullable Row find(RowRef row) {
     return rows.get(row);
   }
@@ -166,7 +170,7 @@ public final class KeyDraft {
             ? 0
             : 1
                 + Collections.binarySearch(
-                    sorted, row(after), (a, b) -> order.compare(a.ref, b.ref));
+                    sorted, new Row(after), (a, b) -> order.compare(a.ref, b.ref));
     return sorted.subList(from, sorted.size());
   }
 

@@ -130,9 +130,7 @@ public final class KeyView implements PastValues.Basis {
   }
 
   Value valueOf(Step step) {
-    return step.kind() == Step.Kind.LARGE
-        ? bench.history.blocks().value(setting.epoch(), step.number())
-        : step.value();
+    return step.valueIn(bench.history, setting.epoch());
   }
 
   /** Stores a value on its own, once, and returns its address. That may pause the visit. */

@@ -5,7 +5,6 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -28,14 +27,16 @@ import org.jspecify.annotations.Nullable;
  * @param rows empty unless the key is switching
  * @param progress how far the key has got with this
  * @param switched whether that is all of it
+ * @param rest if only rows are left
  */
 public record Publication(
     List<Published> entries,
     List<RowPatch> rows,
     Progress progress,
     Segment.Status status,
-    boolean switched) {
-  private static final Comparator<RowRef> ROW_ORDER =
+    boolean switched,
+    @Nullable FinalRows rest) {
+  static final Comparator<RowRef> ROW_ORDER =
       Comparator.comparingInt(RowRef::table).thenComparing(RowRef::key);
 
   /**
@@ -96,10 +97,18 @@ public record Publication(
       @Nullable Write change,
       Cells stored,
       CounterMarks.@Nullable Mark counters,
-      long changed) {}
+      long changed) {
+    public long chars() {
+      return stored.chars() + (change == null ? 0 : change.values().chars());
+    }
+  }
 
-  /** Unless the key is switching, only entries before the frontier go. */
-  public static Publication of(KeyView view, Progress from, Position frontier, Quota quota) {
+  /**
+   * Unless the key is switching, only entries before the frontier go. What the last step knew of
+   * the rest is handed on.
+   */
+  public static Publication of(
+      KeyView view, Progress from, @Nullable FinalRows known, Position frontier, Quota quota) {
     var entries = new ArrayList<Published>();
     Position through = from.stagedThrough;
     long leastAddress = from.leastAddress;
@@ -116,25 +125,29 @@ public record Publication(
     }
     var rows = new ArrayList<RowPatch>();
     RowRef lastRow = from.lastRow;
+    boolean staged = complete;
+    // Live actions wait for the first step, so it does not sort many rows.
+    complete &= known != null || view.draft.rowCount() <= view.setting.stageEntries();
     if (complete) {
       for (KeyDraft.Row row : view.draft.rowsAfter(lastRow, ROW_ORDER)) {
         if (quota.isSpent()) {
           complete = false;
           break;
         }
-        RowPatch patch = patch(view, row);
-        quota.spend(
-            patch.stored.chars() + (patch.change == null ? 0 : patch.change.values().chars()));
+        RowPatch patch = FinalRows.patch(row, view.setting, view.history());
+        quota.spend(patch.chars());
         rows.add(patch);
         lastRow = row.ref;
       }
     }
+
     return new Publication(
         entries,
         rows,
         new Progress(through, leastAddress, from.switching, lastRow),
         view.draft.status(through, view.setting.stageEntries()),
-        complete);
+        complete,
+        known == null && staged && !complete ? new FinalRows(view.draft, view.setting) : known);
   }
 
   /** Returns about how many bytes it holds. */
@@ -159,30 +172,5 @@ public record Publication(
             : null;
     to.add(new Published(position, ref, undecided, entry.is(KeyDraft.Entry.HAS_EFFECTS), effects));
     return bytes;
-  }
-
-  private static RowPatch patch(KeyView view, KeyDraft.Row row) {
-    long counters = row.changed & view.setting.schema().counters(row.ref.table());
-    long wrong = row.mark().wrong();
-    Cells values =
-        Cells.gather(
-            wrong,
-            cell ->
-                Cells.has(counters, cell)
-                    ? Value.ofCount(row.chain(cell).shiftBefore(Position.END))
-                    : view.valueOf(Objects.requireNonNull(row.chain(cell).before(Position.END))));
-    CounterMarks.Mark mark = counters == 0 ? null : view.counterMark(row.ref);
-    long swing = 0;
-    for (long rest = counters; rest != 0; rest &= rest - 1) {
-      swing = Math.max(swing, row.chain(Cells.first(rest)).swing());
-    }
-    return new RowPatch(
-        row.ref,
-        wrong == 0
-            ? null
-            : new Write(row.ref, wrong & ~counters, wrong & counters, values, Cells.EMPTY, false),
-        wrong == 0 ? Cells.EMPTY : view.history().row(row.ref),
-        mark == null ? null : mark.plus(0, swing),
-        row.changed);
   }
 }

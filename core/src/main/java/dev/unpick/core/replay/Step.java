@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.history.HistoryView;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
@@ -35,6 +36,11 @@ record Step(RowRef row, int cell, Kind kind, Value value, long number) {
 
   static Step of(RowRef row, int cell, Kind kind, long number) {
     return new Step(row, cell, kind, Value.Missing.ABSENT, number);
+  }
+
+  /** The value of a step that has one, in an epoch's draft. */
+  Value valueIn(HistoryView history, long epoch) {
+    return kind == Kind.LARGE ? history.blocks().value(epoch, number) : value;
   }
 
   static boolean differs(@Nullable Step step) {
