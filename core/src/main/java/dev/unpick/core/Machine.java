@@ -1,7 +1,5 @@
 package dev.unpick.core;
 
-import dev.unpick.core.backup.HoldingMachine;
-import dev.unpick.core.backup.RestorePoint;
 import dev.unpick.core.coordinator.Coordinator;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Workers;
@@ -44,15 +42,12 @@ public interface Machine {
       long term,
       long now,
       Workers workers) {
-    long own = term + RestorePoint.termOffset(store);
     if (!ValueFormat.isOutdated(store)) {
-      return new HoldingMachine(
-          group == Catalog.COORDINATOR
-              ? new Coordinator(catalog, settings, store, own, now)
-              : new Partition(Parts.open(group, own, catalog, settings, store, workers), now),
-          own);
+      return group == Catalog.COORDINATOR
+          ? new Coordinator(catalog, settings, store, term, now)
+          : new Partition(Parts.open(group, term, catalog, settings, store, workers));
     }
-    var conversion = new Staging(store, own, settings.cacheEntries());
+    var conversion = new Staging(store, term, settings.cacheEntries());
     Upgrade.stage(group, catalog, conversion);
     return new Upgrading(
         conversion, start -> open(group, catalog, settings, store, term, start, workers));
@@ -101,11 +96,6 @@ public interface Machine {
 
   /** Says that every replica of the group has this leader's {@link Catalog#identity}. */
   default void activate(long now) {}
-
-  /** Whether a backup may take its cut now. */
-  default boolean mayBeCut() {
-    return true;
-  }
 
   /** Takes everything that has happened since the last drain. */
   Ready drain(long now);

@@ -1,6 +1,5 @@
 package dev.unpick.core;
 
-import dev.unpick.core.backup.RestorePause;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.feed.ChangeLog;
@@ -24,7 +23,6 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.AuditCommand;
-import dev.unpick.model.api.BackupCommand;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
@@ -58,11 +56,9 @@ final class Partition implements Machine, Outbox.Host {
   private final CodeWatch codeWatch;
   private final Backlog questions;
   private final ChangeLog changes;
-  private final RestorePause pause;
 
-  Partition(Parts parts, long now) {
+  Partition(Parts parts) {
     this.parts = parts;
-    pause = new RestorePause(parts.staging(), parts.clock(), parts.serials(), parts.revocations());
     questions = new Backlog(parts.staging());
     outbox =
         new Outbox(
@@ -74,7 +70,7 @@ final class Partition implements Machine, Outbox.Host {
     var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox);
     liaison = new Liaison(parts, repairs, outbox);
-    requests = new Requests(parts, repairs, lookups, runner, pause, liaison::isBlocked);
+    requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
     sweeper =
         new Sweeper(
             parts.staging(),
@@ -89,10 +85,6 @@ final class Partition implements Machine, Outbox.Host {
     codeWatch = new CodeWatch(parts, liaison::requestVerdict);
     changes = new ChangeLog(parts.staging());
     queries = new Queries(parts, repairs, outbox, changes, liaison::isBlocked);
-    if (pause.begin()) {
-      changes.restart(now);
-      outbox.restored(parts.clock().read(), repairs.standing().lastEpoch());
-    }
   }
 
   @Override
@@ -116,17 +108,12 @@ final class Partition implements Machine, Outbox.Host {
   private void serve(long ticket, Command command, long now) {
     switch (command) {
       case Command.Write write -> requests.submit(ticket, write, now);
-      case Command.Get get when get.byAgent() && pause.isPaused() ->
-          respond(ticket, RestorePause::refusal);
       case Command.Get get -> respond(ticket, () -> read(get, now));
       case Query query -> ask(ticket, query, now);
       case OutboxCommand.Resolve order when liaison.isBlocked(order.author().principal()) ->
           respond(
               ticket,
               () -> Reply.refuse(Problem.REVOKED, order.author().principal() + " is revoked"));
-      case OutboxCommand.Resolve _ when pause.isPaused() -> respond(ticket, RestorePause::refusal);
-      case BackupCommand.Confirm order -> respond(ticket, () -> pause.confirm(order, now));
-      case BackupCommand _ -> respond(ticket, pause::show);
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
       case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(liaison::isBlocked));
       case Control _, Command.ListVerdicts _, AuditCommand _ ->
@@ -177,7 +164,7 @@ final class Partition implements Machine, Outbox.Host {
     for (Frame frame : envelope.frames()) {
       switch (frame) {
         case Frame.Packet packet when packet.epoch() == 0 -> {
-          if (liaison.isEnlisted() && !pause.isPaused()) {
+          if (liaison.isEnlisted()) {
             inbox.receive(from, packet, now);
           }
         }
@@ -227,9 +214,6 @@ final class Partition implements Machine, Outbox.Host {
 
   @Override
   public boolean work(long now) {
-    if (pause.isPaused()) {
-      return false;
-    }
     boolean calls = inbox.work(now);
     lookups.flush(now);
     return (parts.deployments().canRepair() && repairs.work(now)) || calls;
@@ -268,9 +252,7 @@ final class Partition implements Machine, Outbox.Host {
     questions.drain(now);
     requests.drained();
     inbox.drained();
-    if (!pause.isPaused()) {
-      outbox.pump(now);
-    }
+    outbox.pump(now);
     lookups.flush(now);
     parts.calls().flush(now);
     liaison.flush(now);

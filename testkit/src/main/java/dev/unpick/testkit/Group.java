@@ -53,11 +53,6 @@ public final class Group {
     return storeReads;
   }
 
-  /** Every batch that is committed, oldest first. */
-  public List<Batch> log() {
-    return List.copyOf(log);
-  }
-
   public boolean isUp() {
     return leader != null;
   }

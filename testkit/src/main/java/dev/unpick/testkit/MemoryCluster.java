@@ -2,7 +2,6 @@ package dev.unpick.testkit;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Inspection;
-import dev.unpick.core.inspect.Leaders;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -14,7 +13,6 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
 import dev.unpick.sdk.Service;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -61,21 +59,6 @@ public final class MemoryCluster {
   public static MemoryCluster start(Catalog catalog, Settings settings) {
     var cluster = new MemoryCluster(catalog, settings);
     cluster.deploy(catalog);
-    return cluster;
-  }
-
-  /** A cluster whose groups, which are given in order, start with these logs. */
-  public static MemoryCluster resume(
-      Catalog catalog, Settings settings, Map<Integer, List<Batch>> logs, long nowMicros) {
-    var cluster = new MemoryCluster(catalog, settings);
-    cluster.timeline.jump(Duration.of(nowMicros - cluster.timeline.now(), ChronoUnit.MICROS));
-    cluster.keepCode(catalog);
-    logs.forEach(
-        (number, log) -> {
-          cluster.groups.add(new Group(cluster, number));
-          log.forEach(cluster.groups.getLast()::commit);
-        });
-    cluster.groups.forEach(Group::start);
     return cluster;
   }
 
@@ -162,12 +145,10 @@ public final class MemoryCluster {
 
   /** Its questions run the cluster until they are answered. */
   public Inspection inspector(Viewer viewer) {
-    return new Inspection(catalog(), leaders(), viewer);
-  }
-
-  /** Its questions run the cluster until they are answered. */
-  public Leaders leaders() {
-    return asks -> asks.stream().map(ask -> call(group(ask.group()), ask.command())).toList();
+    return new Inspection(
+        catalog(),
+        asks -> asks.stream().map(ask -> call(group(ask.group()), ask.command())).toList(),
+        viewer);
   }
 
   /** Submits a command and runs the cluster until it is answered. */

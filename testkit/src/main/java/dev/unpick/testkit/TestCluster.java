@@ -54,14 +54,13 @@ public final class TestCluster {
   private static final int PAGE = 100;
   private static final Duration POLL = Duration.ofMillis(20);
 
-  private final Determinism determinism;
+  private final Determinism determinism = new Determinism();
   private final MemoryCluster cluster;
   private boolean settles = true;
   private int orders;
 
-  private TestCluster(Determinism determinism, MemoryCluster cluster) {
-    this.determinism = determinism;
-    this.cluster = cluster;
+  private TestCluster(Catalog catalog, Settings settings) {
+    cluster = MemoryCluster.start(determinism.watch(catalog), settings);
   }
 
   /** Starts services with two partitions each, so that keys do not all share one. */
@@ -70,22 +69,13 @@ public final class TestCluster {
   }
 
   public static TestCluster of(Catalog catalog, Settings settings) {
-    var determinism = new Determinism();
-    return new TestCluster(determinism, MemoryCluster.start(determinism.watch(catalog), settings));
+    return new TestCluster(catalog, settings);
   }
 
   private static Catalog catalogOf(Service... services) {
     var catalog = new Catalog();
     Arrays.stream(services).forEach(service -> catalog.add(service, DEFAULT_PARTITIONS));
     return catalog;
-  }
-
-  /** The cluster that a backup of this one gives now, in front of the same outside world. */
-  public TestCluster restore(MemoryBackup backup) {
-    var restored = new TestCluster(determinism, backup.restore(cluster.timeline().now()));
-    restored.cluster.setReceiver(receivers());
-    restored.orders = orders;
-    return restored;
   }
 
   public MemoryCluster cluster() {

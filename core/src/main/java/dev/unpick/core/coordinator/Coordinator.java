@@ -3,7 +3,6 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
-import dev.unpick.core.backup.RestorePoint;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Report;
@@ -14,7 +13,6 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.AuditCommand;
-import dev.unpick.model.api.BackupCommand;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -94,9 +92,6 @@ public final class Coordinator implements Machine {
                     .list(orders.findOrThrow(list.repair()), list.action(), list.paging());
             case Control control -> execute(control, now);
             case AuditCommand audit -> trail.submit(audit, now);
-            case BackupCommand.ShowRestore _ ->
-                RestorePoint.report(
-                    staging.store(), false, docket.revocations().version(), Map.of());
             case Query.ShowRepairWaits query ->
                 new Waits(catalog, docket, courses).answer(query, now);
             case Query.ShowStanding query -> new Query.Stands(docket.standing(query.principal()));

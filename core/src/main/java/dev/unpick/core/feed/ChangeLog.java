@@ -119,11 +119,6 @@ public final class ChangeLog {
     }
   }
 
-  /** Sends every follower back to the start. */
-  public void restart(long now) {
-    stage(emptied(false, staging.openBatch(), now));
-  }
-
   /** A log that no earlier mark leads into. */
   private State emptied(boolean on, long batch, long now) {
     Mark head = after(state.head, batch, now);

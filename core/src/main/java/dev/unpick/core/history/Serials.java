@@ -11,14 +11,11 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Sequences. Each partition of a service issues every n-th number, and never takes one back. */
 public final class Serials {
-  private static final char ISSUED = 's';
   private static final char CLAIMS = 'r';
 
   /** Release 0.2.0 and earlier store no clock. */
@@ -51,7 +48,7 @@ public final class Serials {
 
   public Serials(Staging staging, Deployment service, int partition, Clock clock) {
     this.clock = clock;
-    issued = staging.shelf(Spaces.SERIALS, ISSUED, Serials::key, Codec.NUMBER);
+    issued = staging.shelf(Spaces.SERIALS, 's', Serials::key, Codec.NUMBER);
     replayed = staging.shelf(Spaces.SERIALS, CLAIMS, Claim::key, GRANTED);
     shard = partition - service.firstPartition();
     shards = service.partitions();
@@ -68,23 +65,6 @@ public final class Serials {
     long number = peek(sequence, 0);
     issued.put(sequence, count(sequence) + 1);
     return number;
-  }
-
-  /** By sequence, the highest number that this partition has issued or skipped. */
-  public Map<String, Long> highest() {
-    var highest = new TreeMap<String, Long>();
-    for (Shelf.Found<Long> found : issued.all(ISSUED)) {
-      String sequence = new Decoder(Staging.untagged(found.key())).text();
-      highest.put(sequence, peek(sequence, -1));
-    }
-    return highest;
-  }
-
-  /** From now on it issues only numbers above this one. */
-  public void skipPast(String sequence, long number) {
-    if (peek(sequence, 0) <= number) {
-      issued.put(sequence, (number - shard - 1) / shards + 1);
-    }
   }
 
   /** The number that an action took under a name in any run, or null if it has none. */

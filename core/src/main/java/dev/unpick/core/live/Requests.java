@@ -1,6 +1,5 @@
 package dev.unpick.core.live;
 
-import dev.unpick.core.backup.RestorePause;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
@@ -43,7 +42,6 @@ public final class Requests {
   private final Repairs repairs;
   private final Lookups lookups;
   private final Runner runner;
-  private final RestorePause pause;
   private final Predicate<String> isBlocked;
 
   /** Those that wait for a look-up, by their deadlines. */
@@ -74,19 +72,13 @@ public final class Requests {
   }
 
   public Requests(
-      Parts parts,
-      Repairs repairs,
-      Lookups lookups,
-      Runner runner,
-      RestorePause pause,
-      Predicate<String> isBlocked) {
+      Parts parts, Repairs repairs, Lookups lookups, Runner runner, Predicate<String> isBlocked) {
     this.parts = parts;
     this.intake = new Intake(parts);
     this.keys = new KeyLifetime(parts.staging(), parts.clock());
     this.repairs = repairs;
     this.lookups = lookups;
     this.runner = runner;
-    this.pause = pause;
     this.isBlocked = isBlocked;
   }
 
@@ -96,7 +88,6 @@ public final class Requests {
     Runner.Task task;
     try {
       task = intake.prepare(origin, arrival, now);
-      pause.admit(write);
       requireRoom();
     } catch (Refusal e) {
       // What was once accepted keeps its answer, even if a deployment has since changed the rules.

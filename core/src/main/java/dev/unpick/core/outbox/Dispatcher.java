@@ -26,7 +26,6 @@ final class Dispatcher {
   private final Lanes lanes;
   private final Reconciler reconciler;
   private final Operations operations;
-  private final LostAttempts lost;
   private final SteadyClock clock;
   private final Outbox.Host host;
 
@@ -42,8 +41,6 @@ final class Dispatcher {
       Book book,
       Lanes lanes,
       Reconciler reconciler,
-      Operations operations,
-      LostAttempts lost,
       SteadyClock clock,
       Outbox.Host host) {
     this.clock = clock;
@@ -51,8 +48,7 @@ final class Dispatcher {
     this.book = book;
     this.lanes = lanes;
     this.reconciler = reconciler;
-    this.operations = operations;
-    this.lost = lost;
+    this.operations = new Operations(settings, book, reconciler, host);
     this.host = host;
     for (Stage stage : List.of(Stage.GATHERING, Stage.AWAITING_TWINS, Stage.WITHHELD)) {
       sweeps.put(stage, new Sweep(book, stage));
@@ -186,10 +182,6 @@ final class Dispatcher {
       }
     }
     EffectKind<?> kind = reconciler.kindOrThrow(entry);
-    if (lost.mayHaveLeft(entry)) {
-      lost.doubt(entry, now);
-      operation = entry.operation;
-    }
     if (operation == null) {
       operation = operations.open(kind, entry, now);
     }

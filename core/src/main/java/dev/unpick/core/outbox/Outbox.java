@@ -76,7 +76,6 @@ public final class Outbox {
   private final Register<Long> releasedEpoch;
   private final Reconciler reconciler;
   private final Dispatcher dispatcher;
-  private final LostAttempts lost;
   private final Questions questions;
   private final Resolver resolver;
   private final SteadyClock clock;
@@ -100,9 +99,7 @@ public final class Outbox {
     netting =
         new Netting(service, book, listings, rounds, mailboxes, new Matcher(staging), handovers);
     clock = new SteadyClock(staging);
-    var operations = new Operations(settings, book, reconciler, host);
-    lost = new LostAttempts(staging, reconciler, operations);
-    dispatcher = new Dispatcher(settings, book, lanes, reconciler, operations, lost, clock, host);
+    dispatcher = new Dispatcher(settings, book, lanes, reconciler, clock, host);
     questions = new Questions(book, reconciler);
     resolver = new Resolver(staging, book, listings, reconciler, questions);
   }
@@ -112,11 +109,6 @@ public final class Outbox {
     var settings = Settings.defaults("");
     var staging = new Staging(store, 0, settings.cacheEntries());
     return new Outbox(staging, new Post(partition), catalog, partition, settings, new NoHost());
-  }
-
-  /** The store has just been restored from a backup, which ends at this clock value and epoch. */
-  public void restored(long cutClock, long lastEpoch) {
-    lost.restored(cutClock, lastEpoch, clock.lastReading());
   }
 
   /** A live action has requested effects. */
@@ -165,7 +157,6 @@ public final class Outbox {
     if (entry == null) {
       entry = before == null ? new Entry(id) : Entry.delivered(id);
     }
-    lost.beforeRevision(entry, epoch, clock.read(now));
     if (entry.implied) {
       entry.held = before;
       entry.implied = false;
@@ -203,9 +194,6 @@ public final class Outbox {
         return new Tally.Outside(0, 0, 0, 1);
       }
       held = inDoubt || carrier.stage == Stage.IN_FLIGHT ? operation.target : held;
-    }
-    if (entry != null && lost.mayHaveLeft(entry)) {
-      held = entry.wanted;
     }
     if (Objects.equals(held, after)) {
       return new Tally.Outside(1, 0, 0, 0);

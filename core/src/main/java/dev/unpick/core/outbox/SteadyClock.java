@@ -41,10 +41,6 @@ final class SteadyClock {
     return last.get();
   }
 
-  long lastReading() {
-    return last.get();
-  }
-
   /** Whether all the time since a reading has been counted. */
   boolean hasCountedSince(long steadyMicros) {
     return steadyMicros > lostTrackAt.get();

@@ -19,7 +19,6 @@ public sealed interface Command
         Command.ListVerdicts,
         Control,
         AuditCommand,
-        BackupCommand,
         Query,
         OutboxCommand {
   /** Makes an action. Answered with {@link Reply.Done}. */
@@ -63,15 +62,9 @@ public sealed interface Command
    *
    * @param fields empty for all
    * @param reader refused if it is revoked; null for a read that no token stands behind
-   * @param byAgent it is refused while a restored cluster is paused
    */
-  record Get(
-      String table, String key, List<String> fields, @Nullable Caller reader, boolean byAgent)
+  record Get(String table, String key, List<String> fields, @Nullable Caller reader)
       implements Command {
-    public Get(String table, String key, List<String> fields, @Nullable Caller reader) {
-      this(table, key, fields, reader, false);
-    }
-
     public Get(String table, String key, List<String> fields) {
       this(table, key, fields, null);
     }

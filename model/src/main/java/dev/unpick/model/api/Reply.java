@@ -17,8 +17,6 @@ public sealed interface Reply
         Reply.Verdicts,
         Reply.Audit,
         Reply.Accepted,
-        BackupCommand.Held,
-        BackupCommand.Restored,
         Query.Answer {
   /**
    * A saved action.

@@ -18,7 +18,6 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
-import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Installation;
 import dev.unpick.sdk.Handler;
 import java.io.IOException;
@@ -116,8 +115,7 @@ final class Admission {
             table(service, request),
             key,
             requireNonNullElse(request.select, List.of()),
-            identity.caller(),
-            identity.role() == Role.AGENT));
+            identity.caller()));
   }
 
   private Routed edit(
