@@ -6,6 +6,7 @@
   <version>0.3.0</version>
   <packaging>pom</packaging>
   <modules>
+    <module>knownbugs</module>
     <module>sdk</module>
     <module>model</module>
     <module>core</module>

@@ -7,5 +7,6 @@
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-model</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.eclipse.angus</groupId><artifactId>angus-mail</artifactId><version>2.0.5</version></dependency>
     <dependency><groupId>com.icegreen</groupId><artifactId>greenmail-junit5</artifactId><version>2.1.13</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-knownbugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

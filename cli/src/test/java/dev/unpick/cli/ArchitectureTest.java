@@ -36,6 +36,7 @@ class ArchitectureTest {
   /** What each part may use. A part names only those above it, so there can be no cycle. */
   private static final List<String> LAYERS =
       List.of(
+          "knownbugs:",
           "sdk:",
           "model: sdk",
           "core: sdk model",
