@@ -7,7 +7,7 @@ import java.util.List;
 
 /** The frames from one group to another in one drain. */
 public record Envelope(int from, List<Frame> frames) {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   public static final Codec<Envelope> CODEC =
       new Codec<>(

@@ -9,12 +9,12 @@ import dev.unpick.model.store.Store;
  * them, and the encodings of values, JSON included. Raise it when any of those changes.
  */
 public final class ValueFormat {
-  static final long CURRENT = 2;
+  static final long CURRENT = 3;
 
   /** The marker's own place and encoding never change, so that every release can read it. */
   private static final char TAG = 'F';
 
-  private static final long FIRST = 1;
+  public static final long FIRST = 1;
 
   private ValueFormat() {}
 
@@ -23,9 +23,9 @@ public final class ValueFormat {
     return of(store) < CURRENT;
   }
 
-  /** Marks the store as current, in the batch that converts it. */
+  /** Raises the store's format by one, in the batch that converts it. */
   public static void markConverted(Staging staging) {
-    marker(staging).set(CURRENT);
+    marker(staging).set(of(staging.store()) + 1);
   }
 
   /** Refuses a store of a later format. A new store is marked by its first batch. */
@@ -41,7 +41,7 @@ public final class ValueFormat {
     }
   }
 
-  private static long of(Store store) {
+  public static long of(Store store) {
     byte[] marker = store.get(Spaces.META, new byte[] {TAG});
     if (marker == null) {
       return store.lastBatch() == 0 ? CURRENT : FIRST;

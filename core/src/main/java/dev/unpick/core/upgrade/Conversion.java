@@ -3,7 +3,7 @@ package dev.unpick.core.upgrade;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 
-/** Brings one kind of keyed value from format 1 to the current one. */
+/** Brings one kind of keyed value from one format to the next. */
 interface Conversion {
   /**
    * Reads the old values from {@link Staging#store}, and puts the new ones on shelves. All of a

@@ -6,11 +6,17 @@ import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
 import java.util.List;
 
-/** Converts a store of format 1. Its first leader commits this before it does anything else. */
+/**
+ * Converts a store of an earlier format, one format at a time. Its first leader commits this before
+ * it does anything else.
+ */
 public final class Upgrade {
-  private static final List<Conversion> CONVERSIONS =
+  private static final List<Conversion> FROM_FIRST =
       List.of(
           new EarlierCode(), new EarlierTexts(), new RevocationLists(), new PublishedVerdicts());
+
+  /** These also meet what {@link #FROM_FIRST} has just written, in today's encodings. */
+  private static final List<Conversion> FROM_SECOND = List.of();
 
   private Upgrade() {}
 
@@ -19,12 +25,15 @@ public final class Upgrade {
     return parts.code().releases().numberedThrough();
   }
 
-  /** Adds the next step to the open batch. The last one marks the store as converted. */
+  /** Adds the next step to the open batch. A format's last step raises the store's format. */
   public static void stage(int group, Catalog catalog, Staging staging) {
-    if (OpenEpochs.convertSome(group, staging)) {
+    boolean first = ValueFormat.of(staging.store()) == ValueFormat.FIRST;
+    if (first && OpenEpochs.convertSome(group, staging)) {
       return;
     }
-    CONVERSIONS.forEach(conversion -> conversion.convert(group, catalog, staging));
+    for (Conversion conversion : first ? FROM_FIRST : FROM_SECOND) {
+      conversion.convert(group, catalog, staging);
+    }
     ValueFormat.markConverted(staging);
   }
 }

@@ -42,11 +42,13 @@ class ValueFormatTest {
         Machine.open(Catalog.COORDINATOR, new Catalog(), Settings.defaults("test"), store, 1, 0);
     machine.submit(7, new Command.Vouch(Caller.of("ann")), 0);
 
-    Ready converted = machine.drain(0);
-    assertThat(converted.outputs()).isEmpty();
-    assertThat(ValueFormat.isOutdated(store)).isTrue();
-    store.apply(requireNonNull(converted.batch()));
-    machine.committed(store.lastBatch());
+    for (long format = 1; format < ValueFormat.CURRENT; format++) {
+      Ready converted = machine.drain(0);
+      assertThat(converted.outputs()).isEmpty();
+      assertThat(ValueFormat.of(store)).isEqualTo(format);
+      store.apply(requireNonNull(converted.batch()));
+      machine.committed(store.lastBatch());
+    }
 
     assertThat(ValueFormat.isOutdated(store)).isFalse();
     assertThat(machine.drain(0).outputs()).hasAtLeastOneElementOfType(Output.Respond.class);
