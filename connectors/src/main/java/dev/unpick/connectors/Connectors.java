@@ -113,7 +113,9 @@ public final class Connectors implements AutoCloseable {
     }
     try {
       threads.execute(
-          () -> report.accept(attempt.ended(gate.secret().hideIn(carryOut(gate, attempt)))));
+          () ->
+              report.accept(
+                  attempt.ended(Reasons.fitToShow(carryOut(gate, attempt), gate.secret()))));
     } catch (RejectedExecutionException _) {
       report.accept(attempt.ended(Outcome.notSent("The node was stopping", 0)));
     }
@@ -130,7 +132,7 @@ public final class Connectors implements AutoCloseable {
       String reason = "The node was stopping";
       return admitted ? Outcome.unknown(reason) : Outcome.notSent(reason, 0);
     } catch (RuntimeException e) {
-      return Outcome.unknown(Connector.reason("The connector failed: " + e));
+      return Outcome.unknown("The connector failed: " + e);
     } finally {
       if (admitted) {
         gate.permits().release();

@@ -79,12 +79,11 @@ final class HttpConnector implements Connector {
       Throwable cause = e.getCause();
       // A request leaves only once the receiver's certificate has been accepted.
       if (cause instanceof SSLHandshakeException && isAboutACertificate(cause)) {
-        return Outcome.notSent(
-            Connector.reason("Cannot trust " + base + ": " + cause.getMessage()), 0);
+        return Outcome.notSent("Cannot trust " + base + ": " + cause.getMessage(), 0);
       }
       return cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException
           ? Outcome.notSent("Cannot connect to " + base, 0)
-          : Outcome.unknown(Connector.reason("The exchange broke off: " + cause));
+          : Outcome.unknown("The exchange broke off: " + cause);
     } finally {
       exchange.cancel(true);
     }
@@ -125,7 +124,7 @@ final class HttpConnector implements Connector {
       return Outcome.done(response.body());
     }
     long wait = response.headers().firstValue("Retry-After").map(this::micros).orElse(0L);
-    String reason = Connector.reason("HTTP " + status + " " + response.body());
+    String reason = "HTTP " + status + " " + response.body();
     boolean lookUp = attempt.verb() == Attempt.Verb.LOOK_UP;
     return switch (status) {
       case 202 -> Outcome.pending(wait);

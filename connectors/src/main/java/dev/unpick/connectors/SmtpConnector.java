@@ -83,14 +83,14 @@ class SmtpConnector implements Connector {
     }
     InternetAddress to = Mails.address(attempt.reference()).orElse(null);
     if (to == null) {
-      return Outcome.refused(Connector.reason("Not a mail address: " + attempt.reference()));
+      return Outcome.refused("Not a mail address: " + attempt.reference());
     }
     Session session = Mails.isAscii(to.getAddress()) ? ascii : international;
     MimeMessage message;
     try {
       message = Mails.compose(session, from, to, attempt);
     } catch (MessagingException | IllegalArgumentException e) {
-      return Outcome.refused(Connector.reason("Not a mail: " + e.getMessage()));
+      return Outcome.refused("Not a mail: " + e.getMessage());
     }
     Connection reused = session.equals(ascii) ? takeIdle(attempt) : null;
     Connection connection = reused == null ? new Connection(session) : reused;
@@ -139,17 +139,24 @@ class SmtpConnector implements Connector {
 
   /** One connection, which notes how far its current mail has come. */
   final class Connection extends SMTPTransport {
+    private final ReplyLimit limit;
     private boolean open;
     private long usedMicros;
     private Stage stage = Stage.CONNECTING;
     private BooleanSupplier isGivenUp = () -> false;
 
     Connection(Session session) {
-      super(session, new URLName("smtp", null, -1, null, null, null));
+      this(session, new ReplyLimit(config.timeout()));
+    }
+
+    private Connection(Session session, ReplyLimit limit) {
+      super(limit.appliedTo(session), new URLName("smtp", null, -1, null, null, null));
+      this.limit = limit;
     }
 
     Outcome send(Attempt attempt, MimeMessage message, InternetAddress to) {
       stage = Stage.CONNECTING;
+      limit.beginMail();
       isGivenUp = () -> microsLeft.applyAsLong(attempt) < -Attempt.MAX_DURATION_MICROS;
       try {
         if (!open) {
@@ -186,16 +193,15 @@ class SmtpConnector implements Connector {
         Throwable cause = failure.getCause();
         String words = failure.getMessage() + (cause == null ? "" : ": " + cause.getMessage());
         return stage == Stage.DOT_SENT
-            ? Outcome.unknown(
-                Connector.reason("The whole mail was sent, and no reply came: " + words))
-            : Outcome.notSent(Connector.reason(words), 0);
+            ? Outcome.unknown("The whole mail was sent, and no reply came: " + words)
+            : Outcome.notSent(words, 0);
       }
-      String reason = Connector.reason(getLastServerResponse());
+      String reason = getLastServerResponse();
       boolean isAboutThisMail =
           switch (stage) {
             case CONNECTING, NAMING_SENDER -> false;
-            case NAMING_RECIPIENT -> SmtpRefusals.isAboutRecipient(code, reason);
-            case SENDING, DOT_SENT -> SmtpRefusals.isAboutMessage(code, reason);
+            case NAMING_RECIPIENT -> SmtpRefusals.isAboutRecipient(code, Reasons.oneLine(reason));
+            case SENDING, DOT_SENT -> SmtpRefusals.isAboutMessage(code, Reasons.oneLine(reason));
           };
       return code / 100 == 5 && isAboutThisMail
           ? Outcome.refused(reason)
@@ -227,7 +233,9 @@ class SmtpConnector implements Connector {
     /** RFC 5321 has a client go by a code's first digit. The library insists on 250. */
     @Override
     protected int readServerResponse() throws MessagingException {
+      limit.beginWait();
       int code = super.readServerResponse();
+      limit.beginWait(); // A TLS handshake may follow.
       return stage != Stage.CONNECTING && code / 100 == 2 ? 250 : code;
     }
 
