@@ -29,10 +29,6 @@ final class HeapWatch implements Runnable {
   /** Of the old generation, after a collection. */
   private static final double CROWDED_SHARE = 0.9;
 
-  /** Of the time, for this many looks in a row. A collector can go on like that for ever. */
-  private static final double THRASHING_SHARE = 0.8;
-
-  private static final int THRASHING_LOOKS = 20;
   private static final int NEWS_LOOKS = 3;
 
   private final OutOfMemoryError full =
@@ -51,12 +47,10 @@ final class HeapWatch implements Runnable {
   /** The JVM clears every soft reference before it throws. */
   private SoftReference<Object> canary = new SoftReference<>(new Object());
 
-  private long lookedNanos = System.nanoTime();
-  private long collectingMillis;
+  private final Thrashing thrashing = new Thrashing(nowMillis(), collectingMillis());
   private long crowdedCollections;
   private boolean wasCleared;
   private boolean wasCrowded;
-  private int thrashingLooks;
   private long fullAtLastLook;
   private long fullTwoLooksAgo;
   private final AtomicLong roomyCollections = new AtomicLong();
@@ -115,14 +109,15 @@ final class HeapWatch implements Runnable {
   private void look() {
     boolean cleared = canary.get() == null;
     boolean crowded = hasBeenCrowded();
-    thrashingLooks = hasMostlyCollected() && crowded ? thrashingLooks + 1 : 0;
+    // The count of crowded collections can stand still for a look, while its thread is starved.
+    boolean thrashes = thrashing.observe(nowMillis(), collectingMillis(), crowded || isCrowded());
     // The JVM tells of the two at slightly different times.
     long fullCollections = fullCollections();
     boolean recovered = fullCollections - fullTwoLooksAgo <= 1 && !isCrowded();
     fullTwoLooksAgo = fullAtLastLook;
     fullAtLastLook = fullCollections;
     if (((cleared || wasCleared) && (crowded || wasCrowded) && !recovered && !allLeftRoom())
-        || thrashingLooks == THRASHING_LOOKS) {
+        || thrashes) {
       throw full;
     }
     wasCleared = cleared;
@@ -162,14 +157,15 @@ final class HeapWatch implements Runnable {
     return crowdedCollections > before;
   }
 
-  private boolean hasMostlyCollected() {
-    long before = collectingMillis;
-    long since = lookedNanos;
-    lookedNanos = System.nanoTime();
-    collectingMillis = 0;
+  private static long nowMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  private long collectingMillis() {
+    long millis = 0;
     for (GarbageCollectorMXBean collector : collectors) {
-      collectingMillis += collector.getCollectionTime();
+      millis += collector.getCollectionTime();
     }
-    return (collectingMillis - before) * 1e6 > (lookedNanos - since) * THRASHING_SHARE;
+    return millis;
   }
 }
