@@ -29,8 +29,8 @@ That alone stopped healthy nodes. Under a plan of a million actions, G1 in 512 M
 about 180. With no room just before, that clears soft references too. It stopped a majority of three nodes in each of four runs, and looked like a plan that
 needs too much memory. So a node goes on if there was just one full collection and it left room. The same load then came through five of them.
 
-A heap that is nearly full may throw nothing, and collect for ever. So the node also stops after 10 s in which each half second went over 80% to
-collecting, with the old generation that full. Counting looks, and not time, keeps a paused process from being taken for one.
+A heap that is nearly full may throw nothing, and collect for ever. So the node also stops after 10 s of which over 80% went to
+collecting, with the old generation that full. The first rule for that [often missed it](bugs/heap-watch-starts-again.md).
 
 ## What it costs
 
