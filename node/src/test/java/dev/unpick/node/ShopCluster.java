@@ -37,8 +37,12 @@ final class ShopCluster implements AutoCloseable {
 
   /** Writes the cluster file and the keys, and starts nothing. */
   ShopCluster(Path folder, int nodes, String moreSettings) throws IOException {
-    var yaml = new StringBuilder("name: test\nreplicas: " + nodes + "\n" + moreSettings + "\n");
-    yaml.append("services: [{name: shop, partitions: 2}, {name: sales}]\nnodes:\n");
+    this(folder, nodes, moreSettings, onEveryNode(nodes));
+  }
+
+  /** The layout is the cluster file's lines about replicas and services. */
+  ShopCluster(Path folder, int nodes, String moreSettings, String layout) throws IOException {
+    var yaml = new StringBuilder("name: test\n" + moreSettings + "\n" + layout + "\nnodes:\n");
     List<Integer> ports = freePorts(2 * nodes);
     for (int i = 0; i < nodes; i++) {
       yaml.append(
@@ -47,6 +51,10 @@ final class ShopCluster implements AutoCloseable {
     }
     cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), yaml));
     tokens = new Tokens(cluster.name(), KeyRing.createIfMissing(cluster.secrets()));
+  }
+
+  static String onEveryNode(int nodes) {
+    return "replicas: " + nodes + "\nservices: [{name: shop, partitions: 2}, {name: sales}]";
   }
 
   private static List<Integer> freePorts(int count) throws IOException {

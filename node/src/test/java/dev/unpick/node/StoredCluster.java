@@ -13,7 +13,11 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.Page;
 import dev.unpick.node.auth.Role;
+import dev.unpick.sdk.Service;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,7 +29,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
-/** Three real nodes that run {@link StoredShop} on a folder's {@code data}, and their carrier. */
+/** Real nodes that run {@link StoredShop} on a folder's {@code data}, and their carrier. */
 final class StoredCluster implements AutoCloseable {
   final UnpickClient client;
   final Operator operator;
@@ -39,15 +43,21 @@ final class StoredCluster implements AutoCloseable {
 
   /** Makes keys if the folder has none, and returns once every group has a leader. */
   StoredCluster(Path folder, boolean carrierIsBusy) throws IOException {
+    this(folder, carrierIsBusy, StoredShop.SERVICES, 3, ShopCluster.onEveryNode(3));
+  }
+
+  StoredCluster(
+      Path folder, boolean carrierIsBusy, List<Service> services, int nodeCount, String layout)
+      throws IOException {
     this.carrierIsBusy = carrierIsBusy;
     carrier.createContext("/", this::answer);
     carrier.start();
     String settings =
         "retentionDays: %d\nconnectors: {carrier: {type: http, url: 'http://127.0.0.1:%d'}}"
             .formatted(StoredShop.CENTURY.toDays(), carrier.getAddress().getPort());
-    setUp = new ShopCluster(folder, 3, settings);
+    setUp = new ShopCluster(folder, nodeCount, settings, layout);
     for (var node : setUp.cluster.nodes()) {
-      nodes.add(Node.start(setUp.cluster, node.name(), StoredShop.SERVICES, () -> {}));
+      nodes.add(Node.start(setUp.cluster, node.name(), services, () -> {}));
     }
     client = setUp.client();
     operator = client.operator(setUp.token("admin", Role.OPERATOR));
@@ -83,7 +93,28 @@ final class StoredCluster implements AutoCloseable {
   }
 
   void awaitPlanned(long repair) {
-    await("the plan", () -> operator.show(repair).join().state() == RepairView.State.PLANNED);
+    awaitState(repair, RepairView.State.PLANNED);
+  }
+
+  void awaitState(long repair, RepairView.State state) {
+    await(repair + " " + state, () -> operator.show(repair).join().state() == state);
+  }
+
+  void applyAndSettle(RepairView plan) {
+    awaitPlanned(plan.id());
+    operator.apply(plan.id(), "Looks right", null).join();
+    awaitSettled(plan.id());
+  }
+
+  /** Returns the HTTP status. */
+  int move(int group) throws Exception {
+    String path = "/v1/admin/groups/" + group + "/move";
+    String token = setUp.token("admin", Role.OPERATOR);
+    return setUp.send(token, "POST", path, "{\"reason\": \"A new machine\"}").statusCode();
+  }
+
+  List<Decision> decisions() {
+    return Page.all(paging -> client.inspect().decisions(DecisionFilter.OPEN, paging));
   }
 
   void awaitSettled(long repair) {

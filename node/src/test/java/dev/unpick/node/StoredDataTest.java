@@ -1,35 +1,23 @@
 package dev.unpick.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.Request;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
-import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.CellName;
-import dev.unpick.model.view.Decision;
-import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.Page;
-import dev.unpick.model.view.TimeRange;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,8 +32,7 @@ class StoredDataTest {
   private static final List<String> AUDIT = List.of("token by admin: A new till");
 
   @TempDir Path folder;
-  private String release;
-  private TimeRange written;
+  private StoredFolder stored;
 
   @Test
   void theFirstReleasesDataIsReadAndRepaired() throws IOException {
@@ -74,9 +61,8 @@ class StoredDataTest {
       List<String> laterRepairs,
       Consumer<StoredCluster> more)
       throws IOException {
-    release = name;
-    written = new TimeRange(0, writtenUntil);
-    unpack();
+    stored = new StoredFolder(name, writtenUntil);
+    stored.unpack(folder);
     try (var cluster = new StoredCluster(folder, false)) {
       sendsWhatWasPending(cluster);
       readsRowsAndHistory(cluster);
@@ -97,8 +83,8 @@ class StoredDataTest {
 
   private void readsRowsAndHistory(StoredCluster cluster) throws IOException {
     Inspector inspector = cluster.client.inspect();
-    assertThat(rows(inspector)).isEqualTo(expected("rows"));
-    assertThat(history(inspector)).isEqualTo(expected("history"));
+    assertThat(StoredFolder.rows(inspector)).isEqualTo(stored.expected("rows"));
+    assertThat(stored.history(inspector)).isEqualTo(stored.expected("history"));
   }
 
   private static void readsRepairsAndDecisions(StoredCluster cluster, List<String> laterRepairs) {
@@ -133,7 +119,7 @@ class StoredDataTest {
     assertThat(inspector.why(new CellName("shop", "accounts", "ann", "stated"), null).steps())
         .map(step -> step.affected().action().handler())
         .containsExactly("state", "charge", "order", "$edit");
-    assertThat(decisions(inspector))
+    assertThat(cluster.decisions())
         .map(decision -> requireNonNull(decision.action()).key() + " " + decision.group())
         .containsExactly("o2 cited-read-changed:sales:+edit:sales.orders.amount");
     for (String revoked : List.of("tea-bot", "cake-bot")) {
@@ -149,14 +135,14 @@ class StoredDataTest {
     cluster.awaitSettled(OPEN_PLAN);
     cluster.awaitLabel("o3", "o3-400");
 
-    var undo = DecisionOrder.of("undo", "Not dear", List.of(decisions(inspector).getFirst().id()));
+    var undo = DecisionOrder.of("undo", "Not dear", List.of(cluster.decisions().getFirst().id()));
     cluster.awaitSettled(requireNonNull(inspector.decide(undo).repair()));
 
     cluster.awaitSettled(cluster.revoke("jam-bot", true));
     cluster.awaitLabel("o4", "o4-110");
 
-    assertThat(rows(inspector)).isEqualTo(expected("repaired-rows"));
-    assertThat(decisions(inspector))
+    assertThat(StoredFolder.rows(inspector)).isEqualTo(stored.expected("repaired-rows"));
+    assertThat(cluster.decisions())
         .map(decision -> requireNonNull(decision.action()).key())
         .containsExactly("o4");
     assertThat(cluster.carriedOut())
@@ -190,92 +176,8 @@ class StoredDataTest {
         .map(field -> cluster.read("shop", "raffles", "may", field).asLong());
   }
 
-  private static List<Decision> decisions(Inspector inspector) {
-    return Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging));
-  }
-
   private static Stream<String> affected(Inspector inspector, long repair) {
     return Page.all(paging -> inspector.effects(repair, EffectFilter.ALL, paging)).stream()
         .map(it -> it.action().handler() + " " + it.action().key() + " " + it.outcome());
-  }
-
-  private static String rows(Inspector inspector) {
-    return Stream.of(StoredShop.ITEMS, StoredShop.ACCOUNTS, StoredShop.LINES, StoredShop.ORDERS)
-        .map(
-            table ->
-                lines(
-                    Page.all(paging -> inspector.exportRows(table.service(), table.name(), paging)),
-                    row -> table + " " + row.key() + " " + Json.write(row.fields())))
-        .collect(joining());
-  }
-
-  private String history(Inspector inspector) {
-    return Stream.of("shop", "sales")
-        .flatMap(
-            name -> Page.all(paging -> inspector.exportHistory(name, written, paging)).stream())
-        .map(StoredDataTest::describe)
-        .collect(joining());
-  }
-
-  /** Names each member, so that views can grow without touching the expected text. */
-  private static String describe(ActionRecord record) {
-    var action = record.action();
-    return "%s %s %s by %s from %s\n"
-            .formatted(
-                action.id(), action.handler(), action.key(), action.principal(), record.parent())
-        + (record.first() == null ? "" : describe("first", record.first()))
-        + record.repairs().stream()
-            .map(it -> describe("repair " + it.repair() + " " + it.status(), it.run()))
-            .collect(joining());
-  }
-
-  private static String describe(String title, ActionRecord.Execution run) {
-    return "  %s: %s %s %s"
-            .formatted(title, run.outcome(), run.input(), run.answer())
-            .stripTrailing()
-        + "\n"
-        + lines(
-            run.reads(),
-            it ->
-                "    %s %s %s %s"
-                    .formatted(it.cited() ? "cite" : "read", it.table(), it.key(), it.fields()))
-        + lines(
-            run.writes(),
-            it ->
-                "    %s %s %s %s: %s -> %s"
-                    .formatted(
-                        it.delta() ? "add" : "write",
-                        it.table(),
-                        it.key(),
-                        it.field(),
-                        it.before(),
-                        it.after()))
-        + lines(run.calls(), it -> "    call " + it.name() + " " + it.payload())
-        + lines(run.outside(), it -> "    send " + it.name() + " " + it.payload());
-  }
-
-  private static <T> String lines(List<T> items, Function<T, String> line) {
-    return items.stream().map(item -> line.apply(item) + "\n").collect(joining());
-  }
-
-  private String expected(String name) throws IOException {
-    try (InputStream text = resource(name + ".txt")) {
-      return new String(text.readAllBytes(), UTF_8);
-    }
-  }
-
-  private void unpack() throws IOException {
-    try (var zip = new ZipInputStream(resource("data.zip"))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        Path file = folder.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(zip, file);
-      }
-    }
-  }
-
-  private InputStream resource(String name) {
-    return requireNonNull(
-        StoredDataTest.class.getResourceAsStream("/stored/" + release + "/" + name), name);
   }
 }

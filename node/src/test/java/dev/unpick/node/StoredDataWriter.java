@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.Request;
+import dev.unpick.client.Saved;
 import dev.unpick.client.Session;
 import dev.unpick.model.Json;
 import dev.unpick.model.view.DecisionOrder;
@@ -19,7 +20,8 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Writes a data folder for {@link StoredDataTest} into a new zip file. The nodes stop once, which
- * checkpoints everything, and then crash, which leaves later work in the Raft log alone.
+ * checkpoints everything, and then crash, which leaves later work in the Raft log alone. With a
+ * second argument it plays {@link StoredOrders}.
  */
 final class StoredDataWriter {
   private StoredDataWriter() {}
@@ -32,7 +34,7 @@ final class StoredDataWriter {
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Story.class.getName(),
+                (arguments.length > 1 ? StoredOrders.class : Story.class).getName(),
                 folder.toString())
             .inheritIO()
             .start()
@@ -58,22 +60,26 @@ final class StoredDataWriter {
     }
   }
 
+  static void haltOnFailure() {
+    Thread.currentThread()
+        .setUncaughtExceptionHandler(
+            (thread, error) -> {
+              thread.getThreadGroup().uncaughtException(thread, error);
+              Runtime.getRuntime().halt(1);
+            });
+  }
+
   /** Runs in a process of its own, so that it can end in a real crash. */
   static final class Story {
     private final StoredCluster cluster;
     private long plan;
 
-    private Story(StoredCluster cluster) {
+    Story(StoredCluster cluster) {
       this.cluster = cluster;
     }
 
     static void main(String[] arguments) throws IOException {
-      Thread.currentThread()
-          .setUncaughtExceptionHandler(
-              (thread, error) -> {
-                thread.getThreadGroup().uncaughtException(thread, error);
-                Runtime.getRuntime().halt(1);
-              });
+      haltOnFailure();
       Path folder = Path.of(arguments[0]);
       try (var cluster = new StoredCluster(folder, false)) {
         var story = new Story(cluster);
@@ -81,12 +87,13 @@ final class StoredDataWriter {
         story.damageAndRepair();
         story.leaveWorkOpen();
         story.runADeepChain();
+        cluster.awaitPlanned(story.plan);
       }
       new Story(new StoredCluster(folder, true)).workAfterTheCheckpoint();
       Runtime.getRuntime().halt(0);
     }
 
-    private void stockTheShop() {
+    void stockTheShop() {
       insert(
           "items",
           "tea",
@@ -134,7 +141,7 @@ final class StoredDataWriter {
     }
 
     /** Leaves a decision to run, and serial numbers that only a replay has claimed. */
-    private void runADeepChain() {
+    void runADeepChain() {
       insert("raffles", "may", "{\"open\": true}");
       cluster.write(
           "raffle-bot", Request.set("shop", "raffles", "may", fields("{\"open\": false}")));
@@ -142,7 +149,6 @@ final class StoredDataWriter {
       cluster.awaitSettled(cluster.revoke("raffle-bot", true));
       var run = DecisionOrder.ofGroup("run", "It ends", "too-deep:shop:draw");
       cluster.awaitSettled(requireNonNull(cluster.client.inspect().decide(run).repair()));
-      cluster.awaitPlanned(plan);
     }
 
     private void workAfterTheCheckpoint() {
@@ -152,37 +158,38 @@ final class StoredDataWriter {
       cluster.write("till", Request.invoke(StoredShop.STATE, new StoredShop.State("bob")));
     }
 
-    private void insert(String table, String key, String json) {
+    void insert(String table, String key, String json) {
       cluster.write("owner", Request.insert("shop", table, key, fields(json)));
     }
 
-    private void takeTea(String principal, long count) {
-      cluster.write(principal, Request.invoke(StoredShop.TAKE, new StoredShop.Take("tea", count)));
+    Saved takeTea(String principal, long count) {
+      return cluster.write(
+          principal, Request.invoke(StoredShop.TAKE, new StoredShop.Take("tea", count)));
     }
 
-    private void misprice(String item, String price) {
+    void misprice(String item, String price) {
       cluster.write(
           item + "-bot", Request.set("shop", "items", item, fields("{\"price\": " + price + "}")));
     }
 
-    private void order(String id, String customer, String item) {
+    void order(String id, String customer, String item) {
       var order = new StoredShop.Order(id, customer, item);
       cluster.write("till", Request.invoke(StoredShop.ORDER, order));
       cluster.awaitCharge(customer + "/" + id);
     }
 
-    private void orderAndLabel(String id, String customer, String item, long cents) {
+    void orderAndLabel(String id, String customer, String item, long cents) {
       order(id, customer, item);
       cluster.awaitLabel(id, id + "-" + cents);
     }
 
-    private void noteCitingAmount(String order) {
+    void noteCitingAmount(String order) {
       Session clerk = cluster.session("clerk");
       clerk.get(Request.get("sales", "orders", order, "amount")).join();
       clerk.write(Request.set("sales", "orders", order, fields("{\"note\": \"dear\"}"))).join();
     }
 
-    private static ObjectNode fields(String json) {
+    static ObjectNode fields(String json) {
       return Json.read(json, ObjectNode.class);
     }
   }

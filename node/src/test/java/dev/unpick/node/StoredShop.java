@@ -73,23 +73,27 @@ final class StoredShop {
           .sentEvenIfLate()
           .onResult(BOOKED);
 
-  static final List<Service> SERVICES =
-      List.of(
-          Service.named("shop")
-              .tables(ITEMS, ACCOUNTS, LINES, RAFFLES)
-              .handler(Handler.of(CHARGE, 1, StoredShop::charge).internal())
-              .handler(Handler.of(TAKE, 1, StoredShop::take))
-              .handler(Handler.of(STATE, 1, StoredShop::state))
-              .handler(Handler.of(DRAW, 1, StoredShop::draw))
-              .build(),
-          Service.named("sales")
-              .tables(ORDERS)
-              .handler(Handler.answering(ORDER, 1, StoredShop::order))
-              .handler(Handler.of(BOOKED, 1, StoredShop::booked).internal())
-              .effect(BOOKING)
-              .build());
+  static final List<Service> SERVICES = List.of(shop().build(), sales());
 
   private StoredShop() {}
+
+  static Service.Builder shop() {
+    return Service.named("shop")
+        .tables(ITEMS, ACCOUNTS, LINES, RAFFLES)
+        .handler(Handler.of(CHARGE, 1, StoredShop::charge).internal())
+        .handler(Handler.of(TAKE, 1, StoredShop::take))
+        .handler(Handler.of(STATE, 1, StoredShop::state))
+        .handler(Handler.of(DRAW, 1, StoredShop::draw));
+  }
+
+  static Service sales() {
+    return Service.named("sales")
+        .tables(ORDERS)
+        .handler(Handler.answering(ORDER, 1, StoredShop::order))
+        .handler(Handler.of(BOOKED, 1, StoredShop::booked).internal())
+        .effect(BOOKING)
+        .build();
+  }
 
   private static BigDecimal order(Context context, Order order) {
     BigDecimal price = context.lookUp(ITEMS, order.item()).get(PRICE);
