@@ -35,7 +35,7 @@ final class ResultReader {
 
   private void read(String lines) {
     try {
-      for (var in = new JsonScanner(lines); !in.isAtEnd(); ) {
+      for (var in = JsonScanner.ofSaved(lines); !in.isAtEnd(); ) {
         receiver.accept(Lines.decode(in));
       }
     } catch (JsonScanner.Unexpected e) {

@@ -117,6 +117,14 @@ public final class Deployment {
                 declared.keyField()));
   }
 
+  /** Whether some version of a handler can read an input. It runs their records' constructors. */
+  public boolean takes(String handler, String input) {
+    var versions = handlers.get(handler);
+    return versions != null
+        && versions.descendingMap().values().stream()
+            .anyMatch(version -> Json.fits(input, version.endpoint().input()));
+  }
+
   /** The highest version of each handler. */
   public Map<String, Integer> latestVersions() {
     var latest = new TreeMap<String, Integer>();

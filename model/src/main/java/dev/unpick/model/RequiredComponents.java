@@ -19,6 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class RequiredComponents extends JacksonAnnotationIntrospector {
   private static final long serialVersionUID = 1;
 
+  /** Whether every component that can hold a null counts as {@code @Nullable}. */
+  private final boolean takesNulls;
+
+  RequiredComponents(boolean takesNulls) {
+    this.takesNulls = takesNulls;
+  }
+
   @Override
   public @Nullable Boolean hasRequiredMarker(AnnotatedMember member) {
     return isRequired(member) ? Boolean.TRUE : super.hasRequiredMarker(member);
@@ -39,9 +46,10 @@ final class RequiredComponents extends JacksonAnnotationIntrospector {
         : Arrays.stream(permitted).map(NamedType::new).toList();
   }
 
-  private static boolean isRequired(Annotated member) {
+  private boolean isRequired(Annotated member) {
     if (member instanceof AnnotatedParameter parameter
-        && parameter.getDeclaringClass().isRecord()) {
+        && parameter.getDeclaringClass().isRecord()
+        && (!takesNulls || parameter.getRawType().isPrimitive())) {
       RecordComponent[] components = parameter.getDeclaringClass().getRecordComponents();
       return parameter.getOwner().getParameterCount() == components.length
           && !components[parameter.getIndex()]

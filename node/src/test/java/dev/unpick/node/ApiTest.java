@@ -124,7 +124,7 @@ class ApiTest {
     "price, -1e-101, too-large",
     "price, 1e2147483647, too-large",
     "price, 1e-2147483647, too-large",
-    "price, 1e99999999999, bad-request",
+    "price, 1e99999999999, too-large",
     "sold, 1000000000000000001, rejected",
     "sold, 9223372036854775808, bad-request",
     "sold, 1e999999999, bad-request",

@@ -117,8 +117,14 @@ final class ShopCluster implements AutoCloseable {
   HttpResponse<String> send(
       @Nullable String token, String method, String path, String body, String... headers)
       throws Exception {
+    return send(0, token, method, path, body, headers);
+  }
+
+  HttpResponse<String> send(
+      int node, @Nullable String token, String method, String path, String body, String... headers)
+      throws Exception {
     var request =
-        HttpRequest.newBuilder(cluster.urls().getFirst().resolve(path))
+        HttpRequest.newBuilder(cluster.urls().get(node).resolve(path))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (token != null) {
       request.header("Authorization", "Bearer " + token);

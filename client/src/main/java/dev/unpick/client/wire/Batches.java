@@ -1,13 +1,7 @@
 package dev.unpick.client.wire;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.unpick.model.Json;
-import dev.unpick.model.Limits;
 import dev.unpick.model.json.JsonScanner;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,21 +18,10 @@ public final class Batches {
   /** On an answer from a node that had to pass requests on, since it does not lead their group. */
   public static final String FORWARDED = "Unpick-Forwarded";
 
-  /** Allows one more level than an input may have, for the request around it. */
-  public static final JsonFactory JSON =
-      JsonFactory.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(Limits.JSON_DEPTH + 1)
-                  .maxNumberLength(Limits.DECIMAL_DIGITS)
-                  .build())
-          .build();
-
   private Batches() {}
 
   /** The partition key in an input, if it has one. Throws unless the text is one JSON object. */
-  public static @Nullable String keyOf(String input, String keyField) throws IOException {
+  public static @Nullable String keyOf(String input, String keyField) {
     var in = new JsonScanner(input);
     if (in.peek() != '{') {
       throw new IllegalArgumentException("input must be an object");
@@ -56,22 +39,12 @@ public final class Batches {
         }
       }
     } catch (JsonScanner.Unexpected e) {
-      throw explain(input, e);
+      throw Json.explain(input, e);
     }
     if (!in.isAtEnd()) {
       throw new IllegalArgumentException("input must be one object");
     }
     return key;
-  }
-
-  /** Has Jackson throw for what a scanner stopped at, since it says what is wrong and where. */
-  public static IllegalArgumentException explain(String json, JsonScanner.Unexpected fault)
-      throws IOException {
-    try (JsonParser in = JSON.createParser(json)) {
-      in.nextToken();
-      in.skipChildren();
-    }
-    return new IllegalArgumentException("The JSON is malformed", fault);
   }
 
   /**

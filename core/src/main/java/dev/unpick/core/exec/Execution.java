@@ -3,7 +3,6 @@ package dev.unpick.core.exec;
 import dev.unpick.core.state.Growth;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
-import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
@@ -270,7 +269,7 @@ final class Execution implements Context {
             target.name(),
             endpoint.name(),
             keys.read(endpoint, input),
-            output(Json.write(input)),
+            output(Inputs.write(target, endpoint, input)),
             calls.size(),
             Call.LIVE);
     if (calls.putIfAbsent(call.identity(), call) != null) {
@@ -286,8 +285,15 @@ final class Execution implements Context {
       throw new IllegalArgumentException(
           service.name() + " does not declare the effect " + kind.name());
     }
+    if (kind.route() instanceof EffectKind.Inside<P>(var endpoint)) {
+      var _ = keys.read(endpoint, payload);
+    }
     var effect =
-        new Run.Effect(label(name), kind.name(), label(reference), output(Json.write(payload)));
+        new Run.Effect(
+            label(name),
+            kind.name(),
+            label(reference),
+            output(Inputs.payload(catalog, kind, payload)));
     if (effects.putIfAbsent(name, effect) != null) {
       throw new IllegalArgumentException("This action already has an effect named " + name);
     }

@@ -119,7 +119,7 @@ public final class Executor {
         if (handled.isReadOnly()) {
           execution.requireNoChange();
         }
-        return answer == null ? "" : execution.output(Json.write(answer));
+        return answer == null ? "" : execution.output(Json.admit(Json.write(answer)));
       }
       case Program.Edit edit -> Edits.apply(edit, execution.row(edit.table(), edit.key()));
       case Program.Broken broken -> throw new IllegalArgumentException(broken.reason());

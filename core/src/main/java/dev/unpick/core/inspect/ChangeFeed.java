@@ -41,7 +41,7 @@ final class ChangeFeed {
   record Cursor(String service, Map<Integer, FeedPlace> places, int first) {
     static Cursor parse(String text) {
       try {
-        return Json.read(
+        return Json.readBody(
             new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8), Cursor.class);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("The cursor is not one that the feed gave", e);

@@ -86,7 +86,7 @@ public final class CitedAnswers {
     for (String answer : answers) {
       if (hashed.equals(hashed(Run.answerCells(answer)))) {
         try {
-          return answer.isEmpty() ? null : Words.parse(answer);
+          return answer.isEmpty() ? null : Words.shown(answer);
         } catch (IllegalArgumentException _) {
           break; // It is nested deeper, or has longer numbers, than we read.
         }

@@ -138,6 +138,6 @@ final class Evidence {
 
   JsonNode parse(String json) {
     budget.spendOn(json);
-    return Words.parse(json);
+    return Words.shown(json);
   }
 }

@@ -225,7 +225,7 @@ final class Provenance {
     evidence.budget.spendOnChars(run.input().length() + run.outputChars() + run.loadedChars());
     return new ActionRecord.Execution(
         Words.lower(run.status()),
-        run.input().isEmpty() ? null : Words.parse(run.input()),
+        run.input().isEmpty() ? null : Words.shown(run.input()),
         run.answer(),
         reads,
         run.writes().stream().flatMap(write -> words.written(write, Cells.ALL).stream()).toList(),
@@ -238,7 +238,7 @@ final class Provenance {
   }
 
   private ActionRecord.Sent sent(String name, String reference, String payload) {
-    return new ActionRecord.Sent(name, reference, Words.parse(payload));
+    return new ActionRecord.Sent(name, reference, Words.shown(payload));
   }
 
   private ActionRecord.Read read(int owner, RowRef row, long mask, Cells values, boolean cited) {

@@ -1,6 +1,7 @@
 package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
@@ -125,6 +126,15 @@ final class Words {
               : delta(write.row(), cell, Value.Missing.ABSENT, value));
     }
     return changes;
+  }
+
+  /** An earlier release may have saved what is no JSON, such as a member twice. That is text. */
+  static JsonNode shown(String saved) {
+    try {
+      return parse(saved);
+    } catch (IllegalArgumentException _) {
+      return TextNode.valueOf(saved);
+    }
   }
 
   static JsonNode parse(String json) {

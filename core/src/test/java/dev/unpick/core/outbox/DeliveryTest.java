@@ -18,6 +18,7 @@ import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -397,5 +398,15 @@ class DeliveryTest {
     assertThat(rig.outbox.pin()).isEqualTo(open.action().position());
     assertThat(rig.store.scan(Book.ENTRIES, new byte[0], null, 9)).hasSize(1);
     assertThat(rig.parked()).extracting(EffectView::id).containsExactly(open);
+  }
+
+  @Test
+  void aPostingThatAnEarlierReleaseSavedPastTheLimitsStillLeaves() {
+    String payload =
+        "{\"text\":\"ann\",\"rate\":%s,\"parts\":%s}"
+            .formatted("7".repeat(121), "[".repeat(999) + "]".repeat(999));
+    rig.request(new Run.Effect("it", Rig.POSTING.name(), "ann", payload));
+
+    assertThat(rig.next().payload()).isEqualTo(payload);
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.model.json;
 
+import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -9,29 +10,35 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a stretch of JSON text in place, as strictly as {@code Json.MAPPER} does. A method that
- * does not find what it is asked for throws {@link Unexpected}, and leaves the scanner spoilt.
+ * Reads a stretch of JSON text in place, and holds it to the limits on inputs. A method that does
+ * not find what it is asked for throws {@link Unexpected}, and leaves the scanner spoilt.
  */
 public final class JsonScanner {
   /** What {@link #peek} gives at the end of the text. */
   private static final char END = '\uFFFF';
 
   private static final int LONG_DIGITS = 18;
+  private static final int EXPONENT_DIGITS = 9;
   private static final int NAMES_COMPARED_IN_PLACE = 8;
 
   private final String text;
   private final int end;
+  private boolean limited = true;
   private int at;
 
   /** Whether an object or an array has just been opened, so that no comma is due. */
   private boolean opened;
 
-  /** It has no message and no trace. Whoever needs to know why asks Jackson. */
+  /** It has no trace, and a message only if it is about a limit. See {@link Json#explain}. */
   public static final class Unexpected extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     Unexpected() {
-      super(null, null, false, false);
+      this(null);
+    }
+
+    Unexpected(@Nullable String limit) {
+      super(limit, null, false, false);
     }
   }
 
@@ -43,6 +50,13 @@ public final class JsonScanner {
     this.text = text;
     at = from;
     end = to;
+  }
+
+  /** For what a cluster has saved, which an earlier release may have let past the limits. */
+  public static JsonScanner ofSaved(String text) {
+    var scanner = new JsonScanner(text);
+    scanner.limited = false;
+    return scanner;
   }
 
   /** The first character of the next token. */
@@ -100,7 +114,7 @@ public final class JsonScanner {
     int from = at;
     String name = string();
     boolean escaped = name.length() < at - from - 2;
-    require(!escaped || StandardCharsets.UTF_8.newEncoder().canEncode(name));
+    require(!escaped || !limited || StandardCharsets.UTF_8.newEncoder().canEncode(name));
     expect(':');
     return name;
   }
@@ -198,17 +212,32 @@ public final class JsonScanner {
   /** Returns whether it is whole. */
   private boolean skipNumber() {
     takeChar('-');
-    int digits = takeChar('0') ? 1 : skipDigits();
+    int digits = takeChar('0') ? 0 : skipDigits();
     int wholeUntil = at;
     if (takeChar('.')) {
-      digits += skipDigits();
+      digits += digits == 0 ? skipSignificantDigits() : skipDigits();
     }
+    int exponentDigits = 0;
     if (takeChar('e') || takeChar('E')) {
       var _ = takeChar('+') || takeChar('-');
-      digits += skipDigits();
+      exponentDigits = skipSignificantDigits();
     }
-    require(digits <= Limits.DECIMAL_DIGITS);
+    if (limited && (digits > Limits.DECIMAL_DIGITS || exponentDigits > EXPONENT_DIGITS)) {
+      throw new Unexpected(
+          "A number has at most %d digits, and %d in its exponent"
+              .formatted(Limits.DECIMAL_DIGITS, EXPONENT_DIGITS));
+    }
     return at == wholeUntil;
+  }
+
+  /** Zeros in front do not count, so a number has as many digits however it is written. */
+  private int skipSignificantDigits() {
+    int first = at;
+    skipDigits();
+    while (first < at && text.charAt(first) == '0') {
+      first++;
+    }
+    return at - first;
   }
 
   private int skipDigits() {
@@ -244,14 +273,14 @@ public final class JsonScanner {
   }
 
   public void skip() {
-    skip(Limits.JSON_DEPTH);
+    skip(limited ? Limits.JSON_DEPTH : Json.SAVED_DEPTH);
   }
 
-  private void skip(int levels) {
+  public void skip(int levels) {
     switch (peek()) {
       case '{' -> skipObject(levels - 1);
       case '[' -> {
-        require(levels > 0);
+        requireDepth(levels - 1);
         for (beginArray(); hasElement(); ) {
           skip(levels - 1);
         }
@@ -268,7 +297,7 @@ public final class JsonScanner {
   }
 
   private void skipObject(int levels) {
-    require(levels >= 0);
+    requireDepth(levels);
     var few = new String[NAMES_COMPARED_IN_PLACE];
     @Nullable Set<String> many = null;
     beginObject();
@@ -284,6 +313,12 @@ public final class JsonScanner {
         require(many.add(name));
       }
       skip(levels);
+    }
+  }
+
+  private static void requireDepth(int levelsLeft) {
+    if (levelsLeft < 0) {
+      throw new Unexpected("A value is nested at most " + Limits.JSON_DEPTH + " deep");
     }
   }
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
 import dev.unpick.model.history.EditInput;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -127,11 +128,25 @@ class PlainJsonTest {
       if (in.nextToken() == null) {
         return false;
       }
-      in.skipChildren().finishToken();
-      return in.nextToken() == null;
+      for (; ; in.nextToken()) {
+        in.finishToken();
+        if (in.getParsingContext().getNestingDepth() > Limits.JSON_DEPTH
+            || (in.currentToken().isNumeric() && isPastLimits(in.getText()))) {
+          return false;
+        }
+        if (in.getParsingContext().inRoot()) {
+          return in.nextToken() == null;
+        }
+      }
     } catch (IOException _) {
       return false;
     }
+  }
+
+  private static boolean isPastLimits(String number) {
+    String[] parts = number.split("[eE]", -1);
+    return new BigDecimal(parts[0]).precision() > Limits.DECIMAL_DIGITS
+        || (parts.length > 1 && new BigDecimal(parts[1]).precision() > 9);
   }
 
   private static boolean scannerSkips(String json) {

@@ -1,7 +1,6 @@
 package dev.unpick.node.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Op;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
@@ -53,7 +52,7 @@ final class Envelope {
         }
       }
     } catch (JsonScanner.Unexpected e) {
-      throw Batches.explain(text, e);
+      throw Json.explain(text, e);
     }
     if (!in.isAtEnd()) {
       throw new IllegalArgumentException("There is more after the request's object");

@@ -61,7 +61,7 @@ public final class Exchange {
   }
 
   public <T> T body(Class<T> type) {
-    return Json.read(body, type);
+    return Json.readBody(body, type);
   }
 
   /** The caller as the author of an order, under the request's idempotency key if it has one. */

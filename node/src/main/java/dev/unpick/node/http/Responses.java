@@ -1,7 +1,6 @@
 package dev.unpick.node.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
@@ -62,7 +61,7 @@ public final class Responses {
     return switch (wraps && cause != null ? cause : failure) {
       case Refusal e -> e.refusal();
       case HttpException e when e.getStatusCode() == 400 -> MALFORMED_TARGET;
-      case StreamConstraintsException e -> Reply.refuse(Problem.TOO_LARGE, e.getOriginalMessage());
+      case Json.PastLimit e -> Reply.refuse(Problem.TOO_LARGE, String.valueOf(e.getMessage()));
       case JsonProcessingException e -> Reply.refuse(Problem.BAD_REQUEST, e.getOriginalMessage());
       case IllegalArgumentException e ->
           Reply.refuse(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));

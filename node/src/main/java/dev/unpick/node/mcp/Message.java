@@ -17,7 +17,7 @@ record Message(JsonNode json) {
 
   static Message parse(String body) {
     try {
-      return new Message(Json.read(body, JsonNode.class));
+      return new Message(Json.readBody(body, JsonNode.class));
     } catch (IllegalArgumentException e) {
       throw new Mistake(PARSE_ERROR, String.valueOf(e.getMessage()));
     }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.unpick.client.wire.Batches;
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.http.Exchange;
@@ -24,7 +23,7 @@ interface Revision {
   /** Keeps decimals exact. */
   McpJsonMapper MAPPER =
       new JacksonMcpJsonMapper(
-          new ObjectMapper(Batches.JSON.copy())
+          new ObjectMapper(Json.MAPPER.getFactory().copy())
               .enable(
                   DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
                   DeserializationFeature.FAIL_ON_TRAILING_TOKENS));

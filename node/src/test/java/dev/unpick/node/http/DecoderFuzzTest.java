@@ -124,7 +124,7 @@ class DecoderFuzzTest {
     Target request =
         input -> {
           Envelope envelope = Envelope.parse(text(input));
-          JsonNode tree = Json.MAPPER.reader().readTree(Batches.JSON.createParser(text(input)));
+          JsonNode tree = Json.MAPPER.reader().readTree(Json.MAPPER.createParser(text(input)));
           assertThat(envelope.key).isEqualTo(tree.path("key").textValue());
           if (envelope.input != null) {
             String embedded = text(bytes(Batches.embeddable(envelope.input)));
