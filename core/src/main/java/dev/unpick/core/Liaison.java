@@ -54,7 +54,7 @@ final class Liaison {
   private final Register<Long> followUpsMade;
   private final Register<Long> followUpsTaken;
   private final Register<List<Long>> withheld;
-  private long reports;
+  private final Voice voice;
   private long reportedAt;
   private boolean news = true;
   private boolean busy;
@@ -65,6 +65,7 @@ final class Liaison {
     this.outbox = outbox;
     Staging staging = parts.staging();
     obeyed = staging.register(Spaces.META, 'v', ControlCodec.VERSION, Version.NONE);
+    voice = new Voice(staging, parts.term());
     revocations = parts.revocations();
     gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
     earlierFailures = new EarlierFailures(parts);
@@ -130,10 +131,10 @@ final class Liaison {
       news = true;
       return;
     }
-    if (!directive.version().isAfter(obeyed.get()) || directive.leaderTerm() > parts.term()) {
+    if (!directive.version().isAfter(obeyed.get()) || !voice.isLatest(directive.leaderTerm())) {
       return;
     }
-    if (directive.leaderTerm() == parts.term()) {
+    if (directive.leaderTerm() == voice.term()) {
       gossip.directed(now);
       earlierFailures.directed();
     }
@@ -152,6 +153,9 @@ final class Liaison {
     while (followUpsTaken.get() < directive.followUpsTaken()) {
       followUps.put(followUpsTaken.get(), null);
       followUpsTaken.set(followUpsTaken.get() + 1);
+    }
+    if (followUpsMade.get() < followUpsTaken.get()) {
+      followUpsMade.set(followUpsTaken.get()); // The others were made in a history that is lost.
     }
     outbox.done(standing.lastDone(), directive.changedEffects());
     if (standing.released() != before.released()) {
@@ -202,7 +206,7 @@ final class Liaison {
     Directive.Standing standing = repairs.standing();
     var report =
         new Report(
-            new Version(parts.term(), ++reports),
+            voice.next(now),
             parts.clock().read(),
             revocations.version(),
             standing.lastDone(),

@@ -7,12 +7,14 @@ import dev.unpick.core.history.Sweeper;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.live.CallRecovery;
 import dev.unpick.core.live.Inbox;
 import dev.unpick.core.live.LookAhead;
 import dev.unpick.core.live.Lookups;
 import dev.unpick.core.live.Reading;
 import dev.unpick.core.live.Requests;
 import dev.unpick.core.live.Runner;
+import dev.unpick.core.live.SentCalls;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.CodeWatch;
 import dev.unpick.core.partition.Parts;
@@ -50,6 +52,8 @@ final class Partition implements Machine, Outbox.Host {
   private final Reading reading;
   private final Requests requests;
   private final Inbox inbox;
+  private final SentCalls sentCalls;
+  private final Realignment realignment;
   private final Queries queries;
   private final Sweeper sweeper;
   private final Doorstep doorstep;
@@ -68,8 +72,12 @@ final class Partition implements Machine, Outbox.Host {
     reading = new Reading(parts, repairs);
     lookAhead = new LookAhead(parts);
     var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
-    inbox = new Inbox(parts, repairs, lookups, runner, outbox);
     liaison = new Liaison(parts, repairs, outbox);
+    var recovery =
+        new CallRecovery(parts, () -> repairs.standing().horizon(), liaison::requestVerdict);
+    inbox = new Inbox(parts, repairs, lookups, runner, outbox, recovery);
+    sentCalls = new SentCalls(parts);
+    realignment = new Realignment(parts, sentCalls, recovery, outbox.links());
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
     sweeper =
         new Sweeper(
@@ -168,12 +176,21 @@ final class Partition implements Machine, Outbox.Host {
             inbox.receive(from, packet, now);
           }
         }
-        case Frame.Packet packet when packet.epoch() == Outbox.LINK -> outbox.receive(from, packet);
+        case Frame.Packet packet when packet.epoch() == Outbox.LINK ->
+            outbox.links().receive(from, packet);
         case Frame.Packet packet -> repairs.receive(from, packet);
         case Frame.Ack ack when ack.epoch() == 0 ->
             parts.calls().acknowledged(from, ack.number(), now);
-        case Frame.Ack ack when ack.epoch() == Outbox.LINK -> outbox.receive(from, ack, now);
+        case Frame.Ack ack when ack.epoch() == Outbox.LINK ->
+            outbox.links().acknowledged(from, ack.number(), now);
         case Frame.Ack ack -> repairs.receive(from, ack, now);
+        case Frame.Align align -> realignment.receive(from, align, now);
+        case Frame.MissingCalls missing -> sentCalls.serve(from, missing);
+        case Frame.FoundCalls page -> {
+          if (liaison.isEnlisted()) {
+            inbox.receive(from, page, now);
+          }
+        }
         case Frame.Hint hint -> repairs.receive(from, hint, now);
         case Frame.Fetch fetch -> reading.serve(from, fetch, now);
         case Frame.Peek peek -> reading.serve(from, peek, now);
@@ -254,6 +271,7 @@ final class Partition implements Machine, Outbox.Host {
     inbox.drained();
     outbox.pump(now);
     lookups.flush(now);
+    realignment.flush(now);
     parts.calls().flush(now);
     liaison.flush(now);
     parts.clock().secure(now);

@@ -146,6 +146,25 @@ public final class Group {
     start();
   }
 
+  /** A point in its log, for {@link #goBackTo}. */
+  public record Point(int batches, long term) {}
+
+  public Point point() {
+    return new Point(log.size(), term);
+  }
+
+  /**
+   * Kills the leader and forgets all that came after a point, as a resume or a restore does. The
+   * group stays down until {@link #start}.
+   */
+  public void goBackTo(Point point) {
+    stop(0);
+    log.subList(point.batches, log.size()).clear();
+    term = point.term;
+    store = new MemoryStore();
+    log.forEach(store::apply);
+  }
+
   /** Loses the oldest proposal and commits the later ones, which must then be void. */
   public void loseProposal() {
     if (proposals().stream().skip(1).anyMatch(store::apply)) {

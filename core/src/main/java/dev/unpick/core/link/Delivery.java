@@ -1,5 +1,6 @@
 package dev.unpick.core.link;
 
+import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Origin;
@@ -15,6 +16,26 @@ public record Delivery(Origin origin, String key, String handler, String input) 
           in ->
               new Delivery(
                   HistoryCodec.ORIGIN.reader().apply(in), in.text(), in.text(), in.text()));
+
+  private static final String LOSS = "$lost";
+
+  /** Not a call, but word that its sender has lost the actions after one, with their calls. */
+  public static Delivery lossAfter(Position lastKept) {
+    return new Delivery(new Origin.Result(lastKept, ""), "", LOSS, "");
+  }
+
+  public boolean isLoss() {
+    return handler.equals(LOSS);
+  }
+
+  /** The action that it comes from, or for a loss the last that was kept. */
+  public Position cause() {
+    return switch (origin) {
+      case Origin.Called call -> call.parent();
+      case Origin.Result result -> result.action();
+      case Origin.Request _ -> throw new IllegalStateException("A request is never delivered");
+    };
+  }
 
   /** Deliveries in one lane run in order, and hold up no other lane. Results have source 0. */
   public record Lane(int source, String key) {}

@@ -43,6 +43,20 @@ public record Envelope(int from, List<Frame> frames) {
       case Frame.Peek f -> out.number(8).number(f.id()).row(f.row());
       case Frame.Preview f -> out.number(9).number(f.id()).row(f.row()).cells(f.values());
       case Frame.Hint f -> out.number(5).number(f.epoch()).bytes(f.signal());
+      case Frame.Align f ->
+          out.number(10)
+              .number(f.epoch())
+              .signed(f.question())
+              .signed(f.answers())
+              .number(f.acknowledged())
+              .number(f.received());
+      case Frame.MissingCalls f -> out.number(11).number(f.afterClock());
+      case Frame.FoundCalls f ->
+          out.number(12)
+              .number(f.afterClock())
+              .number(f.throughClock())
+              .list(f.calls(), Delivery.CODEC.writer())
+              .number(f.packets());
     }
   }
 
@@ -66,6 +80,11 @@ public record Envelope(int from, List<Frame> frames) {
       case 7 -> new Frame.Inquiry(in.bytes());
       case 8 -> new Frame.Peek(in.number(), in.row());
       case 9 -> new Frame.Preview(in.number(), in.row(), in.cells());
+      case 10 -> new Frame.Align(in.number(), in.signed(), in.signed(), in.number(), in.number());
+      case 11 -> new Frame.MissingCalls(in.number());
+      case 12 ->
+          new Frame.FoundCalls(
+              in.number(), in.number(), in.list(Delivery.CODEC.reader()), in.number());
       default -> throw Decoder.unknown("frame", tag);
     };
   }

@@ -14,6 +14,26 @@ public sealed interface Frame {
   record Ack(long epoch, long number) implements Frame {}
 
   /**
+   * How far the sender's end of a link has got, in both directions.
+   *
+   * @param question not 0 if it wants the same in return
+   * @param answers the question that it answers, or 0
+   */
+  record Align(long epoch, long question, long answers, long acknowledged, long received)
+      implements Frame {}
+
+  /** Asks for the calls again that the receiver's actions after a clock value made, and it lost. */
+  record MissingCalls(long afterClock) implements Frame {}
+
+  /**
+   * Those of the actions in a range of clock values.
+   *
+   * @param packets the last packet that they complete, or 0 if there may be more
+   */
+  record FoundCalls(long afterClock, long throughClock, List<Delivery> calls, long packets)
+      implements Frame {}
+
+  /**
    * Asks for a row's cells, and registers the sender as a reader: of the whole table, if it checks
    * a receipt.
    *

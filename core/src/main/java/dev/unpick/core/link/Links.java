@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Exactly-once, ordered delivery to and from every other partition. Messages to a peer are packed
  * into numbered packets, which are stored with the state that caused them and resent until the peer
  * has committed them. A receiver holds arrived packets in memory, and takes them when it has time.
+ * An {@link Alignment} mends the numbers if either end has gone back in time.
  */
 public final class Links<M> {
   /** A packet is taken whole, so its size bounds how long live requests wait behind one. */
@@ -27,6 +28,9 @@ public final class Links<M> {
 
   private static final int WINDOW_PACKETS = 128;
   private static final long RESEND_MICROS = 150_000;
+
+  /** Only ever read. */
+  private static final Peer UNUSED = new Peer();
 
   private final Staging staging;
   private final long epoch;
@@ -36,12 +40,18 @@ public final class Links<M> {
   private final Register<Map<Integer, Peer>> peers;
   private final Shelf<PacketKey, byte[]> packets;
 
-  private record PacketKey(int peer, long number) {}
+  /** By peer, the last packet that may leave until it is known that later numbers are unused. */
+  private final Map<Integer, Long> limits = new HashMap<>();
+
+  private record PacketKey(int peer, long slot) {}
 
   private static final class Peer {
     long sealed;
     long acknowledged;
     long received;
+
+    /** How many numbers were passed over. A packet is stored under its number less this. */
+    long skipped;
 
     // These start afresh with each leader.
     @Nullable Encoder open;
@@ -56,8 +66,8 @@ public final class Links<M> {
     final long[] totals = new long[WINDOW_PACKETS + 1];
 
     /** A packet with a large message in it is as large, so the window is bounded in bytes too. */
-    boolean maySend() {
-      return sent < Math.min(sealed, acknowledged + window)
+    boolean maySend(long limit) {
+      return sent < Math.min(Math.min(sealed, limit), acknowledged + window)
           && totals[slot(sent)] - totals[slot(acknowledged)] < Growth.LIMIT;
     }
 
@@ -84,7 +94,7 @@ public final class Links<M> {
         staging.shelf(
             space,
             'P',
-            key -> new Encoder().number(key.peer).fixed(key.number).toBytes(),
+            key -> new Encoder().number(key.peer).fixed(key.slot).toBytes(),
             Codec.BYTES);
   }
 
@@ -174,9 +184,9 @@ public final class Links<M> {
 
   public void acknowledged(int by, long number, long now) {
     Peer peer = peer(by);
-    if (number > peer.acknowledged) {
+    if (number > peer.acknowledged && number <= limitFor(by)) {
       while (peer.acknowledged < number) {
-        packets.putLazily(new PacketKey(by, ++peer.acknowledged), null);
+        packets.putLazily(keyOf(by, ++peer.acknowledged), null);
       }
       peer.window = WINDOW_PACKETS;
       peer.waitingSince = now;
@@ -204,7 +214,7 @@ public final class Links<M> {
       peer.window = 1;
       peer.waitingSince = now;
     }
-    while (peer.maySend()) {
+    while (peer.maySend(limitFor(to))) {
       Frame.Packet packet = packet(to, peer.sent + 1);
       peer.countSent(packet.messages().length);
       post.send(to, packet);
@@ -212,21 +222,96 @@ public final class Links<M> {
   }
 
   private Frame.Packet packet(int to, long number) {
-    return new Frame.Packet(
-        epoch, number, Objects.requireNonNull(packets.get(new PacketKey(to, number))));
+    return new Frame.Packet(epoch, number, Objects.requireNonNull(packets.get(keyOf(to, number))));
+  }
+
+  private PacketKey keyOf(int to, long number) {
+    return new PacketKey(to, number - peer(to).skipped);
+  }
+
+  private long limitFor(int to) {
+    return limits.isEmpty() ? Long.MAX_VALUE : limits.getOrDefault(to, Long.MAX_VALUE);
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  /** Keeps later packets back, and takes no acknowledgement of them. */
+  void holdAfter(int to, long number) {
+    limits.put(to, number);
+  }
+
+  void release(int to) {
+    limits.remove(to);
+  }
+
+  /**
+   * Renumbers the packets that are held to follow those that a peer has received. Any notice goes
+   * before them, in a packet of its own.
+   */
+  void continueAfter(int to, long received, @Nullable M notice, long now) {
+    long limit = limitFor(to);
+    acknowledged(to, limit, now);
+    Peer peer = peer(to);
+    long gap = received - limit + (notice == null ? 0 : 1);
+    peer.skipped += gap;
+    peer.sealed += gap;
+    peer.acknowledged = received;
+    peer.sent = received;
+    if (notice != null) {
+      packets.put(keyOf(to, received + 1), codec.encode(notice));
+    }
+    peers.set(peers.get());
+  }
+
+  /** Goes on after a packet, since what led up to it has come in another way, or never will. */
+  public void passOver(int from, long number) {
+    Peer peer = peer(from);
+    peer.received = Math.max(peer.received, number);
+    peer.owedAck = true;
+    peers.set(peers.get());
+    forgetArrivals(from);
+  }
+
+  /** Drops the packets that have not been handed over. Their sender will repeat them. */
+  public void forgetArrivals(int from) {
+    Peer peer = peers.get().get(from);
+    if (peer != null) {
+      arrivals.removeIf(arrival -> arrival.from == from);
+      peer.early.clear();
+      peer.arrived = peer.received;
+    }
+  }
+
+  public long acknowledgedBy(int peer) {
+    return peers.get().getOrDefault(peer, UNUSED).acknowledged;
+  }
+
+  /**
+   * The first message that a peer has not acknowledged, if there is one. After the open batch, no
+   * leader will send an earlier one.
+   */
+  public @Nullable M firstUnacknowledged(int to) {
+    Peer peer = peer(to);
+    seal(to, peer);
+    peers.set(peers.get());
+    return peer.sealed <= peer.acknowledged
+        ? null
+        : codec.reader().apply(new Decoder(packet(to, peer.acknowledged + 1).messages()));
   }
 
   private void seal(int to, Peer peer) {
     if (peer.open != null) {
       staging.hold(peer.open.size());
-      packets.create(new PacketKey(to, ++peer.sealed), peer.open.toBytes());
+      packets.create(keyOf(to, ++peer.sealed), peer.open.toBytes());
       peer.open = null;
     }
   }
 
   /** The number of the last packet with anything in it for a peer. */
   public long lastPacketTo(int to) {
-    Peer peer = peer(to);
+    Peer peer = peers.get().getOrDefault(to, UNUSED);
     return peer.sealed + (peer.open == null ? 0 : 1);
   }
 
@@ -236,7 +321,7 @@ public final class Links<M> {
   }
 
   public long receivedFrom(int from) {
-    return peer(from).received;
+    return peers.get().getOrDefault(from, UNUSED).received;
   }
 
   /** By peer, the last packet taken from it. */
@@ -256,17 +341,26 @@ public final class Links<M> {
         peers,
         Encoder::count,
         (o, peer) -> o.number(peer.sealed).number(peer.acknowledged).number(peer.received));
+    if (peers.values().stream().anyMatch(peer -> peer.skipped != 0)) {
+      out.map(peers, Encoder::count, (o, peer) -> o.number(peer.skipped));
+    }
   }
 
   private static Map<Integer, Peer> read(Decoder in) {
-    return in.map(
-        Decoder::count,
-        i -> {
-          var peer = new Peer();
-          peer.sealed = i.number();
-          peer.acknowledged = i.number();
-          peer.received = i.number();
-          return peer;
-        });
+    Map<Integer, Peer> peers =
+        in.map(
+            Decoder::count,
+            i -> {
+              var peer = new Peer();
+              peer.sealed = i.number();
+              peer.acknowledged = i.number();
+              peer.received = i.number();
+              return peer;
+            });
+    if (in.hasMore()) {
+      Map<Integer, Long> skipped = in.map(Decoder::count, Decoder::number);
+      peers.forEach((number, peer) -> peer.skipped = skipped.getOrDefault(number, 0L));
+    }
+    return peers;
   }
 }

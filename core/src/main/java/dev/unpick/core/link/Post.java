@@ -25,7 +25,9 @@ public final class Post {
 
   public void send(int to, Frame frame) {
     frames.computeIfAbsent(to, _ -> new ArrayList<>()).add(frame);
-    hasReads |= frame instanceof Frame.Fetched;
+    hasReads |=
+        frame instanceof Frame.Fetched
+            || (frame instanceof Frame.Align align && align.answers() != 0);
   }
 
   /** Any reply may show state, if only by a refusal, so each counts as a read. */

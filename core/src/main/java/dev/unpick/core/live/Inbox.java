@@ -33,6 +33,7 @@ public final class Inbox {
   private final Lookups lookups;
   private final Runner runner;
   private final Outbox outbox;
+  private final CallRecovery recovery;
   private final Map<Delivery.Lane, Worker> workers = new HashMap<>();
   private final ArrayDeque<Worker> ready = new ArrayDeque<>();
   private final List<Worker> refused = new ArrayList<>();
@@ -63,23 +64,42 @@ public final class Inbox {
     }
   }
 
-  public Inbox(Parts parts, Repairs repairs, Lookups lookups, Runner runner, Outbox outbox) {
+  public Inbox(
+      Parts parts,
+      Repairs repairs,
+      Lookups lookups,
+      Runner runner,
+      Outbox outbox,
+      CallRecovery recovery) {
     this.parts = parts;
     this.repairs = repairs;
     this.lookups = lookups;
     this.runner = runner;
     this.outbox = outbox;
+    this.recovery = recovery;
     parts.waiting().lanes().forEach(lane -> ready.add(workers.computeIfAbsent(lane, Worker::new)));
   }
 
   public void receive(int from, Frame.Packet packet, long now) {
-    if (!parts.waiting().isFull()) {
+    if (!parts.waiting().isFull() && !recovery.isUnderway(from)) {
       parts.calls().receive(from, packet);
       while (parts.calls().hasArrivals()) {
-        parts.calls().take((delivery, _) -> arrive(delivery, now));
+        parts
+            .calls()
+            .take(
+                (delivery, _) -> {
+                  if (recovery.take(from, delivery)) {
+                    arrive(delivery, now);
+                  }
+                });
         repairs.callsArrived();
       }
     }
+  }
+
+  public void receive(int from, Frame.FoundCalls page, long now) {
+    recovery.receive(from, page, delivery -> arrive(delivery, now), now);
+    repairs.callsArrived();
   }
 
   /** Queues it for a later slice. A result never runs inside the outbox's own work. */
@@ -121,6 +141,7 @@ public final class Inbox {
   public void tick(long now) {
     ready.addAll(refused);
     refused.clear();
+    recovery.tick(now);
     if (Math.abs(now - polledAt) >= CODE_POLL_MICROS) {
       polledAt = now;
       retryForCode();

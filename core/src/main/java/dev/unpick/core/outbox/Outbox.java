@@ -1,7 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Post;
 import dev.unpick.core.state.QueueSample;
 import dev.unpick.core.state.Register;
@@ -251,13 +251,9 @@ public final class Outbox {
     rounds.done(epoch);
   }
 
-  /** Takes a packet whose epoch is {@link #LINK}. */
-  public void receive(int from, Frame.Packet packet) {
-    mailboxes.links().receive(from, packet);
-  }
-
-  public void receive(int from, Frame.Ack ack, long now) {
-    mailboxes.links().acknowledged(from, ack.number(), now);
+  /** For the frames whose epoch is {@link #LINK}. */
+  public Links<?> links() {
+    return mailboxes.links();
   }
 
   /**

@@ -17,7 +17,7 @@ public final class Spaces {
   /** Postings that only a replay made, and the actions of each repair. */
   public static final int POSTINGS = 4;
 
-  /** Packets to other partitions, until they are acknowledged. */
+  /** Packets to other partitions, until they are acknowledged, and what keeps numbers in step. */
   public static final int PACKETS = 5;
 
   /** Ordered. Calls that have arrived and wait to run. */

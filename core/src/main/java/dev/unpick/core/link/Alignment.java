@@ -1,0 +1,128 @@
+package dev.unpick.core.link;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps {@link Links} working after one end has gone back in time, as in a resume or a restore. No
+ * leader can tell that from its own store. So each asks every peer how far it has got, and gives a
+ * new packet no number on the wire until it has the answer.
+ *
+ * <p>A leader that has been replaced finds its peers ahead too. It commits nothing, so nothing that
+ * it concludes gets out. See journal/going-back-in-time.md.
+ */
+public final class Alignment<M> {
+  private static final long REPEAT_MICROS = 150_000;
+
+  /** What the owner of the links does about a loss. */
+  public interface Losses<M> {
+    /**
+     * This end has lost packets that a peer has taken. Returns what to tell the peer, if anything.
+     *
+     * @param clock no earlier than any action that survived, and before any new one
+     */
+    @Nullable M sentAndForgot(long clock);
+
+    /** This end has lost packets that it had acknowledged, up to this one. */
+    void tookAndForgot(int peer, long packets);
+  }
+
+  /**
+   * Where this end stood when a leader first had to ask. It outlasts leaders that got no answer.
+   */
+  private record Unconfirmed(long lastPacket, long clock) {}
+
+  private final Links<M> links;
+  private final Post post;
+  private final Losses<M> losses;
+  private final Register<Map<Integer, Unconfirmed>> unconfirmed;
+
+  /** This leader's own, so that an answer to an earlier one confirms nothing. */
+  private long question;
+
+  private long askedAt;
+
+  /**
+   * @param tag in {@link Spaces#PACKETS}
+   * @param clock the partition's, before this leader's first action
+   */
+  public Alignment(
+      Staging staging,
+      char tag,
+      Links<M> links,
+      Post post,
+      List<Integer> peers,
+      long clock,
+      Losses<M> losses) {
+    this.links = links;
+    this.post = post;
+    this.losses = losses;
+    Codec<Map<Integer, Unconfirmed>> codec =
+        new Codec<>(
+            (out, all) ->
+                out.map(all, Encoder::count, (o, at) -> o.number(at.lastPacket).number(at.clock)),
+            in -> in.map(Decoder::count, i -> new Unconfirmed(i.number(), i.number())));
+    unconfirmed = staging.register(Spaces.PACKETS, tag, codec, new TreeMap<>());
+    for (int peer : peers) {
+      unconfirmed.get().putIfAbsent(peer, new Unconfirmed(links.lastPacketTo(peer), clock));
+    }
+    unconfirmed.setLazily(unconfirmed.get());
+    unconfirmed.get().forEach((peer, at) -> links.holdAfter(peer, at.lastPacket));
+  }
+
+  /** Asks the peers that have not answered, if it is time. */
+  public void flush(long now) {
+    if (!unconfirmed.get().isEmpty() && Math.abs(now - askedAt) >= REPEAT_MICROS) {
+      question = question == 0 ? now : question;
+      askedAt = now;
+      unconfirmed.get().keySet().forEach(peer -> tell(peer, 0));
+    }
+  }
+
+  public void receive(int from, Frame.Align theirs, long now) {
+    if (theirs.acknowledged() > links.receivedFrom(from)) {
+      losses.tookAndForgot(from, theirs.acknowledged());
+    }
+    Unconfirmed at = unconfirmed.get().get(from);
+    if (at != null && question != 0 && theirs.answers() == question) {
+      if (theirs.received() > at.lastPacket) {
+        links.continueAfter(from, theirs.received(), losses.sentAndForgot(at.clock), now);
+      }
+      confirm(from, at);
+    }
+    if (theirs.question() != 0) {
+      // The asker may have forgotten packets that wait here, and will use their numbers again.
+      links.forgetArrivals(from);
+      tell(from, theirs.question());
+    }
+  }
+
+  private void confirm(int peer, Unconfirmed at) {
+    unconfirmed.get().remove(peer);
+    links.release(peer);
+    if (links.lastPacketTo(peer) > at.lastPacket) {
+      unconfirmed.set(unconfirmed.get());
+    } else {
+      unconfirmed.setLazily(unconfirmed.get());
+    }
+  }
+
+  private void tell(int peer, long answers) {
+    post.send(
+        peer,
+        new Frame.Align(
+            links.epoch(),
+            unconfirmed.get().containsKey(peer) ? question : 0,
+            answers,
+            links.acknowledgedBy(peer),
+            links.receivedFrom(peer)));
+  }
+}

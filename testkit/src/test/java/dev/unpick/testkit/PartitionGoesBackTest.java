@@ -1,0 +1,149 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.RepairView;
+import java.time.Duration;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A resume or a restore takes a partition back to before things that its peers remember. */
+final class PartitionGoesBackTest {
+  private final TillAndLedger shop = new TillAndLedger();
+  private final TestCluster unpick = shop.unpick;
+
+  @BeforeEach
+  void sellSome() {
+    shop.sell("clerk", "ab");
+  }
+
+  @Test
+  void aCallerThatWentBackHasItsNewCallsRun_andThoseOfItsLostActionsUndone() {
+    Group.Point point = shop.till.point();
+    shop.sell("clerk", "cde");
+    shop.till.goBackTo(point);
+    shop.till.start();
+
+    shop.sell("clerk", "fg");
+
+    assertBothHold("abfg");
+    assertThat(unpick.repairs())
+        .singleElement()
+        .extracting(RepairView::state)
+        .isEqualTo(RepairView.State.DONE);
+    assertThatRevocationsWork();
+  }
+
+  @Test
+  void alsoIfItHasMadeMoreCallsThanItLost_underTwoLeaders_beforeTheCalleeIsBack() {
+    Group.Point point = shop.till.point();
+    shop.sell("clerk", "cd");
+    shop.ledger.stop(0);
+    shop.till.goBackTo(point);
+    shop.till.start();
+    shop.sell("clerk", "efg");
+    shop.till.restart();
+    shop.sell("clerk", "h");
+
+    shop.ledger.start();
+
+    assertBothHold("abefgh");
+  }
+
+  @Test
+  void aCalleeThatWentBackGetsItsLostCallsAgain_withNoNewOneToPromptThat() {
+    Group.Point point = shop.ledger.point();
+    shop.sell("clerk", "cde");
+    shop.ledger.goBackTo(point);
+
+    shop.ledger.start();
+
+    assertBothHold("abcde");
+    assertThatRevocationsWork();
+  }
+
+  @Test
+  void lostCallsOfManyPagesRunOnceAndBeforeNewOnes() {
+    Group.Point point = shop.ledger.point();
+    unpick.settleAfterEachWrite(false);
+    for (int customer = 0; customer < 1200; customer++) {
+      shop.sell("clerk", "c" + customer, "xy");
+    }
+    shop.sell("clerk", "c");
+    unpick.settle();
+    shop.ledger.goBackTo(point);
+    shop.sell("clerk", "d");
+
+    shop.ledger.start();
+
+    assertBothHold("abcd");
+    assertThat(IntStream.range(0, 1200).mapToObj(customer -> shop.posted("c" + customer)))
+        .containsOnly("xy");
+  }
+
+  @Test
+  void aPartitionThatWentBackByManyTermsIsHeardByTheCoordinator() {
+    Group.Point point = shop.till.point();
+    for (int election = 0; election < 5; election++) {
+      shop.till.restart();
+      unpick.settle();
+    }
+    shop.till.goBackTo(point);
+    shop.till.start();
+
+    assertThatRevocationsWork();
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 150);
+  }
+
+  /** One node's folder has each group as of another moment. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void bothGoBackToAnyPoints_andLeadersChangeWhileTheyRecover(int seed) {
+    var random = new Random(seed);
+    unpick.settleAfterEachWrite(false);
+    Group.Point till = shop.till.point();
+    Group.Point ledger = shop.ledger.point();
+    for (char item = 'c'; item < 'p'; item++) {
+      shop.sell("clerk", "" + item);
+      till = random.nextInt(5) == 0 ? shop.till.point() : till;
+      ledger = random.nextInt(5) == 0 ? shop.ledger.point() : ledger;
+    }
+    shop.till.goBackTo(till);
+    shop.ledger.goBackTo(ledger);
+    shop.till.start();
+    shop.ledger.start();
+
+    for (char item = 'p'; item <= 'z'; item++) {
+      shop.sell("clerk", "" + item);
+      unpick.cluster().timeline().runFor(Duration.ofMillis(random.nextInt(3) * 5L));
+      if (random.nextBoolean()) {
+        Group group = random.nextBoolean() ? shop.till : shop.ledger;
+        group.depose(random.nextInt(2), Duration.ofMillis(random.nextInt(300)));
+      }
+    }
+
+    assertThat(shop.sold()).startsWith("ab").endsWith("pqrstuvwxyz");
+    assertBothHold(shop.sold());
+  }
+
+  private void assertThatRevocationsWork() {
+    String before = shop.sold();
+    shop.sell("bot", "!");
+    unpick.revoke("bot");
+    assertBothHold(before);
+  }
+
+  private void assertBothHold(String items) {
+    unpick.advance(Duration.ofSeconds(2));
+    unpick.settle();
+    assertThat(shop.sold()).isEqualTo(items);
+    assertThat(shop.posted()).isEqualTo(items);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.unpick.testkit;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.util.Objects;
+
+/** Each sale is noted in the till, and by a call in the ledger. The two lists should be equal. */
+final class TillAndLedger {
+  private static final Table TABS = Table.of("till", "tabs");
+  private static final Field<String> SOLD = TABS.text("sold");
+  private static final Table ACCOUNTS = Table.of("ledger", "accounts");
+  private static final Field<String> POSTED = ACCOUNTS.text("posted");
+
+  record Sale(String customer, String item) {}
+
+  private static final Endpoint<Sale> SELL = new Endpoint<>("till", "sell", Sale.class, "customer");
+  private static final Endpoint<Sale> POST =
+      new Endpoint<>("ledger", "post", Sale.class, "customer");
+
+  final TestCluster unpick =
+      TestCluster.of(
+          new Catalog()
+              .add(
+                  Service.named("till")
+                      .tables(TABS)
+                      .handler(Handler.of(SELL, 1, TillAndLedger::sell))
+                      .build(),
+                  1)
+              .add(
+                  Service.named("ledger")
+                      .tables(ACCOUNTS)
+                      .handler(Handler.of(POST, 1, TillAndLedger::post).internal())
+                      .build(),
+                  1),
+          Settings.defaults("test"));
+  final Group coordinator = unpick.cluster().coordinator();
+  final Group till = unpick.cluster().group(1);
+  final Group ledger = unpick.cluster().group(2);
+
+  private static void sell(Context context, Sale sale) {
+    append(context.row(TABS, sale.customer), SOLD, sale.item);
+    context.call("post", POST, sale);
+  }
+
+  private static void post(Context context, Sale sale) {
+    append(context.row(ACCOUNTS, sale.customer), POSTED, sale.item);
+  }
+
+  private static void append(Row row, Field<String> list, String item) {
+    if (row.exists()) {
+      row.set(list, row.get(list) + item);
+    } else {
+      row.insert().set(list, item);
+    }
+  }
+
+  /** One sale to Ann for each letter. */
+  void sell(String principal, String items) {
+    sell(principal, "ann", items);
+  }
+
+  void sell(String principal, String customer, String items) {
+    items
+        .chars()
+        .forEach(item -> unpick.as(principal).call(SELL, new Sale(customer, "" + (char) item)));
+  }
+
+  String sold() {
+    return Objects.requireNonNullElse(unpick.get(SOLD, "ann"), "");
+  }
+
+  String posted() {
+    return posted("ann");
+  }
+
+  String posted(String customer) {
+    return Objects.requireNonNullElse(unpick.get(POSTED, customer), "");
+  }
+}
