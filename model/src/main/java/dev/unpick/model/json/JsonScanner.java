@@ -318,7 +318,8 @@ public final class JsonScanner {
 
   private static void requireDepth(int levelsLeft) {
     if (levelsLeft < 0) {
-      throw new Unexpected("The nesting depth is too great: a value is at most " + Limits.JSON_DEPTH + " deep");
+      throw new Unexpected(
+          "The nesting depth is too great: a value is at most " + Limits.JSON_DEPTH + " deep");
     }
   }
 
