@@ -38,6 +38,8 @@ interface Host {
 
   LargeAppends largeAppends();
 
+  EntryCache entryCache();
+
   /**
    * At each multiple of this index, the entries far behind are forgotten even without a snapshot.
    */

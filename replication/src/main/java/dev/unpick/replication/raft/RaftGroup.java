@@ -122,6 +122,11 @@ final class RaftGroup implements ReplicatedLog {
     return closed.get();
   }
 
+  /** What its entries take of the heap. For tests, which run on one thread. */
+  long cachedBytes() {
+    return writes.cachedBytes();
+  }
+
   void tick() {
     lock.step(
         () -> {

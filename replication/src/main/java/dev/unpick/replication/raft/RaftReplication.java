@@ -109,6 +109,12 @@ public final class RaftReplication implements Replication {
 
   private final class ThisProcess implements Host {
     private final LargeAppends largeAppends = new LargeAppends();
+    private final EntryCache entryCache = EntryCache.ofHeap(() -> groups.size());
+
+    @Override
+    public EntryCache entryCache() {
+      return entryCache;
+    }
 
     @Override
     public LargeAppends largeAppends() {

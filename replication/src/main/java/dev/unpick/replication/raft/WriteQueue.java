@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * takes each write for done at once, so whatever rests on one must wait for {@link #whenDurable}.
  */
 final class WriteQueue {
-  /** Beyond this, entries that are on disk leave memory even if somebody will need them. */
-  private static final long MAX_CACHED_BYTES = 8 << 20;
-
   private static final long MAX_INLINE_BYTES = 256 << 10;
   private static final long MAX_INLINE_NANOS = 5_000_000;
 
@@ -82,12 +79,16 @@ final class WriteQueue {
 
   /** Two followers can commit without the leader's disk, but it must not fall behind for ever. */
   boolean isFarBehind() {
-    return open != null && open.bytes > MAX_CACHED_BYTES;
+    return open != null && open.bytes > host.entryCache().share();
+  }
+
+  long cachedBytes() {
+    return cachedBytes;
   }
 
   /** If so, entries that a follower still lacks may soon have to be read from disk. */
   boolean isCacheHalfFull() {
-    return cachedBytes > MAX_CACHED_BYTES / 2;
+    return cachedBytes > host.entryCache().share() / 2;
   }
 
   void tick() {
@@ -153,12 +154,16 @@ final class WriteQueue {
     }
   }
 
-  /** Lets go of the bytes of entries that are on disk, up to an index that nobody needs again. */
+  /**
+   * Lets go of the bytes of entries that are on disk, up to an index that nobody needs again, and
+   * beyond it of those that exceed the group's share of the heap.
+   */
   void release(long throughIndex) {
+    long share = host.entryCache().share();
     for (Cached first;
         (first = cached.peek()) != null
             && first.batch().durable
-            && (first.index() <= throughIndex || cachedBytes > MAX_CACHED_BYTES); ) {
+            && (first.index() <= throughIndex || cachedBytes > share); ) {
       cachedBytes -= cached.remove().bytes();
       first.payload().record = null;
     }

@@ -75,11 +75,19 @@ final class SimulatedNetwork {
     }
   }
 
+  /** Each host's, as if its process had this many groups. */
+  EntryCache entryCache = new EntryCache(64 << 20, () -> 1);
+
   Host host(String self, Path marks, int logWindow, SharedLog sharedLog) {
     var appends = new LargeAppends();
     largeAppends.put(self, appends);
     return new Host() {
       private final GroupCommit groupCommit = new GroupCommit(sharedLog, this::execute);
+
+      @Override
+      public EntryCache entryCache() {
+        return entryCache;
+      }
 
       @Override
       public LargeAppends largeAppends() {
