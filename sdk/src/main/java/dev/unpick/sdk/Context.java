@@ -40,7 +40,10 @@ public interface Context {
     return scan(table, prefix, next, limit);
   }
 
-  /** Any row of any service, as it was committed just before this action. Costs a round trip. */
+  /**
+   * Any row of any service, as it was just before this action. A row of another partition costs a
+   * round trip, and has all that was committed before the request or call arrived.
+   */
   RowView lookUp(Table table, String key);
 
   /** Calls a handler exactly once after this action commits, in order with calls to that key. */

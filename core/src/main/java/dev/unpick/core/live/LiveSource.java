@@ -85,16 +85,21 @@ class LiveSource implements Source {
 
   @Override
   public void willLookUp(int partition, RowRef row) {
-    wanted.add(Lookups.Address.current(partition, row));
+    if (partition != parts.id()) {
+ wanted.add(Lookups.Address.current(partition, row));
+}
   }
 
   @Override
   public Position readPoint(int partition, RowRef row) {
-    return Position.after(fetched(partition, row).clock());
+    return partition == parts.id() ? reader.ownPoint() : Position.after(fetched(partition, row).clock());
   }
 
   @Override
   public Value remote(int partition, RowRef row, Position point, int cell) {
+    if (partition == parts.id()) {
+      return cell(row, cell);
+    }
     Frame.Fetched fetched = fetched(partition, row);
     var address = Lookups.Address.current(partition, row);
     reader.need(address, cell);

@@ -1,5 +1,6 @@
 package dev.unpick.core.live;
 
+import dev.unpick.model.Position;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches rows from their partitions for actions that are about to run, and checks receipts there.
- * Nothing here is stored: a new leader's actions simply fetch again.
+ * Nothing here is stored: a new leader's actions simply fetch again. A row of this partition is not
+ * fetched but read on the spot, since an answer could be overtaken by the actions that run meanwhile.
  */
 public final class Lookups {
   private static final long RESEND_MICROS = 150_000;
@@ -116,6 +118,10 @@ public final class Lookups {
     private final LongConsumer resume;
     private long bytes;
     private int attempt;
+
+    /** The clock just before the position of the attempt. */
+    private long ownClock;
+
     private boolean abandoned;
 
     /** The consumer gets the time once everything that was asked for has arrived. */
@@ -123,9 +129,10 @@ public final class Lookups {
       this.resume = resume;
     }
 
-    /** An action is about to run, for the first time or again. */
+    /** An action has taken its position and is about to run, for the first time or again. */
     void beginAttempt() {
       attempt++;
+      ownClock = parts.clock().read() - 1;
     }
 
     int attempt() {
@@ -136,12 +143,25 @@ public final class Lookups {
      * Null if it is missing, too old, or may have missed notices of a repair that is now closed.
      */
     Frame.@Nullable Fetched get(Address address) {
+      if (isOwn(address)) {
+        return new Frame.Fetched(
+            0,
+            ownClock,
+            parts.rows().get(address.row),
+            0,
+            repairs.suspicions(address.row, Cells.ALL, ownPoint()));
+      }
       Answer answer = answers.get(address);
       if (answer == null || answer.lastDone != repairs.standing().lastDone()) {
         return null;
       }
       answer.attempt = attempt;
       return parts.coverage().isRecent(answer.fetched.clock()) ? answer.fetched : null;
+    }
+
+    /** Where the attempt reads its own partition's rows. */
+    Position ownPoint() {
+      return Position.after(ownClock);
     }
 
     /** From now on this cell of a row that has been fetched comes with it, even if it is large. */
@@ -160,7 +180,9 @@ public final class Lookups {
     /** Fetches a row again if a run has read a cell of it that its source does not watch. */
     void watch(Reads.Remote read) {
       var address = Address.current(read.partition(), read.row());
-      if ((read.mask() & ~Objects.requireNonNull(answers.get(address)).watched) != 0) {
+      if (isOwn(address)) {
+        parts.readers().add(read.row(), read.mask(), parts.id());
+      } else if ((read.mask() & ~Objects.requireNonNull(answers.get(address)).watched) != 0) {
         parts.coverage().watch(read.partition(), read.row(), read.mask());
         fetch(address);
       }
@@ -260,6 +282,10 @@ public final class Lookups {
     this.parts = parts;
     this.repairs = repairs;
     lastId = firstId(parts);
+  }
+
+  private boolean isOwn(Address address) {
+    return address.partition == parts.id() && !address.isCheck();
   }
 
   /** No answer to an earlier leader has a number from here on. */
