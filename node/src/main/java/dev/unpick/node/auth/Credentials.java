@@ -1,5 +1,6 @@
 package dev.unpick.node.auth;
 
+import java.nio.ByteBuffer;
 import dev.unpick.client.RefusedException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -13,7 +14,7 @@ public final class Credentials {
   private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
   private static final long LEAST_RELOAD_GAP = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private record Keys(KeyRing ring, Tokens tokens, Receipts receipts) {}
+  private record Keys(KeyRing ring, Tokens tokens, Receipts receipts, Hmac digests) {}
 
   private final String cluster;
   private final Path secrets;
@@ -30,11 +31,15 @@ public final class Credentials {
     keys = load(KeyRing.open(secrets));
   }
 
-  /** Throws a {@link RefusedException} unless the token is valid. */
+  /**
+   * Throws a {@link RefusedException} unless the token is valid, both at the node's time and at the
+   * system clock's, which dates tokens. A node that started on a wrong clock keeps the wrong time.
+   */
   public Identity authenticate(String token, Instant now) {
+    Instant systemNow = Instant.now();
     Keys used = keys;
     try {
-      return used.tokens().verify(token, now);
+      return used.tokens().verify(token, now, systemNow);
     } catch (RefusedException e) {
       // Its key may have been added since the last look at the file.
       if (System.nanoTime() - nextEarlyReload >= 0) {
@@ -44,7 +49,7 @@ public final class Credentials {
       if (keys.ring().equals(used.ring())) {
         throw e;
       }
-      return keys.tokens().verify(token, now);
+      return keys.tokens().verify(token, now, systemNow);
     }
   }
 
@@ -54,6 +59,14 @@ public final class Credentials {
 
   public Receipts receipts() {
     return keys.receipts();
+  }
+
+  /**
+   * Stands for a hash of values that its reader may not see, and could otherwise guess. It has the
+   * oldest key, as receipts do, so that all nodes agree while a rotation spreads.
+   */
+  public long seal(long hash) {
+    return ByteBuffer.wrap(keys.digests().of(ByteBuffer.allocate(Long.BYTES).putLong(hash).array())).getLong();
   }
 
   /** Keeps the keys that it has if the file cannot be read, as while it is being copied. */
@@ -76,6 +89,6 @@ public final class Credentials {
   }
 
   private Keys load(KeyRing ring) {
-    return new Keys(ring, new Tokens(cluster, ring), new Receipts(cluster, ring));
+    return new Keys(ring, new Tokens(cluster, ring), new Receipts(cluster, ring), Hmac.derived(ring.keys().getFirst(), "digests of " + cluster));
   }
 }

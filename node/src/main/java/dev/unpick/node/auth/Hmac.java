@@ -1,5 +1,7 @@
 package dev.unpick.node.auth;
 
+import com.nimbusds.jose.jwk.OctetSequenceKey;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -19,6 +21,11 @@ final class Hmac {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** A key for one purpose, so that its tags can never pass as a token's signature. */
+  static Hmac derived(OctetSequenceKey key, String purpose) {
+    return new Hmac(new Hmac(key.toByteArray()).of(purpose.getBytes(StandardCharsets.UTF_8)));
   }
 
   byte[] of(byte[] message) {

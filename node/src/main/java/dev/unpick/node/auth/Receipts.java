@@ -22,13 +22,7 @@ public final class Receipts {
   private final List<Hmac> keys;
 
   public Receipts(String cluster, KeyRing ring) {
-    keys = ring.keys().stream().map(key -> derive(cluster, key)).toList();
-  }
-
-  /** A key of its own, so that no receipt's tag can ever pass as a token's signature. */
-  private static Hmac derive(String cluster, OctetSequenceKey key) {
-    byte[] purpose = ("receipts of " + cluster).getBytes(StandardCharsets.UTF_8);
-    return new Hmac(new Hmac(key.toByteArray()).of(purpose));
+    keys = ring.keys().stream().map(key -> Hmac.derived(key, "receipts of " + cluster)).toList();
   }
 
   public String sign(Receipt receipt) {

@@ -33,9 +33,11 @@ final class TokenReader {
   private final KeyRing ring;
 
   /** Only headers that have come with a right signature. */
-  private final Map<String, Hmac> byHeader = new ConcurrentHashMap<>();
+  private final Map<String, Key> byHeader = new ConcurrentHashMap<>();
 
-  record Claims(Identity identity, Instant notBefore) {}
+  record Claims(Identity identity, Instant notBefore, OctetSequenceKey key) {}
+
+  private record Key(OctetSequenceKey key, Hmac hmac) {}
 
   TokenReader(String cluster, KeyRing ring) {
     this.cluster = cluster;
@@ -45,7 +47,7 @@ final class TokenReader {
   /** Throws a {@link RefusedException} unless this cluster signed it. Its times are not checked. */
   Claims read(String token) {
     try {
-      return claims(new JsonScanner(signedClaims(token)));
+      return signedClaims(token);
     } catch (RefusedException e) {
       throw e;
     } catch (JsonScanner.Unexpected _) {
@@ -56,28 +58,29 @@ final class TokenReader {
     }
   }
 
-  private String signedClaims(String token) throws ParseException {
+  private Claims signedClaims(String token) throws ParseException {
     int claimsAt = token.indexOf('.') + 1;
     int signedUntil = token.lastIndexOf('.');
     if (claimsAt > signedUntil || claimsAt == 0) {
       throw refuse("is malformed: it must have three parts, with dots between them");
     }
     String header = token.substring(0, claimsAt - 1);
-    Hmac known = byHeader.get(header);
-    Hmac key = known == null ? keyOf(header) : known;
+    Key known = byHeader.get(header);
+    Key key = known == null ? keyOf(header) : known;
     Base64.Decoder base64 = Base64.getUrlDecoder();
     if (!MessageDigest.isEqual(
-        key.of(token.substring(0, signedUntil).getBytes(UTF_8)),
+        key.hmac.of(token.substring(0, signedUntil).getBytes(UTF_8)),
         base64.decode(token.substring(signedUntil + 1)))) {
       throw refuse("has a wrong signature");
     }
     if (known == null && byHeader.size() < MAX_HEADERS) {
       byHeader.put(header, key);
     }
-    return new String(base64.decode(token.substring(claimsAt, signedUntil)), UTF_8);
+    var json = new String(base64.decode(token.substring(claimsAt, signedUntil)), UTF_8);
+return claims(new JsonScanner(json), key.key);
   }
 
-  private Hmac keyOf(String encoded) throws ParseException {
+  private Key keyOf(String encoded) throws ParseException {
     JWSHeader header = JWSHeader.parse(new Base64URL(encoded));
     OctetSequenceKey key =
         ring.find(requireNonNullElse(header.getKeyID(), ""))
@@ -88,10 +91,10 @@ final class TokenReader {
         || !header.isBase64URLEncodePayload()) {
       throw refuse("has a wrong signature");
     }
-    return new Hmac(key.toByteArray());
+    return new Key(key, new Hmac(key.toByteArray()));
   }
 
-  private Claims claims(JsonScanner in) {
+  private Claims claims(JsonScanner in, OctetSequenceKey key) {
     List<String> audience = List.of();
     List<String> via = List.of();
     String subject = null;
@@ -122,7 +125,7 @@ final class TokenReader {
       throw refuse("needs the claims sub, role and exp");
     }
     return new Claims(
-        new Identity(new Caller(subject, via), Role.parse(role), scope, expires), notBefore);
+        new Identity(new Caller(subject, via), Role.parse(role), scope, expires), notBefore, key);
   }
 
   private static List<String> strings(JsonScanner in) {

@@ -1,5 +1,8 @@
 package dev.unpick.node.auth;
 
+import dev.unpick.model.api.Problem;
+import java.time.Duration;
+import static java.util.Objects.requireNonNullElse;
 import static dev.unpick.node.auth.TokenReader.refuse;
 
 import com.nimbusds.jose.JOSEException;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("JavaUtilDate") // Nimbus takes and gives dates.
 public final class Tokens {
   public static final int MAX_CHARS = 8192;
+
+  private static final Duration CLOCKS_AGREE = Duration.ofSeconds(5);
 
   /**
    * Enough for a few busy principals. Among very many, finding a token in a large table would cost
@@ -43,6 +48,15 @@ public final class Tokens {
   }
 
   public String mint(Identity identity) {
+    return mint(identity, ring.keys().getLast());
+  }
+
+  /** A grant has the key of the token that asked for it, so that retiring that key ends both. */
+  public String mintGrant(Identity delegate, String callersToken) {
+    return mint(delegate, claimsOf(callersToken).key());
+  }
+
+  private String mint(Identity identity, OctetSequenceKey key) {
     List<String> via = identity.caller().via();
     var claims =
         new JWTClaimsSet.Builder()
@@ -56,7 +70,6 @@ public final class Tokens {
                 "scope",
                 identity.scope().equals(Scope.EVERYTHING) ? null : identity.scope().toString())
             .claim("via", via.isEmpty() ? null : via);
-    OctetSequenceKey key = ring.keys().getLast();
     var token =
         new SignedJWT(
             new JWSHeader.Builder(JWSAlgorithm.HS256).keyID(key.getKeyID()).build(),
@@ -76,15 +89,36 @@ public final class Tokens {
 
   /** Throws a {@link RefusedException} unless the token is this cluster's and valid now. */
   public Identity verify(String token, Instant now) {
+    return verify(token, now, now);
+  }
+
+  /**
+   * The same by two clocks, either of which may be the wrong one. If they disagree about the token,
+   * the refusal is one that another node may not repeat.
+   */
+  Identity verify(String token, Instant now, Instant systemNow) {
     TokenReader.Claims claims = claimsOf(token);
+    String fault = faultAt(claims, now);
+    String systemFault = faultAt(claims, systemNow);
+    if (fault == null && systemFault == null) {
+      return claims.identity();
+    }
+    if ((fault == null || systemFault == null) && Duration.between(now, systemNow).abs().compareTo(CLOCKS_AGREE) > 0) {
+        throw new RefusedException(
+            Problem.UNAVAILABLE,
+            ("This node cannot tell whether the token %s: its time is %s, and its machine's is %s."
+                    + " Set the machine's clock right, and restart the node if they still differ")
+                .formatted(requireNonNullElse(fault, systemFault), now, systemNow));
+    }
+    throw refuse(requireNonNullElse(fault, systemFault));
+  }
+
+  private static @Nullable String faultAt(TokenReader.Claims claims, Instant now) {
     if (now.isBefore(claims.notBefore())) {
-      throw refuse("is not valid before " + claims.notBefore());
+      return "is not valid before " + claims.notBefore();
     }
-    Identity identity = claims.identity();
-    if (!now.isBefore(identity.expires())) {
-      throw refuse("expired at " + identity.expires());
-    }
-    return identity;
+    Instant expires = claims.identity().expires();
+    return now.isBefore(expires) ? null : "expired at " + expires;
   }
 
   /** When a token that has been verified was made, or the distant past if it does not say. */

@@ -1,5 +1,10 @@
 package dev.unpick.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import dev.unpick.model.Json;
+import java.util.UUID;
+import java.time.Instant;
 import static java.util.stream.Collectors.toMap;
 
 import dev.unpick.client.wire.Grants;
@@ -77,7 +82,7 @@ final class DiscoveryRoutes {
     if (seconds != null && seconds < 1) {
       throw new IllegalArgumentException("lifetimeSeconds must be 1 or more");
     }
-    String grant = "grant:" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    String grant = "grant:" + HexFormat.of().toHexDigits(grantNumber(exchange, request.name()));
     Identity child =
         parent.delegate(
             request.name(),
@@ -85,8 +90,19 @@ final class DiscoveryRoutes {
             request.scope() == null ? parent.scope() : Scope.parse(request.scope()),
             seconds == null
                 ? parent.expires()
-                : groups.clock().instant().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS));
-    return new Grants.Grant(grant, credentials.tokens().mint(child), holder(child));
+                : Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS));
+    String callersToken = requireNonNull(Routes.token(exchange.request()));
+    return new Grants.Grant(grant, credentials.tokens().mintGrant(child, callersToken), holder(child));
+  }
+
+  /** A repeat under an idempotency key names the same grant, so that one revocation covers both. */
+  private static long grantNumber(Exchange exchange, String name) {
+    String key = exchange.request().getHeader(Exchange.IDEMPOTENCY_KEY);
+    if (key == null || key.isEmpty()) {
+      return ThreadLocalRandom.current().nextLong();
+    }
+    String request = Json.write(List.of(exchange.identity().caller(), name, key));
+    return UUID.nameUUIDFromBytes(request.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   private static Grants.Holder holder(Identity identity) {
