@@ -71,7 +71,7 @@ final class Comparison {
   Diff diff(Touch touch, Run before, Run after) {
     evidence.budget.spend(2);
     return new Diff(
-        before.isCancelled() || after.isCancelled()
+before.isCancelled() || after.isCancelled()
             ? List.of()
             : members(before.input(), after.input()),
         cells(touch, before, after),
@@ -128,9 +128,10 @@ final class Comparison {
     return write == null || under == null ? under : write.applyTo(cell, under);
   }
 
+  /** A run that was cancelled has no input, and so no members that differ. */
   List<Diff.Member> members(String before, String after) {
     var members = new ArrayList<Diff.Member>();
-    if (!before.equals(after)) {
+    if (!before.equals(after) && !before.isEmpty() && !after.isEmpty()) {
       collect("", evidence.parse(before), evidence.parse(after), members);
     }
     return members;
