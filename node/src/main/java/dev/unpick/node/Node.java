@@ -63,10 +63,12 @@ public final class Node implements AutoCloseable {
     this.credentials = credentials;
     this.groups = groups;
     api = new HttpApi(() -> this.cluster, self, catalog, groups, credentials);
-    InspectRoutes.mount(api.routes(), catalog, groups);
-    new McpRoutes(
-            catalog, api.data(), identity -> InspectRoutes.inspection(catalog, groups, identity))
-        .mount(api.routes());
+    InspectRoutes.mount(api.routes(), catalog, groups, credentials);
+    McpRoutes.mount(
+        api.routes(),
+        catalog,
+        api.data(),
+        identity -> InspectRoutes.inspection(catalog, groups, credentials, identity));
   }
 
   /**

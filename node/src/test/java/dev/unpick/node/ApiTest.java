@@ -1,6 +1,7 @@
 package dev.unpick.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.Request;
@@ -9,15 +10,20 @@ import dev.unpick.client.wire.Batches;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Scope;
+import dev.unpick.node.auth.Tokens;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -387,5 +393,60 @@ class ApiTest {
         .containsPattern("unpick_write_duration_seconds_count [1-9]")
         .containsPattern("unpick_refusals_total\\{problem=\"bad-request\"} [1-9]")
         .contains("unpick_replica_leader{group=\"shop/1\"} 1.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"batch", "stream"})
+  void aKeyForAWholeBatchIsRefused(String path) throws Exception {
+    String sell =
+        "{'op':'invoke','input':{'count':2,'item':'keyed'},'service':'shop','handler':'sell'}";
+
+    assertProblem(post(agent, path, sell, "Idempotency-Key", "k"), "bad-request", "each line");
+    assertThat(item("keyed").path("fields").isNull()).isTrue();
+  }
+
+  @Test
+  void aLineOfABatchThatIsNotUtf8FailsAlone() throws Exception {
+    String lines =
+        "\u00e9\n{\"op\":\"get\",\"service\":\"shop\",\"table\":\"items\",\"key\":\"x\"}";
+    var request =
+        HttpRequest.newBuilder(shop.cluster.urls().getFirst().resolve(Batches.PATH))
+            .header("Authorization", "Bearer " + agent)
+            .POST(HttpRequest.BodyPublishers.ofString(lines, StandardCharsets.ISO_8859_1));
+
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body().lines())
+          .satisfiesExactlyInAnyOrder(
+              bad -> assertThat(bad).contains("\"index\":0", "not UTF-8"),
+              good -> assertThat(good).contains("\"index\":1", "receipt"));
+    }
+  }
+
+  @Test
+  void aGrantThatIsRepeatedUnderItsKeyIsTheSameGrant() throws Exception {
+    var ids = new ArrayList<JsonNode>();
+    for (String key : List.of("one", "one", "two")) {
+      ids.add(ok(post(agent, "grants", "{'name':'scout'}", "Idempotency-Key", key)).get("id"));
+    }
+    assertThat(ids.getFirst()).isEqualTo(ids.get(1)).isNotEqualTo(ids.get(2));
+  }
+
+  @Test
+  void aGrantEndsWithTheKeyOfTheTokenThatAskedForIt(@TempDir Path folder) throws Exception {
+    try (ShopCluster own = new ShopCluster(folder, 1, "").start()) {
+      Path secrets = own.cluster.secrets();
+      String leaked = own.token("agent", Role.AGENT);
+      String fresh =
+          new Tokens(own.cluster.name(), KeyRing.rotate(secrets))
+              .mint(Identity.of("agent", Role.AGENT, Duration.ofHours(1)));
+      ok(own.send(fresh, "GET", "/v1/whoami", ""));
+      String grant =
+          ok(own.send(leaked, "POST", "/v1/grants", "{\"name\":\"x\"}")).get("token").asText();
+
+      var retired = new Tokens(own.cluster.name(), KeyRing.retireOlder(secrets));
+
+      assertThatThrownBy(() -> retired.verify(grant, Instant.now()))
+          .hasMessageContaining("retired");
+    }
   }
 }

@@ -12,7 +12,10 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -176,6 +179,25 @@ class McpTest {
       assertThat(socket.getInputStream())
           .asString(StandardCharsets.UTF_8)
           .startsWith("HTTP/1.1 " + status);
+    }
+  }
+
+  @Test
+  void callsThatWaitForAGroupWithoutALeaderCrowdNothingOut(@TempDir Path folder) throws Exception {
+    String call =
+        ("{'jsonrpc':'2.0','id':1,'method':'tools/call','params':{" + GET + "}}")
+            .replace('\'', '"');
+    try (var down = new ShopCluster(folder, 3, "");
+        var _ = Node.start(down.cluster, "n1", Shop.SERVICES, () -> {});
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      String token = down.token("agent", Role.AGENT);
+      Callable<HttpResponse<String>> read = () -> down.send(token, "POST", "/mcp", call);
+      assertThat(down.send(token, "POST", "/mcp", call.replace("call", "list")).statusCode())
+          .isEqualTo(200);
+
+      assertThat(threads.invokeAll(Collections.nCopies(1200, read)))
+          .extracting(answer -> answer.resultNow().statusCode())
+          .containsOnly(200);
     }
   }
 }

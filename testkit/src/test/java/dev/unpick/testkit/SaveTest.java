@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.api.Receipt;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
@@ -59,5 +60,18 @@ final class SaveTest {
     assertThatThrownBy(() -> save(Map.of("barcode", 9_007_199_254_740_992L)))
         .hasMessageContaining("nearest floating-point number");
     assertThat(unpick.get(barcode, "tea")).isEqualTo(9_007_199_254_740_993L);
+  }
+
+  @Test
+  void aRowCanBeSavedAfterOneOfItsFieldsWasReadAgain() {
+    Receipt whole = unpick.as("bob").readRow(item, "tea").receipt();
+    unpick.as("bot").set(price, "tea", new BigDecimal("5.00"));
+    ann.readRow(item, "tea", "price");
+    unpick.as("carl").set(price, "tea", new BigDecimal("6.00"));
+
+    ann.cite(whole).save(item, "tea", Map.of("price", new BigDecimal("5.00"), "note", "loose"));
+
+    assertThat(unpick.get(note, "tea")).isEqualTo("loose");
+    assertThat(unpick.get(price, "tea")).isEqualTo(new BigDecimal("6.00"));
   }
 }

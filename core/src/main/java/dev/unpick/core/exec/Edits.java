@@ -15,6 +15,7 @@ import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Table;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -68,17 +69,31 @@ public final class Edits {
     }
   }
 
-  /** A whole-row save, as a set of only the fields that differ from what its author read. */
-  public static EditInput narrow(Program.Edit save, Receipt read) {
-    if ((save.mask() & ~read.mask()) != 0) {
-      throw new IllegalArgumentException("The receipt does not cover every field that is saved");
+  /**
+   * A whole-row save, as a set of only the fields that differ from what its author read. That is
+   * the latest read of all that is saved. A field that was read again since may have either value.
+   */
+  public static EditInput narrow(Program.Edit save, List<Receipt> reads) {
+    if (reads.isEmpty()) {
+      throw new IllegalArgumentException("Saving a whole row needs the receipt from reading it");
     }
+    Receipt read =
+        reads.stream()
+            .filter(each -> (save.mask() & ~each.mask()) == 0)
+            .max(Comparator.comparingLong(Receipt::clock))
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "The receipt does not cover every field that is saved"));
     long changed = 0;
     var cleared = new ArrayList<String>();
     for (Field<?> field : save.table().fields()) {
       int cell = field.number();
       if (Cells.has(read.mask(), cell)
-          && isChange(field, read.values().get(cell), save.values().get(cell))) {
+          && reads.stream()
+              .filter(each -> each.clock() >= read.clock() && Cells.has(each.mask(), cell))
+              .allMatch(
+                  each -> isChange(field, each.values().get(cell), save.values().get(cell)))) {
         changed |= Cells.bit(cell);
         if (!Cells.has(save.mask(), cell)) {
           cleared.add(field.name());

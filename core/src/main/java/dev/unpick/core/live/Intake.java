@@ -17,7 +17,6 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
 import dev.unpick.sdk.Handler;
-import java.util.Comparator;
 import java.util.List;
 
 /** Turns a client's write into a task, if it is within the limits and fits its service. */
@@ -138,19 +137,15 @@ final class Intake {
       return new Runner.Task(origin, key, Action.EDIT, 1, input, edit, command.receipts(), false);
     }
     var row = new RowRef(parts.service().tableNumberOrThrow(edit.table().name()), edit.key());
-    Receipt read =
+    List<Receipt> reads =
         command.receipts().stream()
             .filter(
                 receipt ->
                     receipt.partition() == parts.id()
                         && receipt.row().equals(row)
                         && receipt.values().exists())
-            .max(Comparator.comparingLong(Receipt::clock))
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "Saving a whole row needs the receipt from reading it"));
-    EditInput narrowed = Edits.narrow(edit, read);
+            .toList();
+    EditInput narrowed = Edits.narrow(edit, reads);
     return new Runner.Task(
         origin,
         key,

@@ -86,13 +86,15 @@ class LiveSource implements Source {
   @Override
   public void willLookUp(int partition, RowRef row) {
     if (partition != parts.id()) {
- wanted.add(Lookups.Address.current(partition, row));
-}
+      wanted.add(Lookups.Address.current(partition, row));
+    }
   }
 
   @Override
   public Position readPoint(int partition, RowRef row) {
-    return partition == parts.id() ? reader.ownPoint() : Position.after(fetched(partition, row).clock());
+    return partition == parts.id()
+        ? reader.ownPoint()
+        : Position.after(fetched(partition, row).clock());
   }
 
   @Override

@@ -1,11 +1,11 @@
 package dev.unpick.core.live;
 
-import dev.unpick.model.Position;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Receipt;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches rows from their partitions for actions that are about to run, and checks receipts there.
  * Nothing here is stored: a new leader's actions simply fetch again. A row of this partition is not
- * fetched but read on the spot, since an answer could be overtaken by the actions that run meanwhile.
+ * fetched but read on the spot, since an answer could be overtaken by the actions that run
+ * meanwhile.
  */
 public final class Lookups {
   private static final long RESEND_MICROS = 150_000;

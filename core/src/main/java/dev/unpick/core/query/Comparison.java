@@ -71,7 +71,7 @@ final class Comparison {
   Diff diff(Touch touch, Run before, Run after) {
     evidence.budget.spend(2);
     return new Diff(
-before.isCancelled() || after.isCancelled()
+        before.isCancelled() || after.isCancelled()
             ? List.of()
             : members(before.input(), after.input()),
         cells(touch, before, after),

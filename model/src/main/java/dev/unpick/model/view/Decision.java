@@ -45,4 +45,20 @@ public record Decision(
         options,
         seen);
   }
+
+  public Decision withSeen(String other) {
+    return new Decision(
+        id,
+        group,
+        repair,
+        action,
+        detail,
+        reads,
+        inputChanges,
+        input,
+        undoing,
+        effect,
+        options,
+        other);
+  }
 }

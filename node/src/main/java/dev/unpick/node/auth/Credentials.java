@@ -1,7 +1,7 @@
 package dev.unpick.node.auth;
 
-import java.nio.ByteBuffer;
 import dev.unpick.client.RefusedException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
@@ -66,7 +66,8 @@ public final class Credentials {
    * oldest key, as receipts do, so that all nodes agree while a rotation spreads.
    */
   public long seal(long hash) {
-    return ByteBuffer.wrap(keys.digests().of(ByteBuffer.allocate(Long.BYTES).putLong(hash).array())).getLong();
+    return ByteBuffer.wrap(keys.digests().of(ByteBuffer.allocate(Long.BYTES).putLong(hash).array()))
+        .getLong();
   }
 
   /** Keeps the keys that it has if the file cannot be read, as while it is being copied. */
@@ -89,6 +90,10 @@ public final class Credentials {
   }
 
   private Keys load(KeyRing ring) {
-    return new Keys(ring, new Tokens(cluster, ring), new Receipts(cluster, ring), Hmac.derived(ring.keys().getFirst(), "digests of " + cluster));
+    return new Keys(
+        ring,
+        new Tokens(cluster, ring),
+        new Receipts(cluster, ring),
+        Hmac.derived(ring.keys().getFirst(), "digests of " + cluster));
   }
 }

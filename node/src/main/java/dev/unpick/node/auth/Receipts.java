@@ -1,10 +1,8 @@
 package dev.unpick.node.auth;
 
-import com.nimbusds.jose.jwk.OctetSequenceKey;
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
-import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;

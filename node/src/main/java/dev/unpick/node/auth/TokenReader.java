@@ -77,7 +77,7 @@ final class TokenReader {
       byHeader.put(header, key);
     }
     var json = new String(base64.decode(token.substring(claimsAt, signedUntil)), UTF_8);
-return claims(new JsonScanner(json), key.key);
+    return claims(new JsonScanner(json), key.key);
   }
 
   private Key keyOf(String encoded) throws ParseException {

@@ -1,9 +1,7 @@
 package dev.unpick.node.auth;
 
-import dev.unpick.model.api.Problem;
-import java.time.Duration;
-import static java.util.Objects.requireNonNullElse;
 import static dev.unpick.node.auth.TokenReader.refuse;
+import static java.util.Objects.requireNonNullElse;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -13,7 +11,9 @@ import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.unpick.client.RefusedException;
+import dev.unpick.model.api.Problem;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -103,12 +103,13 @@ public final class Tokens {
     if (fault == null && systemFault == null) {
       return claims.identity();
     }
-    if ((fault == null || systemFault == null) && Duration.between(now, systemNow).abs().compareTo(CLOCKS_AGREE) > 0) {
-        throw new RefusedException(
-            Problem.UNAVAILABLE,
-            ("This node cannot tell whether the token %s: its time is %s, and its machine's is %s."
-                    + " Set the machine's clock right, and restart the node if they still differ")
-                .formatted(requireNonNullElse(fault, systemFault), now, systemNow));
+    if ((fault == null || systemFault == null)
+        && Duration.between(now, systemNow).abs().compareTo(CLOCKS_AGREE) > 0) {
+      throw new RefusedException(
+          Problem.UNAVAILABLE,
+          ("This node cannot tell whether the token %s: its time is %s, and its machine's is %s."
+                  + " Set the machine's clock right, and restart the node if they still differ")
+              .formatted(requireNonNullElse(fault, systemFault), now, systemNow));
     }
     throw refuse(requireNonNullElse(fault, systemFault));
   }

@@ -87,6 +87,12 @@ final class Allowance {
       }
     }
 
+    boolean isClosed() {
+      synchronized (Allowance.this) {
+        return closed;
+      }
+    }
+
     void close() {
       synchronized (Allowance.this) {
         closed = true;

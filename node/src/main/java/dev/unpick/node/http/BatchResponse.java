@@ -24,6 +24,11 @@ final class BatchResponse {
   private static final int USUAL_CHUNK_BYTES = 512;
   private static final int USUAL_RESULT_CHARS = 64;
 
+  /** What a refusal of a line holds beside its detail, and how much of that needs no allowance. */
+  private static final int REFUSAL_CHARS = 128;
+
+  private static final int FREE_REFUSAL_CHARS = 16 * 1024;
+
   /** Keeps the sender of a stream's requests in step. It is called on the request's thread. */
   interface Progress {
     /** The requests that held these bytes have all been answered. */
@@ -33,7 +38,8 @@ final class BatchResponse {
   }
 
   /** Of its {@code chars}, either all or none are taken from the allowance. */
-  private record Result(Part part, long index, Reply reply, long chars, boolean taken) {}
+  private record Result(
+      Part part, long index, Reply reply, long chars, boolean taken, boolean atOnce) {}
 
   private final Context context;
   private final HttpServerResponse response;
@@ -44,8 +50,10 @@ final class BatchResponse {
   private final Queue<Result> ready = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean writeIsDue = new AtomicBoolean();
   private @Nullable Progress stream;
+  private Allowance.@Nullable Holding body;
   private long expected;
   private int unwritten;
+  private int refusedAtOnce;
   private boolean complete;
   private boolean stalled;
 
@@ -80,14 +88,27 @@ final class BatchResponse {
     void accept(long index, Reply reply) {
       long chars = Unsent.charsOf(reply);
       if (chars == 0 || rowChars.getAndAdd(chars) < CHUNK_BYTES) {
-        ready.add(new Result(this, index, reply, chars, false));
+        ready.add(new Result(this, index, reply, chars, false, false));
         return;
       }
       rowChars.addAndGet(-chars);
       ready.add(
           unsentRows.take(chars)
-              ? new Result(this, index, reply, chars, true)
-              : new Result(this, index, Unsent.refusalFor(reply), 0, false));
+              ? new Result(this, index, reply, chars, true, false)
+              : new Result(this, index, Unsent.refusalFor(reply), 0, false, false));
+    }
+
+    /** Answers a request that goes to no group, on the request's thread. */
+    void refuse(long index, Reply.Refused refusal) {
+      refusedAtOnce++;
+      int chars = REFUSAL_CHARS + refusal.detail().length();
+      if ((long) refusedAtOnce * chars <= FREE_REFUSAL_CHARS) {
+        ready.add(new Result(this, index, refusal, 0, false, true));
+      } else if (unsentRows.take(chars)) {
+        ready.add(new Result(this, index, refusal, chars, true, true));
+      } else {
+        ready.add(new Result(this, index, Bodies.NO_ROOM, 0, false, true));
+      }
     }
 
     void flush() {
@@ -113,6 +134,16 @@ final class BatchResponse {
   void stream(Progress progress) {
     stream = progress;
     response.setChunked(true).write("\n");
+  }
+
+  /** A batch's body makes way for others while its client does not read the results. */
+  void whileUnread(Allowance.Holding ofBody) {
+    body = ofBody;
+  }
+
+  /** How many of the unwritten results are of requests that went to no group. */
+  int refusedAtOnce() {
+    return refusedAtOnce;
   }
 
   /** The response ends with the last result that is expected by now. */
@@ -161,6 +192,9 @@ final class BatchResponse {
     if (stalled != awaitsClient) {
       stalled = awaitsClient;
       unsentRows.awaitsClient(awaitsClient);
+      if (body != null) {
+        body.awaitsClient(awaitsClient);
+      }
       if (stream != null) {
         stream.awaitsClient(awaitsClient);
       }
@@ -195,6 +229,7 @@ final class BatchResponse {
       rowChars.addAndGet(-result.chars());
     }
     unwritten--;
+    refusedAtOnce -= result.atOnce() ? 1 : 0;
     Part part = result.part();
     if (++part.written == part.size && stream != null) {
       stream.answered(part.bytesHeld);

@@ -16,8 +16,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 
 /**
- * Reads requests' bodies as text. Each counts against one budget until its response ends, so no
- * number of clients can fill the heap. One that is slow to arrive makes way for others.
+ * Reads requests' bodies. Each counts against one budget until its response ends, so no number of
+ * clients can fill the heap. One that is slow to arrive makes way for others.
  */
 final class Bodies {
   private static final long ARRIVAL_MILLIS = 10_000;
@@ -33,6 +33,26 @@ final class Bodies {
           Problem.TOO_LARGE,
           "A body, or a line of a stream, may have at most " + Batches.MAX_BYTES + " bytes");
 
+  static final Reply.Refused LINE_NOT_UTF_8 =
+      Reply.refuse(Problem.BAD_REQUEST, "The line is not UTF-8");
+
+  /** What a line of a batch or a stream holds beside its text. */
+  static final int LINE_BYTES = 128;
+
+  /**
+   * A whole body. If its holding awaits the client and its room is needed, the response is reset.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared, and too large to copy.
+  record Body(byte[] bytes, Allowance.Holding holding) {
+    String text() {
+      try {
+        return Bodies.text(bytes, 0, bytes.length);
+      } catch (CharacterCodingException _) {
+        throw new RefusedException(Problem.BAD_REQUEST, "The body is not UTF-8");
+      }
+    }
+  }
+
   final Allowance allowance = Allowance.ofHeap();
 
   /** Decodes strict UTF-8, without its byte order mark. */
@@ -46,15 +66,15 @@ final class Bodies {
   }
 
   /** Call it before the handler that received the request returns. */
-  Future<String> read(RoutingContext context) {
+  Future<Body> read(RoutingContext context) {
     var reading = new Reading(context);
     reading.start();
-    return reading.text.future();
+    return reading.body.future();
   }
 
   private final class Reading {
     private final RoutingContext context;
-    private final Promise<String> text = Promise.promise();
+    private final Promise<Body> body = Promise.promise();
     private Buffer bytes = Buffer.buffer(0);
     private final Allowance.Holding holding;
     private long counted;
@@ -63,7 +83,15 @@ final class Bodies {
     Reading(RoutingContext context) {
       this.context = context;
       Context home = context.vertx().getOrCreateContext();
-      holding = allowance.new Holding(() -> home.runOnContext(_ -> refuse(TOO_SLOW)));
+      holding = allowance.new Holding(() -> home.runOnContext(_ -> makeWay()));
+    }
+
+    private void makeWay() {
+      if (!body.future().succeeded()) {
+        refuse(TOO_SLOW);
+      } else if (!context.response().ended()) {
+        context.response().reset();
+      }
     }
 
     void start() {
@@ -88,7 +116,7 @@ final class Bodies {
     }
 
     private void append(Buffer chunk) {
-      if (text.future().isComplete()) {
+      if (body.future().isComplete()) {
         return;
       }
       if (counted + chunk.length() > Batches.MAX_BYTES) {
@@ -104,12 +132,12 @@ final class Bodies {
     private void finish() {
       holding.awaitsClient(false);
       context.vertx().cancelTimer(timer);
-      try {
-        String decoded = text(bytes.getBytes(), 0, bytes.length());
-        bytes = Buffer.buffer(0);
-        text.tryComplete(decoded);
-      } catch (CharacterCodingException _) {
-        refuse(Problem.BAD_REQUEST, "The body is not UTF-8");
+      byte[] whole = bytes.getBytes();
+      bytes = Buffer.buffer(0);
+      if (holding.isClosed()) {
+        refuse(TOO_SLOW);
+      } else {
+        body.tryComplete(new Body(whole, holding));
       }
     }
 
@@ -119,7 +147,7 @@ final class Bodies {
 
     private void refuse(Reply.Refused refusal) {
       bytes = Buffer.buffer(0);
-      if (text.tryFail(new RefusedException(refusal))) {
+      if (body.tryFail(new RefusedException(refusal))) {
         holding.close();
       }
     }
@@ -127,7 +155,7 @@ final class Bodies {
     private void release() {
       context.vertx().cancelTimer(timer);
       holding.close();
-      if (!text.future().isComplete()) {
+      if (!body.future().isComplete()) {
         refuse(Problem.UNAVAILABLE, "The connection closed");
       }
     }

@@ -3,6 +3,7 @@ package dev.unpick.node.http;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Op;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
@@ -17,6 +18,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class DataRoutes {
   private final Credentials credentials;
   private final Admission admission;
   private final Metrics metrics;
+  private final Allowance pausedStreams = Allowance.ofHeap();
 
   DataRoutes(
       String self, Groups groups, Credentials credentials, Admission admission, Metrics metrics) {
@@ -47,7 +50,8 @@ public final class DataRoutes {
     routes.streamed(
         Batches.STREAM_PATH,
         (context, allowance) ->
-            new RequestStream(door, context, resultsFor(context), allowance).start());
+            new RequestStream(door, context, resultsFor(context), allowance, pausedStreams)
+                .start());
     for (Op op : Op.values()) {
       Permission permission = op == Op.GET || op == Op.INVOKE ? Permission.READ : Permission.WRITE;
       routes.direct(
@@ -152,19 +156,32 @@ public final class DataRoutes {
     return Buffer.buffer(bytes.toByteArray());
   }
 
-  private void batch(RoutingContext context, String body) {
-    List<String> lines = lines(body);
+  private void batch(RoutingContext context, Bodies.Body body) {
+    List<Line> lines = lines(body.bytes());
     BatchResponse results = resultsFor(context);
+    if (!body.holding().take((long) Bodies.LINE_BYTES * lines.size())) {
+      throw new RefusedException(Bodies.NO_ROOM);
+    }
+    results.whileUnread(body.holding());
     context.addEndHandler(_ -> results.flush());
     var submission = new Submission(door, Routes.token(context.request()), results.new Part());
-    for (String line : lines) {
-      submission.add(line, 0);
+    for (Line line : lines) {
+      if (line.text == null) {
+        submission.refuse(Bodies.LINE_NOT_UTF_8);
+      } else {
+        submission.add(line.text, 0);
+      }
     }
     results.expectNoMore();
     submission.send();
   }
 
   private BatchResponse resultsFor(RoutingContext context) {
+    if (context.request().getHeader(Exchange.IDEMPOTENCY_KEY) != null) {
+      throw new RefusedException(
+          Problem.BAD_REQUEST,
+          "A batch or a stream takes no Idempotency-Key header. Give each line its idempotencyKey");
+    }
     return new BatchResponse(
         context.vertx().getOrCreateContext(),
         context.response().putHeader(HttpHeaders.CONTENT_TYPE, Batches.MEDIA_TYPE),
@@ -173,18 +190,25 @@ public final class DataRoutes {
         Unsent.ALLOWANCE);
   }
 
+  /** Its text is null if it is not UTF-8. */
+  private record Line(@Nullable String text) {}
+
   /** The lines that are not blank. */
-  private static List<String> lines(String body) {
-    var lines = new ArrayList<String>();
-    for (int from = 0; from < body.length(); ) {
-      int newline = body.indexOf('\n', from);
-      int to = newline < 0 ? body.length() : newline;
-      String line = body.substring(from, to);
-      if (!Envelope.isBlank(line)) {
-        lines.add(line);
-        Admission.checkLength("a batch, in requests,", lines.size(), Batches.MAX_REQUESTS);
+  private static List<Line> lines(byte[] body) {
+    var lines = new ArrayList<Line>();
+    for (int from = 0, to = 0; from < body.length; from = ++to) {
+      while (to < body.length && body[to] != '\n') {
+        to++;
       }
-      from = to + 1;
+      try {
+        String text = Bodies.text(body, from, to);
+        if (!Envelope.isBlank(text)) {
+          lines.add(new Line(text));
+        }
+      } catch (CharacterCodingException _) {
+        lines.add(new Line(null));
+      }
+      Admission.checkLength("a batch, in requests,", lines.size(), Batches.MAX_REQUESTS);
     }
     if (lines.isEmpty()) {
       throw new IllegalArgumentException("A batch needs one request or more, each on its own line");

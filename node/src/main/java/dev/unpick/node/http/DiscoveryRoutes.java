@@ -2,15 +2,13 @@ package dev.unpick.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import dev.unpick.model.Json;
-import java.util.UUID;
-import java.time.Instant;
 import static java.util.stream.Collectors.toMap;
 
 import dev.unpick.client.wire.Grants;
 import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
@@ -19,10 +17,12 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.replica.Groups;
 import java.net.URI;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
@@ -92,7 +92,8 @@ final class DiscoveryRoutes {
                 ? parent.expires()
                 : Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS));
     String callersToken = requireNonNull(Routes.token(exchange.request()));
-    return new Grants.Grant(grant, credentials.tokens().mintGrant(child, callersToken), holder(child));
+    return new Grants.Grant(
+        grant, credentials.tokens().mintGrant(child, callersToken), holder(child));
   }
 
   /** A repeat under an idempotency key names the same grant, so that one revocation covers both. */

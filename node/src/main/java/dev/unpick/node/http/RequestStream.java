@@ -1,7 +1,6 @@
 package dev.unpick.node.http;
 
 import dev.unpick.client.wire.Batches;
-import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
@@ -12,14 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A batch that need not end. Each line runs as soon as it has arrived, and counts against the
- * allowance for bodies until it is answered. Used on the request's thread.
+ * allowance for bodies until it is answered. A stream that is not read for now has its place in
+ * another, and is cut off if it finds none. Used on the request's thread.
  */
 final class RequestStream implements BatchResponse.Progress {
   /** With this many results still to write, no more is read. */
   private static final int MAX_OPEN = 65_536;
 
-  /** What a request holds beside its text. */
-  private static final int LINE_BYTES = 128;
+  /** Nor with this many refusals of lines, which cost their sender nothing to bring about. */
+  private static final int MAX_REFUSED = 1024;
+
+  /** About what has been received of a stream by the time that its pause takes effect. */
+  private static final int PAUSED_BYTES = 1 << 20;
 
   private final Submission.Door door;
   private final Context home;
@@ -28,8 +31,17 @@ final class RequestStream implements BatchResponse.Progress {
   private final BatchResponse results;
   private final Allowance allowance;
   private final Allowance.Holding unanswered;
+  private final Allowance.Holding whilePaused;
   private @Nullable Submission gathered;
   private @Nullable Partial partial;
+
+  /** The chunk at which reading has stopped, if its end is yet to be read, and where. */
+  private byte @Nullable [] rest;
+
+  private int restFrom;
+  private boolean restIsDue;
+  private boolean ended;
+  private boolean heldUp;
   private boolean stalled;
   private boolean paused;
 
@@ -62,7 +74,11 @@ final class RequestStream implements BatchResponse.Progress {
   }
 
   RequestStream(
-      Submission.Door door, RoutingContext context, BatchResponse results, Allowance allowance) {
+      Submission.Door door,
+      RoutingContext context,
+      BatchResponse results,
+      Allowance allowance,
+      Allowance pausedStreams) {
     this.door = door;
     this.results = results;
     this.allowance = allowance;
@@ -70,19 +86,27 @@ final class RequestStream implements BatchResponse.Progress {
     request = context.request();
     sharedToken = Routes.token(request);
     unanswered = allowance.new Holding(() -> home.runOnContext(_ -> results.cutOff()));
+    whilePaused = pausedStreams.new Holding(() -> home.runOnContext(_ -> results.cutOff()));
     context.addEndHandler(_ -> close());
   }
 
   void start() {
     results.stream(this);
     // A broken connection also ends the response, which is where it is dealt with.
-    request.exceptionHandler(_ -> {}).handler(this::read).endHandler(_ -> end()).resume();
+    request.exceptionHandler(_ -> {}).handler(this::arrive).endHandler(_ -> end()).resume();
   }
 
-  private void read(Buffer chunk) {
-    byte[] bytes = chunk.getBytes();
-    int from = 0;
-    for (int at = 0; at < bytes.length; at++) {
+  private void arrive(Buffer chunk) {
+    if (rest == null) {
+      read(chunk.getBytes(), 0);
+    } else {
+      rest = Buffer.buffer(rest).appendBuffer(chunk).getBytes();
+    }
+  }
+
+  private void read(byte[] bytes, int start) {
+    int from = start;
+    for (int at = from; at < bytes.length && results.refusedAtOnce() < MAX_REFUSED; at++) {
       if (bytes[at] == '\n') {
         if (partial == null) {
           take(bytes, from, at);
@@ -93,12 +117,27 @@ final class RequestStream implements BatchResponse.Progress {
         from = at + 1;
       }
     }
-    if (from < bytes.length) {
+    if (from < bytes.length && results.refusedAtOnce() >= MAX_REFUSED) {
+      rest = bytes;
+      restFrom = from;
+    } else if (from < bytes.length) {
       partial = partial == null ? new Partial() : partial;
       partial.append(bytes, from, bytes.length);
     }
     send();
     pauseOrResume();
+  }
+
+  private void readRest() {
+    restIsDue = false;
+    byte[] bytes = rest;
+    rest = null;
+    if (bytes != null) {
+      read(bytes, restFrom);
+      if (ended) {
+        end();
+      }
+    }
   }
 
   private void takePartial() {
@@ -120,14 +159,14 @@ final class RequestStream implements BatchResponse.Progress {
       if (Envelope.isBlank(line)) {
         return;
       }
-      int held = to - from + LINE_BYTES;
+      int held = to - from + Bodies.LINE_BYTES;
       if (unanswered.take(held)) {
         gathering().add(line, held);
       } else {
         gathering().refuse(Bodies.NO_ROOM);
       }
     } catch (CharacterCodingException _) {
-      gathering().refuse(Reply.refuse(Problem.BAD_REQUEST, "The line is not UTF-8"));
+      gathering().refuse(Bodies.LINE_NOT_UTF_8);
     }
   }
 
@@ -149,9 +188,12 @@ final class RequestStream implements BatchResponse.Progress {
   }
 
   private void end() {
-    takePartial();
-    send();
-    results.expectNoMore();
+    ended = true;
+    if (rest == null) {
+      takePartial();
+      send();
+      results.expectNoMore();
+    }
   }
 
   @Override
@@ -168,7 +210,20 @@ final class RequestStream implements BatchResponse.Progress {
   }
 
   private void pauseOrResume() {
-    boolean full = stalled || results.unwritten() >= MAX_OPEN;
+    if (rest != null && !stalled && !restIsDue && results.refusedAtOnce() < MAX_REFUSED) {
+      restIsDue = true;
+      home.runOnContext(_ -> readRest());
+    }
+    if (heldUp != (stalled || rest != null)) {
+      heldUp = !heldUp;
+      whilePaused.awaitsClient(heldUp);
+      if (!heldUp) {
+        whilePaused.giveBack(PAUSED_BYTES);
+      } else if (!whilePaused.take(PAUSED_BYTES)) {
+        home.runOnContext(_ -> results.cutOff());
+      }
+    }
+    boolean full = heldUp || results.unwritten() >= MAX_OPEN;
     if (full != paused && !request.isEnded()) {
       paused = full;
       var _ = full ? request.pause() : request.resume();
@@ -177,6 +232,8 @@ final class RequestStream implements BatchResponse.Progress {
 
   private void close() {
     unanswered.close();
+    whilePaused.close();
+    rest = null;
     if (partial != null) {
       partial.drop(Bodies.NO_ROOM);
     }

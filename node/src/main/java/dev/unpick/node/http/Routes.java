@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +159,7 @@ public final class Routes {
                     method,
                     path,
                     context,
-                    (_, body) -> handler.accept(context, new Received(identity, body)));
+                    (_, body) -> handler.accept(context, new Received(identity, body.text())));
               } catch (RefusedException e) {
                 Responses.refuse(context.response(), e.refusal());
               }
@@ -166,7 +167,7 @@ public final class Routes {
   }
 
   /** Mounts a POST whose handler stays on the I/O thread, and does its own authentication. */
-  void unguarded(String path, BiConsumer<RoutingContext, String> handler) {
+  void unguarded(String path, BiConsumer<RoutingContext, Bodies.Body> handler) {
     router.post(path).handler(context -> withBody(HttpMethod.POST, path, context, handler));
   }
 
@@ -190,7 +191,7 @@ public final class Routes {
       HttpMethod method,
       String path,
       RoutingContext context,
-      BiConsumer<RoutingContext, String> handler) {
+      BiConsumer<RoutingContext, Bodies.Body> handler) {
     context.response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     bodies
         .read(context)
@@ -219,6 +220,19 @@ public final class Routes {
       if (logged) {
         LOG.info("POST {} {}", request.path(), exchange.response().getStatusCode());
       }
+    }
+  }
+
+  /**
+   * Lets an endpoint wait for a group without counting as running, so that one group's outage does
+   * not crowd out the rest. The transport bounds what waits for each group.
+   */
+  public <T> T awaitGroup(Supplier<T> answer) {
+    running.release();
+    try {
+      return answer.get();
+    } finally {
+      running.acquireUninterruptibly();
     }
   }
 

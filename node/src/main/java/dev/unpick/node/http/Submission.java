@@ -78,13 +78,13 @@ final class Submission {
       share.commands.add(routed.command());
       share.sent.add(new Sent(index, sender));
     } catch (IOException | RuntimeException e) {
-      results.accept(index, Responses.explain(e));
+      results.refuse(index, Responses.explain(e));
     }
   }
 
   /** Answers a line that could not be taken in. */
   void refuse(Reply.Refused refusal) {
-    results.accept(results.expect(0), refusal);
+    results.refuse(results.expect(0), refusal);
   }
 
   int size() {

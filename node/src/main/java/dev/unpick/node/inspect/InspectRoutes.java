@@ -14,6 +14,7 @@ import dev.unpick.model.Deployment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.TimeRange;
+import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.http.Routes;
@@ -30,15 +31,17 @@ public final class InspectRoutes {
   private final Routes routes;
   private final Catalog catalog;
   private final Groups groups;
+  private final Credentials credentials;
 
-  private InspectRoutes(Routes routes, Catalog catalog, Groups groups) {
+  private InspectRoutes(Routes routes, Catalog catalog, Groups groups, Credentials credentials) {
+    this.credentials = credentials;
     this.routes = routes;
     this.catalog = catalog;
     this.groups = groups;
   }
 
-  public static void mount(Routes routes, Catalog catalog, Groups groups) {
-    var inspect = new InspectRoutes(routes, catalog, groups);
+  public static void mount(Routes routes, Catalog catalog, Groups groups, Credentials credentials) {
+    var inspect = new InspectRoutes(routes, catalog, groups, credentials);
     inspect.mountRepairs();
     inspect.mountDecisions();
     inspect.mountHistory();
@@ -49,7 +52,8 @@ public final class InspectRoutes {
    * The cluster as an identity may see its decisions. Its calls block. For anything but decisions,
    * the caller checks the permission.
    */
-  public static Inspection inspection(Catalog catalog, Groups groups, Identity identity) {
+  public static Inspection inspection(
+      Catalog catalog, Groups groups, Credentials credentials, Identity identity) {
     boolean seesAll = identity.may(INSPECT);
     return new Inspection(
         catalog,
@@ -64,7 +68,8 @@ public final class InspectRoutes {
             identity.caller(),
             !seesAll,
             seesAll ? null : reach(catalog, identity),
-            identity.scope()::reads));
+            identity.scope()::reads,
+            credentials::seal));
   }
 
   /** A token decides only about what it could itself have sent. */
@@ -207,6 +212,8 @@ public final class InspectRoutes {
 
   private Routes.Endpoint endpoint(BiFunction<Inspection, Parameters, Object> answer) {
     return exchange ->
-        answer.apply(inspection(catalog, groups, exchange.identity()), new Parameters(exchange));
+        answer.apply(
+            inspection(catalog, groups, credentials, exchange.identity()),
+            new Parameters(exchange));
   }
 }

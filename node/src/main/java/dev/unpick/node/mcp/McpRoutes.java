@@ -34,14 +34,16 @@ public final class McpRoutes {
 
   private record Servers(Revision older, Revision newer) {}
 
-  public McpRoutes(Catalog catalog, DataRoutes data, Function<Identity, Inspector> inspectors) {
+  private McpRoutes(Catalog catalog, Tools tools) {
     this.catalog = catalog;
-    tools = new Tools(data, inspectors);
+    this.tools = tools;
   }
 
-  public void mount(Routes routes) {
+  public static void mount(
+      Routes routes, Catalog catalog, DataRoutes data, Function<Identity, Inspector> inspectors) {
+    var mcp = new McpRoutes(catalog, new Tools(routes, data, inspectors));
     routes.router().route(PATH).handler(McpRoutes::admit);
-    routes.post(PATH, Permission.SIGN_IN, this::answer);
+    routes.post(PATH, Permission.SIGN_IN, mcp::answer);
   }
 
   private static void admit(RoutingContext context) {

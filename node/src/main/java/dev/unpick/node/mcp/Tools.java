@@ -17,6 +17,7 @@ import dev.unpick.model.view.Paging;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.http.DataRoutes;
+import dev.unpick.node.http.Routes;
 import dev.unpick.node.http.Schemas;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,10 +35,12 @@ final class Tools {
 
   private static final int DECISIONS_PER_PAGE = 20;
 
+  private final Routes routes;
   private final DataRoutes data;
   private final Function<Identity, Inspector> inspectors;
 
-  Tools(DataRoutes data, Function<Identity, Inspector> inspectors) {
+  Tools(Routes routes, DataRoutes data, Function<Identity, Inspector> inspectors) {
+    this.routes = routes;
     this.data = data;
     this.inspectors = inspectors;
   }
@@ -116,7 +119,8 @@ final class Tools {
   }
 
   private String run(Identity identity, Op op, String service, ObjectNode request) {
-    return data.execute(identity, op, Json.write(request.put("service", service)));
+    return routes.awaitGroup(
+        () -> data.execute(identity, op, Json.write(request.put("service", service))));
   }
 
   private Tool listDecisions() {
@@ -131,11 +135,14 @@ final class Tools {
         identity -> identity.may(Permission.DECIDE_OWN),
         (identity, given) ->
             Json.write(
-                inspectors
-                    .apply(identity)
-                    .decisions(
-                        new DecisionFilter(null, null, identity.principal()),
-                        new Paging(given.path("cursor").textValue(), DECISIONS_PER_PAGE))));
+                routes.awaitGroup(
+                    () ->
+                        inspectors
+                            .apply(identity)
+                            .decisions(
+                                new DecisionFilter(null, null, identity.principal()),
+                                new Paging(
+                                    given.path("cursor").textValue(), DECISIONS_PER_PAGE)))));
   }
 
   private Tool decide() {

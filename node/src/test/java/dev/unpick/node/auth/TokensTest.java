@@ -236,13 +236,18 @@ class TokensTest {
 
   @Test
   void aNodeWhoseTimeIsBehindItsMachinesAcceptsNoExpiredToken() {
-    String expired = tokens.mint(new Identity(agent.caller(), agent.role(), agent.scope(), now.minusSeconds(60)));
+    String expired =
+        tokens.mint(
+            new Identity(agent.caller(), agent.role(), agent.scope(), now.minusSeconds(60)));
     var credentials = new Credentials("shop", secrets);
     Instant behind = now.minus(Duration.ofDays(2));
 
     assertThatThrownBy(() -> credentials.authenticate(expired, behind))
-        .isInstanceOfSatisfying(RefusedException.class, e -> assertThat(e.problem().retryable()).isTrue());
-    assertThatThrownBy(() -> credentials.authenticate(expired, now)).hasMessageStartingWith("The token expired");
-    assertThat(credentials.authenticate(tokens.mint(agent), behind).principal()).isEqualTo("pricing");
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem().retryable()).isTrue());
+    assertThatThrownBy(() -> credentials.authenticate(expired, now))
+        .hasMessageStartingWith("The token expired");
+    assertThat(credentials.authenticate(tokens.mint(agent), behind).principal())
+        .isEqualTo("pricing");
   }
 }

@@ -28,7 +28,8 @@ final class EntryCacheTest {
 
       for (int entry = 0; entry < ENTRIES; entry++) {
         String text = "x".repeat(20_000);
-var saved = TextEntries.propose(leader.log, leader.term, text, () -> leader.state.add(text));
+        var saved =
+            TextEntries.propose(leader.log, leader.term, text, () -> leader.state.add(text));
         cluster.runUntil("it is saved", saved::isDone);
       }
       cluster.network.runFor(1000);

@@ -248,7 +248,9 @@ class DecisionsTest {
         .hasMessageContaining("of yours");
     assertThat(
             Teashop.inspect(
-                    test, new Viewer(Caller.of("helper"), true, List.of("books"), _ -> true))
+                    test,
+                    new Viewer(
+                        Caller.of("helper"), true, List.of("books"), _ -> true, hash -> hash))
                 .decisionGroups(DecisionFilter.OPEN))
         .isEmpty();
     assertThat(decide(helper, DecisionOrder.ofGroup("undo", "mine", NOTES)).count()).isEqualTo(1);

@@ -1,0 +1,12 @@
+# A batch ignored its key, and two smaller mismatches
+
+- **Found by.** An outside check of the clients, by a model.
+- **How it showed.** A batch that was repeated under one `Idempotency-Key` header ran twice. One line that was not UTF-8 refused a whole
+  batch. A session could not `save` a row after it had read one field again.
+- **Cause.** Nothing looked at the header. The body was decoded before it was split. `save` took the row's newest receipt, whatever it
+  covered.
+- **Fix.** Batches and streams refuse the header, and a grant, which ignored it too, keeps its id under it. Each line is decoded alone.
+  `save` compares with the newest receipt that covers what is saved, and takes a value that was read since as unchanged too.
+- **Test.** `ApiTest.aKeyForAWholeBatchIsRefused`, `aLineOfABatchThatIsNotUtf8FailsAlone` and
+  `aGrantThatIsRepeatedUnderItsKeyIsTheSameGrant`; `SaveTest.aRowCanBeSavedAfterOneOfItsFieldsWasReadAgain`.
+- **Costs and what failed.** A program that sends the header with a batch must move its keys into the lines.
