@@ -65,6 +65,9 @@ final class Realignment {
   }
 
   void receive(int from, Frame.Align frame, long now) {
+    if (frame.question() != 0) {
+      parts.coverage().forget(from);
+    }
     (frame.epoch() == Outbox.LINK ? outbox : calls).receive(from, frame, now);
   }
 

@@ -13,6 +13,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,15 @@ import org.jspecify.annotations.Nullable;
 public final class Coverage {
   private final Clock clock;
 
-  /** By source and table, the source's clock after which every read is covered. */
-  private final Shelf<Long, Long> since;
+  /**
+   * By source and table, the source's clock after which every read is covered. It holds only for
+   * the two leaders that agreed on it: an older receipt may be from a history that a restore or a
+   * resume has forgotten.
+   */
+  private final Map<Long, Long> since = new HashMap<>();
+
+  /** What {@link #since} was before it was forgotten. A late answer must not take it back. */
+  private final Map<Long, Long> floors = new HashMap<>();
 
   /** By source and table, the cells that look-ups here have ever read. */
   private final Shelf<Long, Long> watched;
@@ -41,7 +49,6 @@ public final class Coverage {
 
   Coverage(Staging staging, Clock clock) {
     this.clock = clock;
-    since = staging.shelf(Spaces.META, 'g', key -> Keys.of(key.longValue()), Codec.NUMBER);
     watched =
         staging.shelf(
             Spaces.META,
@@ -66,8 +73,16 @@ public final class Coverage {
 
   /** The source has checked a receipt at a time on its clock, and owes notices from then on. */
   public void registered(int source, RowRef row, long sourceClock) {
-    if (since(source, row) == null) {
-      since.put(table(source, row), sourceClock);
+    since.computeIfAbsent(
+        table(source, row), table -> Math.max(sourceClock, floors.getOrDefault(table, 0L)));
+  }
+
+  /** A source has a new leader. */
+  public void forget(int source) {
+    for (long table : List.copyOf(since.keySet())) {
+      if (table >>> Integer.SIZE == source) {
+        floors.put(table, Objects.requireNonNull(since.remove(table)));
+      }
     }
   }
 
