@@ -17,6 +17,7 @@ public record Position(long clock, int partition, String suffix) implements Comp
   private static final int LAST_PARTITION = Character.MAX_VALUE;
   private static final char AFTER_PREDECESSOR = 1;
   private static final char AFTER_PARENT = 2;
+  private static final char WIDE_INDEX = Character.MAX_VALUE;
 
   public static final Position START = new Position(0, 0, "");
   public static final Position END = after(Long.MAX_VALUE);
@@ -38,12 +39,16 @@ public record Position(long clock, int partition, String suffix) implements Comp
   /**
    * Where a replay-only call of this action runs.
    *
-   * @param index its place among the action's calls
+   * @param index orders it among the action's calls
    * @param identity the hash of its name and target
    * @param predecessor where the previous live call from this partition to that key ran, if any
    */
   public Position child(int index, long identity, @Nullable Position predecessor) {
-    String step = "" + (char) index + (char) (identity >>> 16) + (char) identity;
+    String place =
+        index < WIDE_INDEX
+            ? "" + (char) index
+            : "" + WIDE_INDEX + (char) (index >>> 16) + (char) index;
+    String step = place + (char) (identity >>> 16) + (char) identity;
     if (predecessor != null && predecessor.compareTo(this) > 0) {
       var path = new StringBuilder().append((char) 1).append(AFTER_PREDECESSOR);
       for (int shift = 48; shift >= 0; shift -= 16) {

@@ -47,4 +47,17 @@ final class CounterRangeTest extends OneAccount {
 
     assertThat(unpick.decisions()).hasSize(1);
   }
+
+  @Test
+  void addsThatAwaitADecisionDoNotWrapTheCounter() {
+    open(0);
+    for (int round = 0; round < 10; round++) {
+      add("bot", -Limits.COUNTER);
+      add("ann", Limits.COUNTER);
+    }
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.get(balance, "a")).isEqualTo(Limits.COUNTER);
+  }
 }

@@ -270,8 +270,7 @@ final class Execution implements Context {
             endpoint.name(),
             keys.read(endpoint, input),
             output(Inputs.write(target, endpoint, input)),
-            calls.size(),
-            Call.LIVE);
+            calls.size());
     if (calls.putIfAbsent(call.identity(), call) != null) {
       throw new IllegalArgumentException(
           "This action already has a call named " + name + " to " + endpoint);

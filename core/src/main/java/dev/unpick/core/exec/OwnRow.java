@@ -25,6 +25,9 @@ final class OwnRow extends ReadRow implements Row {
 
   private long setMask;
 
+  /** The cells that were given a value since the row was last inserted or deleted. */
+  private long givenMask;
+
   OwnRow(Execution execution, Deployment owner, Table table, RowRef row) {
     super(execution, owner, table, row);
     written = new Value[table.fields().size() + 1];
@@ -57,6 +60,7 @@ final class OwnRow extends ReadRow implements Row {
     execution.step();
     Arrays.fill(written, ABSENT);
     setMask = Cells.ALL;
+    givenMask = 0;
   }
 
   @Override
@@ -82,6 +86,7 @@ final class OwnRow extends ReadRow implements Row {
     }
     written[cell] = value;
     setMask |= Cells.bit(cell);
+    givenMask |= Cells.bit(cell);
     return this;
   }
 
@@ -168,7 +173,7 @@ final class OwnRow extends ReadRow implements Row {
   void addWriteTo(List<Write> writes) {
     long addMask = 0;
     for (int cell = 1; cell < written.length; cell++) {
-      addMask |= !Cells.has(setMask, cell) && written[cell].count() != 0 ? Cells.bit(cell) : 0;
+      addMask |= !Cells.has(givenMask, cell) && written[cell].count() != 0 ? Cells.bit(cell) : 0;
     }
     if ((setMask | addMask) != 0) {
       writes.add(new Write(row, setMask, addMask, Cells.of(written.clone()), Cells.EMPTY, false));

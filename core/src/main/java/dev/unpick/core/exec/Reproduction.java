@@ -1,7 +1,6 @@
 package dev.unpick.core.exec;
 
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -105,7 +104,7 @@ public final class Reproduction {
   private static Set<Object> results(Run run, UnaryOperator<String> json) {
     var results = new HashSet<Object>();
     results.add(json.apply(run.answer()));
-    run.writes().forEach(write -> results.add(write.withBefore(Cells.EMPTY)));
+    run.writes().forEach(write -> results.add(write.effect()));
     run.calls().forEach(call -> results.add(List.of(call.identity(), json.apply(call.input()))));
     for (Run.Effect effect : run.effects()) {
       results.add(

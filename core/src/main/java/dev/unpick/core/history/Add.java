@@ -20,7 +20,7 @@ public record Add(RowRef row, int cell, long amount) {
 
   public static List<Add> of(Write write) {
     var adds = new ArrayList<Add>(0);
-    for (long rest = write.dormant() ? 0 : write.addMask(); rest != 0; rest &= rest - 1) {
+    for (long rest = write.dormant() ? 0 : write.adds(); rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
       adds.add(new Add(write.row(), cell, write.values().get(cell).count()));
     }

@@ -15,6 +15,7 @@ import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
 import dev.unpick.model.store.StoredAction;
 import dev.unpick.model.store.WholeRevisions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +118,22 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
     return Position.earlier(
         clock == Store.NONE ? null : Position.live(clock, partition),
         replayed == null ? null : replayed.position());
+  }
+
+  /** A call's first position, and then all to which drafts may have moved it. */
+  public final List<Position> placesOf(Position home) {
+    long term = Terms.moved(home);
+    TimelineSearch<Long, Boolean> moves = replays(term);
+    if (moves == null) {
+      return List.of(home);
+    }
+    var places = new ArrayList<>(List.of(home));
+    for (var next = moves.next(term, Position.START, Terms.PRESENT);
+        next != null;
+        next = moves.next(term, next.position(), Terms.PRESENT)) {
+      places.add(next.position());
+    }
+    return places;
   }
 
   /** The action of a call that was sent live, if it has run after a clock value. */

@@ -46,8 +46,7 @@ public final class Postings {
           ReadAges.posted(remote, position));
     }
     for (Write write : run.writes()) {
-      postings.add(
-          Terms.row(write.row()), Terms.sets(write.setMask()) | Terms.adds(write.addMask()));
+      postings.add(Terms.row(write.row()), Terms.sets(write.setMask()) | Terms.adds(write.adds()));
     }
     return postings;
   }
@@ -128,7 +127,7 @@ public final class Postings {
    */
   public static long[] added(Action action, Run replay, Function<Reads.Guard, Value> counter) {
     Run first = action.run();
-    if (covers(first, replay)) {
+    if (covers(first, replay) && !action.hasMoved()) {
       return NONE;
     }
     Postings all = of(replay, action.position());
@@ -142,6 +141,9 @@ public final class Postings {
     var added = new Postings();
     for (int i = 0; i < all.size; i += 2) {
       added.add(all.pairs[i], all.pairs[i + 1] & ~recorded.maskOf(all.pairs[i]));
+    }
+    if (action.hasMoved()) {
+      added.add(Terms.moved(action.home().position()), Terms.PRESENT);
     }
     return added.toPairs();
   }

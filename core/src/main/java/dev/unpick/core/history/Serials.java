@@ -8,7 +8,6 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
 import java.util.Arrays;
 import java.util.Objects;
@@ -67,22 +66,14 @@ public final class Serials {
     return number;
   }
 
-  /** The number that an action took under a name in any run, or null if it has none. */
+  /** The number that an action took under a name in any replay, or null if it has none. */
   public @Nullable Long known(Action action, String sequence, String name) {
-    Run.Serial first = action.run().serial(sequence, name);
-    if (first != null) {
-      return first.number();
-    }
     Granted granted = replayed.get(new Claim(action.random(""), sequence, name));
     return granted == null ? null : granted.number;
   }
 
   /** The known number, or else a new one. It is only for a repair that is being applied. */
   public long forReplay(Action action, String sequence, String name) {
-    Run.Serial first = action.run().serial(sequence, name);
-    if (first != null) {
-      return first.number();
-    }
     var claim = new Claim(action.random(""), sequence, name);
     Granted granted = replayed.get(claim);
     long at = action.position().clock();

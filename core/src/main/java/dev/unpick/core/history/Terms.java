@@ -59,6 +59,11 @@ public final class Terms {
     return Hashes.of(parent.hash(), index);
   }
 
+  /** The positions to which replays have moved the call that first ran at one. */
+  public static long moved(Position home) {
+    return Hashes.of(home.hash(), -1);
+  }
+
   /** The first runs that added one amount to one counter, by each {@link Fix.Way}. */
   public static long added(Add add) {
     return Hashes.of(Hashes.of(row(add.row()), Long.SIZE + add.cell()), add.amount());

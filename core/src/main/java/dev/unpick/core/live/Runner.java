@@ -170,12 +170,11 @@ public final class Runner {
     }
     run.serials().forEach(serial -> parts.serials().issue(serial.sequence()));
     for (Call call : run.calls()) {
-      var origin = new Origin.Called(parts.id(), header.position(), call.name(), call.index(), 0);
-      parts
-          .calls()
-          .send(
-              parts.catalog().targetOf(call),
-              new Delivery(origin, call.key(), call.handler(), call.input()));
+      int target = parts.catalog().targetOf(call);
+      var origin =
+          new Origin.Called(
+              parts.id(), header.position(), call.name(), call.index(), 0, target, null);
+      parts.calls().send(target, new Delivery(origin, call.key(), call.handler(), call.input()));
     }
     Action action = header.with(run.withWrites(writes));
     parts.history().append(action);

@@ -42,7 +42,9 @@ public final class SentCalls {
   }
 
   static Delivery deliveryOf(Parts parts, Position parent, Call call) {
-    var origin = new Origin.Called(parts.id(), parent, call.name(), call.index(), 0);
+    var origin =
+        new Origin.Called(
+            parts.id(), parent, call.name(), call.index(), 0, parts.catalog().targetOf(call), null);
     return new Delivery(origin, call.key(), call.handler(), call.input());
   }
 

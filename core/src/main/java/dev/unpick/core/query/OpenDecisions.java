@@ -234,7 +234,7 @@ final class OpenDecisions {
     }
     List<Reads.Local> counters =
         touch.action().run().writes().stream()
-            .map(write -> new Reads.Local(write.row(), write.addMask(), write.before()))
+            .map(write -> new Reads.Local(write.row(), write.adds(), write.before()))
             .toList();
     return saw.reads().plus(new Reads(counters, List.of(), List.of(), List.of()));
   }

@@ -14,6 +14,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -184,9 +185,31 @@ final class Amendments {
     }
     Action created =
         call.create(
-            kept.source, parent, amendment.wallMicros(), amendment.depth(), predecessor(kept));
-    offer(amendment, parts.code().place(created), true);
+            kept.source,
+            parts.id(),
+            parent,
+            amendment.wallMicros(),
+            amendment.depth(),
+            predecessor(kept.lane(), parent, call.after()));
+    Action former = former(kept.lane(), call);
+    offer(
+        amendment, parts.code().place(former == null ? created : created.movedFrom(former)), true);
     return true;
+  }
+
+  /** The action that a call was before it moved. Null if it has not moved, or that has expired. */
+  private @Nullable Action former(Delivery.Lane lane, Call call) {
+    Call.Place place = call.former();
+    if (place == null) {
+      return null;
+    }
+    if (place.after() == Call.LIVE) {
+      return parts.history().call(place.parent(), place.index(), 0);
+    }
+    Position predecessor = predecessor(lane, place.parent(), place.after());
+    Revised former =
+        parts.history().get(place.parent().child(place.index(), call.identity(), predecessor));
+    return former == null ? null : former.action();
   }
 
   private void offer(Message.Amendment amendment, Action action, boolean created) {
@@ -194,25 +217,40 @@ final class Amendments {
     guesses.amend(action, new Visit.Offer(amendment.input(), created ? action : null));
   }
 
-  /** Only calls that were still on their way when the parent ran can have run after it. */
-  private @Nullable Position predecessor(Kept kept) {
-    Delivery.Lane lane = kept.lane();
-    Position found = null;
-    for (long after = kept.amendment.position().clock() - 1; ; after = found.clock()) {
-      Action next =
-          parts
-              .history()
-              .findLive(
-                  Terms.lane(lane.source(), lane.key()),
-                  after,
-                  action ->
-                      action.origin() instanceof Origin.Called call
-                          && call.source() == lane.source()
-                          && action.key().equals(lane.key()));
-      if (next == null || !kept.awaits((Origin.Called) next.origin())) {
-        return found;
+  /**
+   * The last call of a lane that had been sent when a parent sent its call of an index, if it ran
+   * after that parent. A lane runs in the order of sending, so a long queue is searched by halves.
+   */
+  private @Nullable Position predecessor(Delivery.Lane lane, Position parent, int index) {
+    Position found = nextSentBy(lane, parent, index, parent.clock() - 1);
+    for (long end = parts.clock().read(); found != null; ) {
+      Position next = nextSentBy(lane, parent, index, found.clock());
+      if (next == null) {
+        break;
       }
-      found = next.position();
+      long middle = (next.clock() + end) >>> 1;
+      Position far = nextSentBy(lane, parent, index, middle);
+      found = far == null ? next : far;
+      end = far == null ? middle : end;
     }
+    return found;
+  }
+
+  /** The lane's first call after a clock value, if it had been sent by then. */
+  private @Nullable Position nextSentBy(
+      Delivery.Lane lane, Position parent, int index, long after) {
+    Action next =
+        parts
+            .history()
+            .findLive(
+                Terms.lane(lane.source(), lane.key()),
+                after,
+                action ->
+                    action.origin() instanceof Origin.Called call
+                        && call.source() == lane.source()
+                        && action.key().equals(lane.key()));
+    return next != null && ((Origin.Called) next.origin()).isSentBy(parent, index)
+        ? next.position()
+        : null;
   }
 }

@@ -74,7 +74,7 @@ final class Findings {
       case Finding.Answered answered -> notices.answerChanged(answered.position(), answered.hash());
       case Finding.WroteText text -> parts.history().willWrite(text.chars());
       case Finding.Send send -> messenger.send(send.to(), send.message());
-      case Finding.NeedsSerial need ->
+      case Finding.NeedsSerials need ->
           queue.add(key, need.action().position(), Visit.of(serials.grant(need)), false);
     }
   }
@@ -121,16 +121,7 @@ final class Findings {
         new Message.Amendment(
             parent.position(),
             parent.wallMicros(),
-            amended.withdrawn()
-                ? new Call(
-                    call.name(),
-                    call.service(),
-                    call.handler(),
-                    call.key(),
-                    "",
-                    call.index(),
-                    call.after())
-                : call,
+            amended.withdrawn() ? call.withInput("") : call,
             amended.withdrawn(),
             call.wasSentLive() ? scouting.hopsTo(parent.position()) + 1 : parent.depthOfCalls(),
             parts.calls().lastPacketTo(target)));

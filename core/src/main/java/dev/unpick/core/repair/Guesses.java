@@ -101,6 +101,10 @@ final class Guesses {
     Signal.Prediction prediction = predicted.get(position);
     if (prediction == null) {
       queue(action, offer);
+    } else if (action.hasMoved()) {
+      predicted.remove(position);
+      set(position, null);
+      queue(action, offer);
     } else if (!Objects.equals(prediction.input(), offer.input())) {
       set(position, offer);
     } else if (open.containsKey(position)) {

@@ -8,6 +8,7 @@ import dev.unpick.core.replay.SerialGrant;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -25,18 +26,23 @@ final class ReplaySerials {
     preview = serials.new Preview(parts.staging(), space);
   }
 
-  SerialGrant grant(Finding.NeedsSerial need) {
-    Action action = need.action();
+  List<SerialGrant> grant(Finding.NeedsSerials need) {
+    return need.guesses().stream()
+        .map(guess -> grant(need.action(), guess.sequence(), guess.name(), need.kind()))
+        .toList();
+  }
+
+  private SerialGrant grant(Action action, String sequence, String name, SerialGrant.Kind kind) {
     long number =
-        switch (need.kind()) {
-          case PEEKED -> serials.peek(need.sequence(), 0);
+        switch (kind) {
+          case PEEKED -> serials.peek(sequence, 0);
           case PREVIEWED ->
               Objects.requireNonNullElseGet(
-                  serials.known(action, need.sequence(), need.name()),
-                  () -> preview.number(action, need.sequence(), need.name()));
-          case ISSUED -> serials.forReplay(action, need.sequence(), need.name());
+                  serials.known(action, sequence, name),
+                  () -> preview.number(action, sequence, name));
+          case ISSUED -> serials.forReplay(action, sequence, name);
         };
-    return new SerialGrant(new Run.Serial(need.sequence(), need.name(), number), need.kind());
+    return new SerialGrant(new Run.Serial(sequence, name, number), kind);
   }
 
   /**

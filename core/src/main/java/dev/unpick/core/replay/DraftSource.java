@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * nothing, what the published run saw still holds, and no history is searched.
  */
 final class DraftSource implements Source {
-  /** Past this many, a map finds a read or a write sooner than a pass does. */
+  /** Past this many, a map finds a read sooner than a pass does. */
   private static final int FEW = 8;
 
   /** Past this many guards, searching them for a hint costs more than the index. */
@@ -38,16 +38,17 @@ final class DraftSource implements Source {
   private final Run run;
   private final Reads published;
   private final Reads hints;
-  private final Revised stored;
+  private final Lineage lineage;
   private final SerialGrant.Kind kind;
   private final List<SerialGrant> serials;
+  private @Nullable SerialDraw draw;
   private RemoteValues.@Nullable Steady remotes;
   private @Nullable Map<RowRef, Reads.Local> readsByRow;
-  private @Nullable Map<RowRef, Write> writesByRow;
 
   /** The serial numbers are those that earlier replays of it were granted. */
-  DraftSource(KeyView view, Revised stored, SerialGrant.Kind kind, List<SerialGrant> serials) {
-    this.stored = stored;
+  DraftSource(KeyView view, Lineage lineage, SerialGrant.Kind kind, List<SerialGrant> serials) {
+    this.lineage = lineage;
+    Revised stored = lineage.own();
     this.kind = kind;
     this.view = view;
     this.serials = serials;
@@ -61,9 +62,14 @@ final class DraftSource implements Source {
 
   /** For a run that is thrown away, and so takes no serial number. */
   DraftSource forThrowaway() {
-    var other = new DraftSource(view, stored, SerialGrant.Kind.PEEKED, serials);
+    var other = new DraftSource(view, lineage, SerialGrant.Kind.PEEKED, serials);
     other.remotes = remotes();
     return other;
+  }
+
+  /** A new run of the action, with its calls in their places. */
+  Run place(Run replay) {
+    return lineage.place(replay);
   }
 
   private RemoteValues.Steady remotes() {
@@ -106,17 +112,7 @@ final class DraftSource implements Source {
 
   /** The write to a row that takes effect in history. */
   @Nullable Write publishedWrite(RowRef row) {
-    if (run.writes().size() <= FEW) {
-      return run.write(row);
-    }
-    if (writesByRow == null) {
-      writesByRow = new HashMap<>();
-      for (Write write : run.writes()) {
-        writesByRow.put(write.row(), write);
-      }
-    }
-    Write write = writesByRow.get(row);
-    return write == null || write.dormant() ? null : write;
+    return run.write(row);
   }
 
   @Override
@@ -164,7 +160,7 @@ final class DraftSource implements Source {
 
   @Override
   public Position readPoint(int partition, RowRef row) {
-    return Objects.requireNonNullElse(action.run().reads().lookupPoint(partition, row), position);
+    return action.readPoint(partition, row);
   }
 
   @Override
@@ -172,6 +168,7 @@ final class DraftSource implements Source {
     Value recorded = published.remote(partition, row, point, cell);
     Value value = remotes().at(partition, row, cell, point, recorded);
     if (value == null) {
+      pauseIfGuessed();
       var ask = new Message.Ask(position, row, Cells.bit(cell), point);
       view.bench.findings.add(new Finding.Send(partition, ask));
       throw new Suspended();
@@ -181,20 +178,17 @@ final class DraftSource implements Source {
 
   @Override
   public long serial(String sequence, String name) {
-    Run.Serial first = action.run().serial(sequence, name);
-    if (first != null) {
-      return first.number();
+    if (draw == null) {
+      draw = new SerialDraw(view, lineage.past().action(), kind, serials);
     }
-    for (SerialGrant grant : serials) {
-      Run.Serial serial = grant.serial();
-      if (grant.kind() == kind
-          && serial.sequence().equals(sequence)
-          && serial.name().equals(name)) {
-        return serial.number();
-      }
+    return draw.number(sequence, name);
+  }
+
+  /** Call it after each run, which may have gone on with serial numbers that are only guesses. */
+  void pauseIfGuessed() {
+    if (draw != null) {
+      draw.pauseIfGuessed();
     }
-    view.bench.findings.add(new Finding.NeedsSerial(action, sequence, name, kind));
-    throw view.pause();
   }
 
   /** The first of some reads that would now come out differently, or null if they all hold. */
@@ -258,15 +252,7 @@ final class DraftSource implements Source {
     return new Reads(
         reads.rows().stream().map(changed::refresh).toList(),
         reads.guards().stream().map(this::refresh).toList(),
-        reads.scans().stream()
-            .map(
-                scan ->
-                    new Reads.Scan(
-                        scan.table(),
-                        scan.from(),
-                        scan.to(),
-                        keys(scan.table(), scan.from(), scan.to(), Integer.MAX_VALUE)))
-            .toList(),
+        reads.scans().stream().map(this::refresh).toList(),
         reads.remotes().stream().map(changed::refresh).toList());
   }
 
@@ -295,6 +281,14 @@ final class DraftSource implements Source {
   private Reads.Local refresh(Reads.Local read) {
     return new Reads.Local(
         read.row(), read.mask(), Cells.gather(read.mask(), cell -> cell(read.row(), cell)));
+  }
+
+  /** One key more than it found shows that it no longer holds, however many there are now. */
+  private Reads.Scan refresh(Reads.Scan scan) {
+    int limit = scan.keys().size() + 1;
+    List<String> keys = keys(scan.table(), scan.from(), scan.to(), limit);
+    return new Reads.Scan(
+        scan.table(), scan.from(), keys.size() == limit ? keys.getLast() + "\0" : scan.to(), keys);
   }
 
   private Reads.Guard refresh(Reads.Guard guard) {

@@ -52,7 +52,7 @@ public sealed interface Finding {
   /** A cursor has no further stop among the actions that the job could see. */
   record RanOut(Cursor cursor, Position after) implements Finding {}
 
-  /** The replay of an action takes a number that its first run did not. It waits for that. */
-  record NeedsSerial(Action action, String sequence, String name, SerialGrant.Kind kind)
+  /** The replay of an action waits for numbers that its first run did not take, and has guessed. */
+  record NeedsSerials(Action action, List<Run.Serial> guesses, SerialGrant.Kind kind)
       implements Finding {}
 }

@@ -3,7 +3,6 @@ package dev.unpick.core.replay;
 import dev.unpick.core.exec.Patches;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Reproduction;
-import dev.unpick.core.exec.Source;
 import dev.unpick.core.history.Add;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Limits;
@@ -305,8 +304,7 @@ final class Judge {
           input,
           run.reads());
     }
-    return revision(
-        run.placedAfter(action.run()).withReads(input, run.reads().citing(citations)), null, false);
+    return revision(source.place(run).withReads(input, run.reads().citing(citations)), null, false);
   }
 
   private Program load(String input) {
@@ -339,8 +337,9 @@ final class Judge {
     return revision(first.withReads(first.input(), reads), null, run != null && run.isDone());
   }
 
-  private Run execute(Program program, String input, Source from) {
+  private Run execute(Program program, String input, DraftSource from) {
     Run run = setting.executor().run(action, input, program, from);
+    from.pauseIfGuessed();
     bench.executions++;
     return run;
   }
@@ -353,6 +352,7 @@ final class Judge {
     Run last = stored.lastExecuted();
     var writes = new ArrayList<Write>();
     var existence = new ArrayList<Reads.Local>();
+    var ranges = new ArrayList<Reads.Guard>();
     for (Write write : last.writes()) {
       Cells cells = Cells.EMPTY;
       if (KeptWrites.dependsOnExistence(write)) {
@@ -360,6 +360,7 @@ final class Judge {
         existence.add(new Reads.Local(write.row(), Cells.EXISTENCE, cells));
       }
       Write undecided = KeptWrites.undecided(write, cells.exists());
+      undecided = undecided == null ? null : KeptWrites.withinRange(undecided, source, ranges);
       if (undecided != null) {
         writes.add(undecided);
       }
@@ -368,7 +369,7 @@ final class Judge {
         source
             .refresh(withCitations(last.reads(), citations()))
             .plus(attempted)
-            .plus(new Reads(existence, List.of(), List.of(), List.of()));
+            .plus(new Reads(existence, ranges, List.of(), List.of()));
     return question(cause, detail, last.withWrites(writes).withReads(input, reads));
   }
 

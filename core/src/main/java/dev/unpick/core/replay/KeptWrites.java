@@ -1,9 +1,14 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.exec.Source;
+import dev.unpick.core.history.Add;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Limits;
 import dev.unpick.model.Value;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the recorded writes of an action under a doubt do, where their rows have come or gone. */
@@ -17,7 +22,8 @@ public final class KeptWrites {
 
   /**
    * While nobody has decided, a write to a missing row waits, and an insert that meets a row sets
-   * only the fields to which it gave values. Null if that leaves nothing to write.
+   * only the fields to which it gave values, and adds what it added. Null if that leaves nothing to
+   * write.
    */
   static @Nullable Write undecided(Write write, boolean rowExists) {
     if (!write.isWholeRow() || !rowExists || !dependsOnExistence(write)) {
@@ -28,7 +34,42 @@ public final class KeptWrites {
     long given = write.values().differences(Cells.EMPTY) & ~Cells.EXISTENCE;
     return given == 0
         ? null
-        : new Write(write.row(), given, 0, write.values().only(given), Cells.EMPTY, false);
+        : new Write(
+            write.row(),
+            given & ~write.addMask(),
+            write.addMask(),
+            write.values().only(given),
+            Cells.EMPTY,
+            false);
+  }
+
+  /**
+   * Leaves out the adds that would take a counter out of its range, since many of those would wrap
+   * it. Null if that leaves nothing to write.
+   *
+   * @param guards gets what that depends on
+   */
+  static @Nullable Write withinRange(Write write, Source source, List<Reads.Guard> guards) {
+    long adds = write.addMask();
+    for (Add add : Add.of(write)) {
+      if (Math.abs(add.amount()) > Limits.UNCHECKED_ADD) {
+        long edge =
+            add.amount() > 0 ? Limits.COUNTER - add.amount() + 1 : -Limits.COUNTER - add.amount();
+        boolean reached = source.atLeast(add.row(), add.cell(), edge);
+        guards.add(new Reads.Guard(add.row(), add.cell(), edge, reached));
+        adds &= reached == (add.amount() > 0) ? ~Cells.bit(add.cell()) : Cells.ALL;
+      }
+    }
+    long cells = write.setMask() | adds;
+    return cells == 0
+        ? null
+        : new Write(
+            write.row(),
+            write.setMask(),
+            adds,
+            write.values().only(cells),
+            write.before(),
+            write.dormant());
   }
 
   /**

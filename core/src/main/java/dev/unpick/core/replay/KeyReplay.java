@@ -18,6 +18,7 @@ import dev.unpick.model.store.RevisionEntry;
 import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.StoredAction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -78,9 +79,11 @@ public final class KeyReplay {
   private boolean visit(Position position) {
     Visit visit = Objects.requireNonNull(queue.get(position));
     try {
-      if (!visit.asks().isEmpty()) {
-        visit.asks().stream().map(this::answer).toList().forEach(bench.findings::add);
-        queue.put(position, visit.answered());
+      // One at a time, or the walks for two read points of a cell would undo each other.
+      while (!visit.asks().isEmpty()) {
+        bench.findings.add(answer(visit.asks().getFirst()));
+        visit = visit.answered();
+        queue.put(position, visit);
       }
       if (visit.judged()) {
         judge(position, visit);
@@ -111,10 +114,16 @@ public final class KeyReplay {
     RevisionEntry earlier =
         ref == null ? null : history.blocks().entry(ref, stored == null ? null : stored.action());
     Visit.Offer offer = visit.offer();
+    Action offeredAction = visit.created();
+    // A scout's guess at a new call does not know where that has moved from.
+    boolean guessed =
+        stored == null
+            && earlier != null
+            && offeredAction != null
+            && offeredAction.hasMoved()
+            && !offeredAction.equals(earlier.created());
     Action created =
-        stored != null
-            ? null
-            : earlier != null ? earlier.created() : offer == null ? null : offer.created();
+        stored != null ? null : earlier != null && !guessed ? earlier.created() : offeredAction;
     stored = created == null ? stored : Revised.never(created);
     // The index is a hint, and may lead to another key's action or to none.
     if (stored == null || !stored.action().key().equals(draft.key) || isSettled(stored)) {
@@ -128,15 +137,20 @@ public final class KeyReplay {
     // An earlier release's plan is judged afresh. Once approved, others may have built on it.
     boolean inherited = old == null ? was != null : old.is(KeyDraft.Entry.INHERITED);
     boolean unasked = was != null && was.failsUnasked(stored.action());
-    Revision reusable = unasked || (setting.applying() ? previewed : inherited) ? null : was;
+    Revision reusable =
+        unasked || guessed || (setting.applying() ? previewed : inherited) ? null : was;
     var kind = setting.applying() ? SerialGrant.Kind.ISSUED : SerialGrant.Kind.PREVIEWED;
-    var source = new DraftSource(view, stored, kind, serials(visit, reusable, kind));
+    Lineage lineage = offered == null ? Lineage.alone(stored) : Lineage.of(view, stored);
+    var source = new DraftSource(view, lineage, kind, serials(visit, reusable, kind));
     Revision revision;
     RevisionEntry.Waiting waiting = null;
     try {
       revision =
-          new Judge(bench, stored, offered, source)
+          new Judge(bench, lineage.past(), offered, source)
               .judge(reusable, setting.pairings().get(position));
+      if (revision == null && lineage.comesFromElsewhere()) {
+        revision = lineage.past().standing().repeatedBy(setting.rulings().repair());
+      }
     } catch (Suspended e) {
       if (view.takePause()) {
         throw e;
@@ -166,7 +180,7 @@ public final class KeyReplay {
     boolean previews =
         waiting != null
             ? previewed
-            : !setting.applying() && revision != null && takesNewSerial(stored, run);
+            : !setting.applying() && revision != null && takesNewSerial(lineage.past(), run);
     if (!Objects.equals(entry, earlier) || visit.inherited() != null || previews != previewed) {
       Action action = stored.action();
       address =
@@ -246,10 +260,8 @@ public final class KeyReplay {
 
   /** Only an applied repair renews a claim, so even a number that it had before is drawn again. */
   private static boolean takesNewSerial(Revised stored, Run run) {
-    Run first = stored.action().run();
     return !run.serials().isEmpty()
-        && run.serials().stream()
-            .anyMatch(serial -> first.serial(serial.sequence(), serial.name()) == null);
+        && !new HashSet<>(stored.action().run().serials()).containsAll(run.serials());
   }
 
   private static @Nullable RevisionEntry entry(

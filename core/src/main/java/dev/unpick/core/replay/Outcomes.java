@@ -27,8 +27,8 @@ final class Outcomes {
   private static Set<Object> parts(Run run) {
     var parts = new HashSet<Object>(run.serials());
     parts.add(List.of(run.status(), run.input(), run.isDone() ? run.answer() : "", run.effects()));
-    parts.add(run.calls().stream().map(call -> call.placed(0, Call.LIVE)).toList());
-    run.writes().forEach(write -> parts.add(write.withBefore(Cells.EMPTY)));
+    parts.add(run.calls().stream().map(Call::unplaced).toList());
+    run.writes().forEach(write -> parts.add(write.effect()));
     Reads reads = run.reads();
     parts.addAll(reads.guards());
     parts.addAll(reads.scans());

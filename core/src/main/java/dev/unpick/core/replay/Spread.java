@@ -197,7 +197,7 @@ final class Spread {
 
   /** Amends the calls that an action makes otherwise than it did, and tells of another answer. */
   void calls(Action action, Run before, Run after) {
-    // A new call that moves is withdrawn from its old place, and made again in the new one.
+    // A call that moves is withdrawn from its old place, and made again in the new one.
     Differences.forEach(
         before.calls(),
         after.calls(),

@@ -82,7 +82,9 @@ public final class Surveyor {
     Reads reads =
         hasFewRows(run)
             ? withinReach(
-                () -> new DraftSource(view, stored, SerialGrant.Kind.PEEKED, List.of()).peek())
+                () ->
+                    new DraftSource(view, Lineage.alone(stored), SerialGrant.Kind.PEEKED, List.of())
+                        .peek())
             : null;
     if (reads == null) {
       return false;

@@ -96,8 +96,8 @@ public record Visit(
     return new Visit(false, List.of(), null, List.of(asked), null, null, List.of());
   }
 
-  public static Visit of(SerialGrant granted) {
-    return new Visit(true, List.of(), null, List.of(), null, null, List.of(granted));
+  public static Visit of(List<SerialGrant> granted) {
+    return new Visit(true, List.of(), null, List.of(), null, null, granted);
   }
 
   public Visit plus(Visit later) {
@@ -130,9 +130,16 @@ public record Visit(
         : new Visit(judged, cursors, offer, asks, inherited, null, serials);
   }
 
-  /** What is left once the asks have been answered. */
+  /** What is left once the first ask has been answered. */
   Visit answered() {
-    return new Visit(judged, cursors, offer, List.of(), inherited, recorded, serials);
+    return new Visit(
+        judged,
+        cursors,
+        offer,
+        List.copyOf(asks.subList(1, asks.size())),
+        inherited,
+        recorded,
+        serials);
   }
 
   /** The action, if it is offered as a call that was not sent live. */

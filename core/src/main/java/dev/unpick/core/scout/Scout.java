@@ -5,6 +5,7 @@ import dev.unpick.core.exec.Executor;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
+import dev.unpick.core.replay.CallPlaces;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Limits;
@@ -194,6 +195,7 @@ public final class Scout {
     for (Call call : parent.calls) {
       if (call.index() == ((Origin.Called) action.origin()).index()
           && call.wasSentLive() == action.position().isLive()
+          && call.name().equals(((Origin.Called) action.origin()).name())
           && call.key().equals(action.key())) {
         return call.input();
       }
@@ -216,7 +218,7 @@ public final class Scout {
             : executor.run(action, input, program, source);
     return run == null || (!run.isDone() && action.run().isDone())
         ? action.run()
-        : run.placedAfter(action.run());
+        : new CallPlaces(action.position()).add(action.position(), action.run()).place(run);
   }
 
   private Executor executorOf(int partition) {
@@ -297,6 +299,7 @@ public final class Scout {
         Action created =
             call.create(
                 step.partition(),
+                target,
                 action.position(),
                 action.wallMicros(),
                 action.depthOfCalls(),
@@ -306,7 +309,8 @@ public final class Scout {
                 target, created.at(executorOf(target).latestVersion(call.handler())), null));
       }
     }
-    if (chars > MAX_CALL_CHARS) {
+    // Only its partition knows what a call that moves takes with it.
+    if (chars > MAX_CALL_CHARS || run.calls().stream().anyMatch(call -> call.former() != null)) {
       end();
     }
   }

@@ -60,7 +60,7 @@ final class ExecutorTest {
     Handler<Input> handler = Handler.of(endpoint, 1, (context, _) -> body.accept(context));
     var catalog = new Catalog().add(Service.named("tree").tables(NODE).handler(handler).build(), 1);
     var executor = new Executor(catalog, catalog.ofPartition(1), Settings.defaults("test"));
-    var origin = new Origin.Called(1, Position.live(1, 1), "walk", 0, 0);
+    var origin = new Origin.Called(1, Position.live(1, 1), "walk", 0, 0, 1, null);
     var action = new Action(Position.live(2, 1), 2, origin, "t", "walk", 1, Run.CANCELLED);
     Object source =
         Proxy.newProxyInstance(

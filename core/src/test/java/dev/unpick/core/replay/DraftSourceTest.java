@@ -86,7 +86,8 @@ final class DraftSourceTest {
             Action.EDIT,
             1,
             Run.refused(Run.Status.DONE, "{}", "", READS));
-    return new DraftSource(view(), Revised.never(action), SerialGrant.Kind.ISSUED, List.of());
+    return new DraftSource(
+        view(), Lineage.alone(Revised.never(action)), SerialGrant.Kind.ISSUED, List.of());
   }
 
   private KeyView view() {

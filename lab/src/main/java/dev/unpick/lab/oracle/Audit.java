@@ -9,6 +9,7 @@ import static dev.unpick.lab.oracle.Findings.Kind.WRONG_STATUS;
 
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
@@ -191,12 +192,22 @@ final class Audit {
     boolean same =
         partition == created.partition()
             && held.wallMicros() == right.wallMicros()
-            && held.origin().equals(right.origin())
+            && isSameCall(held.origin(), (Origin.Called) right.origin())
             && held.key().equals(right.key())
             && held.handler().equals(right.handler())
             && held.run().isCancelled()
             && !recorded.revisions().isEmpty();
     findings.add(WRONG_RECORD, same ? 0 : 1, () -> "expected " + created + ", found " + held);
+  }
+
+  private static boolean isSameCall(Origin held, Origin.Called right) {
+    return held instanceof Origin.Called call
+        && call.source() == right.source()
+        && call.parent().equals(right.parent())
+        && call.name().equals(right.name())
+        && call.index() == right.index()
+        && call.depth() == right.depth()
+        && (call.target() == 0 || call.target() == right.target());
   }
 
   private void checkTrue(

@@ -8,6 +8,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayDeque;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * for its record, and one that exists only in the replay is given its position here.
  */
 final class Calls {
+  /** The order in which one action's calls to one key run. */
+  private static final Comparator<Call> PLACES =
+      Comparator.comparingInt((Call call) -> call.wasSentLive() ? call.index() : call.after())
+          .thenComparingInt(call -> call.wasSentLive() ? -1 : call.index());
+
   /** A call that exists only in the replay, placed. */
   record Created(int partition, Action action, String input) {}
 
@@ -65,8 +71,13 @@ final class Calls {
     return created.remove();
   }
 
-  /** Sends the calls of the run that an action now has, and withdraws its other recorded ones. */
-  void send(int partition, Action parent, List<Call> calls) {
+  /**
+   * Sends the calls of the run that an action now has, and withdraws its other recorded ones. Any
+   * places will do that run the calls to one key in their order, so the engine's are taken and
+   * checked.
+   */
+  void send(int partition, Revised stored, List<Call> calls) {
+    Action parent = stored.action();
     List<Call> recorded = parent.run().calls();
     if (calls.equals(recorded)) {
       for (Call call : recorded) {
@@ -78,18 +89,33 @@ final class Calls {
     }
     var live = new LinkedHashMap<List<String>, Sent>();
     recorded.forEach(call -> live.put(identity(call), new Sent(parent.position(), call)));
-    var siblings = new HashMap<Lane, Sent>();
-    for (int index = 0; index < calls.size(); index++) {
-      Call call = calls.get(index);
-      var lane = new Lane(partition, call.service(), call.key());
-      Sent sent = live.get(identity(call));
-      if (sent != null) {
+    var claimed = new HashMap<List<String>, Call>();
+    stored.current().calls().forEach(call -> claimed.put(identity(call), call));
+    var previous = new HashMap<Lane, Call>();
+    for (Call made : calls) {
+      var lane = new Lane(partition, made.service(), made.key());
+      Sent sent = live.get(identity(made));
+      Call call =
+          claimed
+              .getOrDefault(
+                  identity(made),
+                  sent != null ? sent.call : made.placed(made.index(), Call.FIRST, null))
+              .withInput(made.input());
+      Call before = previous.put(lane, call);
+      if (before != null && PLACES.compare(before, call) >= 0) {
+        findings.add(BROKEN_CALL, 1, () -> call + " does not run after " + before);
+      }
+      if (sent != null && call.wasSentLive()) {
         sent.input = call.input();
-        siblings.put(lane, sent);
+      } else if (call.after() >= 0) {
+        Call sibling = recorded.get(call.after());
+        if (!lane.equals(new Lane(partition, sibling.service(), sibling.key()))) {
+          findings.add(BROKEN_CALL, 1, () -> call + " follows another key's " + sibling);
+        }
+        create(partition, parent, call, live.get(identity(sibling)));
       } else {
         ArrayDeque<Sent> earlier = lanes.get(lane);
-        Sent predecessor = siblings.getOrDefault(lane, earlier == null ? null : earlier.getLast());
-        create(partition, parent, call, index, predecessor);
+        create(partition, parent, call, earlier == null ? null : earlier.getLast());
       }
     }
     live.values().forEach(sent -> enqueue(partition, sent));
@@ -105,7 +131,8 @@ final class Calls {
   }
 
   /** A predecessor that has already run is not needed: it ran before the parent. */
-  private void create(int source, Action parent, Call call, int index, @Nullable Sent predecessor) {
+  private void create(int source, Action parent, Call call, @Nullable Sent predecessor) {
+    int index = call.index();
     Deployment service = catalog.serviceOrThrow(call.service());
     Handler<?> handler = service.latest(call.handler());
     int depth = parent.origin() instanceof Origin.Called called ? called.depth() + 1 : 1;
@@ -115,7 +142,14 @@ final class Calls {
               new Action(
                   parent.position().child(index, call.identity(), ran),
                   parent.wallMicros(),
-                  new Origin.Called(source, parent.position(), call.name(), index, depth),
+                  new Origin.Called(
+                      source,
+                      parent.position(),
+                      call.name(),
+                      index,
+                      depth,
+                      service.partitionOf(call.key()),
+                      null),
                   call.key(),
                   call.handler(),
                   handler == null ? 0 : handler.version(),

@@ -309,8 +309,7 @@ final class Execution implements Context {
     require(byNumber || hasItsKeyField(endpoint), "a call by another key than its handler's");
     String json = Json.write(input);
     String key = Json.read(json, JsonNode.class).path(endpoint.keyField()).asText();
-    var call =
-        new Call(name, endpoint.service(), endpoint.name(), key, json, calls.size(), Call.LIVE);
+    var call = new Call(name, endpoint.service(), endpoint.name(), key, json, calls.size());
     require(calls.putIfAbsent(Calls.identity(call), call) == null, "the same call twice");
     require(calls.size() <= Limits.CALLS, "too many calls");
   }

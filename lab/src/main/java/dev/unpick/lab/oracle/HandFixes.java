@@ -166,7 +166,7 @@ final class HandFixes {
   private static List<Amount> amounts(Subject subject, Write write) {
     var amounts = new ArrayList<Amount>();
     for (int cell = 1; cell < write.values().width(); cell++) {
-      if (Cells.has(write.addMask(), cell) && !write.dormant()) {
+      if (Cells.has(write.adds(), cell) && !write.dormant()) {
         amounts.add(
             new Amount(subject.partition(), write.row(), cell, write.values().get(cell).count()));
       }

@@ -300,7 +300,12 @@ final class Judge {
         if (fields.width() > 0) {
           writes.add(
               new Write(
-                  write.row(), fields.differences(Cells.EMPTY), 0, fields, Cells.EMPTY, false));
+                  write.row(),
+                  fields.differences(Cells.EMPTY) & ~write.addMask(),
+                  write.addMask(),
+                  fields,
+                  Cells.EMPTY,
+                  false));
         }
         continue;
       }

@@ -98,7 +98,7 @@ final class Replay {
 
   private void passOn(Subject subject, Judgement right) {
     audit.checkSerials(subject, right, serials);
-    calls.send(subject.partition(), subject.action(), right.run().calls());
+    calls.send(subject.partition(), subject.recorded(), right.run().calls());
     if (!subject.action().run().effects().isEmpty() || !right.run().effects().isEmpty()) {
       pair(subject, subject.action().run(), right.run()).forEach(effects);
     }

@@ -28,6 +28,7 @@ final class ReplayRow implements Row {
   private final Set<Reads.Guard> guards = new LinkedHashSet<>();
   private long readMask;
   private long setMask;
+  private long assigned;
 
   /** The values of the set cells, and the deltas of the others. */
   private Cells own = Cells.EMPTY;
@@ -83,7 +84,7 @@ final class ReplayRow implements Row {
   }
 
   Optional<Write> write() {
-    long addMask = own.differences(Cells.EMPTY) & ~setMask;
+    long addMask = own.differences(Cells.EMPTY) & ~assigned & ~Cells.EXISTENCE;
     return (setMask | addMask) == 0
         ? Optional.empty()
         : Optional.of(new Write(ref, setMask, addMask, own, stored.only(setMask), false));
@@ -169,6 +170,7 @@ final class ReplayRow implements Row {
   public void delete() {
     onOperation.run();
     setMask = Cells.ALL;
+    assigned = 0;
     own = Cells.EMPTY;
   }
 
@@ -188,6 +190,7 @@ final class ReplayRow implements Row {
         !(value instanceof Value.Text(String text)) || text.length() <= Limits.VALUE_CHARS,
         "a value that is too long");
     setMask |= Cells.bit(cell);
+    assigned |= Cells.bit(cell);
     own = own.with(cell, value);
     return this;
   }

@@ -28,11 +28,11 @@ final class Runs {
   }
 
   private static Set<Write> writes(Run run) {
-    return run.writes().stream().map(write -> write.withBefore(Cells.EMPTY)).collect(toSet());
+    return run.writes().stream().map(Write::effect).collect(toSet());
   }
 
   private static List<Call> calls(Run run) {
-    return run.calls().stream().map(call -> call.placed(0, Call.LIVE)).toList();
+    return run.calls().stream().map(Call::unplaced).toList();
   }
 
   /** Whether they depend on the same cells with the same values, their citations aside. */

@@ -83,12 +83,14 @@ public final class HistoryCodec {
               .text(r.idempotencyKey())
               .signed(r.fingerprint());
       case Origin.Called c ->
-          out.number(1)
+          out.number(3)
               .number(c.source())
               .position(c.parent())
               .text(c.name())
               .number(c.index())
-              .number(c.depth());
+              .number(c.depth())
+              .number(c.target())
+              .optional(c.home(), (o, home) -> o.position(home.position()).fixed(home.seed()));
       case Origin.Result r -> out.number(2).position(r.action()).text(r.effect());
     }
   }
@@ -97,7 +99,15 @@ public final class HistoryCodec {
     int tag = in.count();
     return switch (tag) {
       case 0 -> new Origin.Request(in.text(), in.list(Decoder::text), in.text(), (int) in.signed());
-      case 1 -> new Origin.Called(in.count(), in.position(), in.text(), in.count(), in.count());
+      case 1, 3 ->
+          new Origin.Called(
+              in.count(),
+              in.position(),
+              in.text(),
+              in.count(),
+              in.count(),
+              tag == 1 ? 0 : in.count(),
+              tag == 1 ? null : in.optional(i -> new Origin.Home(i.position(), i.fixed())));
       case 2 -> new Origin.Result(in.position(), in.text());
       default -> throw Decoder.unknown("origin", tag);
     };

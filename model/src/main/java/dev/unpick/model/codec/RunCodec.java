@@ -10,6 +10,9 @@ import java.util.List;
 public final class RunCodec {
   private static final List<Run.Status> STATUSES = List.of(Run.Status.values());
 
+  /** In place of a call's {@code after}: its former place comes first. */
+  private static final int MOVED = -3;
+
   private RunCodec() {}
 
   public static void write(Encoder out, Run run) {
@@ -83,12 +86,21 @@ public final class RunCodec {
         .text(call.handler())
         .text(call.key())
         .text(call.input())
-        .number(call.index())
-        .signed(call.after());
+        .number(call.index());
+    Call.Place former = call.former();
+    if (former != null) {
+      out.signed(MOVED).position(former.parent()).number(former.index()).signed(former.after());
+    }
+    out.signed(call.after());
   }
 
   public static Call readCall(Decoder in) {
-    return new Call(
-        in.text(), in.text(), in.text(), in.text(), in.text(), in.count(), (int) in.signed());
+    var call = new Call(in.text(), in.text(), in.text(), in.text(), in.text(), in.count());
+    int after = (int) in.signed();
+    if (after != MOVED) {
+      return after == Call.LIVE ? call : call.placed(call.index(), after, null);
+    }
+    var former = new Call.Place(in.position(), in.count(), (int) in.signed());
+    return call.placed(call.index(), (int) in.signed(), former);
   }
 }

@@ -2,6 +2,8 @@ package dev.unpick.model.history;
 
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -42,13 +44,46 @@ public record Action(
     return (origin instanceof Origin.Called call ? call.depth() : 0) + 1;
   }
 
-  /** What {@code Context.random} returns. It does not depend on where a replay-only call lands. */
+  /** Where a replay sees a row that it looks up. */
+  public Position readPoint(int partition, RowRef row) {
+    return Objects.requireNonNullElse(run.reads().lookupPoint(partition, row), position);
+  }
+
+  /** Whether it is a call that a replay has moved here from another position. */
+  public boolean hasMoved() {
+    return origin instanceof Origin.Called call && call.home() != null;
+  }
+
+  /** What it shares with the same call at any other position. */
+  public Origin.Home home() {
+    if (!(origin instanceof Origin.Called call)) {
+      return new Origin.Home(position, position.hash());
+    }
+    if (call.home() != null) {
+      return call.home();
+    }
+    long seed = Hashes.of(Hashes.of(Hashes.of(call.parent().hash(), call.name()), handler), key);
+    return new Origin.Home(position, call.target() == 0 ? seed : Hashes.of(seed, call.target()));
+  }
+
+  /** The same call, as the successor of one at another position. It keeps that one's time. */
+  public Action movedFrom(Action former) {
+    var call = (Origin.Called) origin;
+    var moved =
+        new Origin.Called(
+            call.source(),
+            call.parent(),
+            call.name(),
+            call.index(),
+            call.depth(),
+            call.target(),
+            former.home());
+    return new Action(position, former.wallMicros, moved, key, handler, version, run);
+  }
+
+  /** What {@code Context.random} returns. It does not depend on where a call lands. */
   public long random(String name) {
-    long seed =
-        origin instanceof Origin.Called call
-            ? Hashes.of(Hashes.of(Hashes.of(call.parent().hash(), call.name()), handler), key)
-            : position.hash();
-    return Hashes.of(seed, name);
+    return Hashes.of(home().seed(), name);
   }
 
   /** What {@code Context.id} returns. */

@@ -7,14 +7,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message from a run to a handler. Its name and target identify it within its parent.
  *
- * @param index its place among the calls of the run that sent it live, or else of this run
- * @param after {@link #LIVE} if the parent's first run sent it; otherwise the index of the last
- *     such call to the same key that comes before it in this run, or {@link #FIRST}
+ * @param index its place among the calls of the run that sent it live. For any other, a number that
+ *     orders it among those to the same key with the same {@code after}
+ * @param after {@link #LIVE} if the parent's first run sent it; otherwise the index of the call to
+ *     the same key, sent by that run, that it follows, or {@link #FIRST}
+ * @param former where it was before it moved to this place, or null if it has not moved
  */
 public record Call(
-    String name, String service, String handler, String key, String input, int index, int after) {
+    String name,
+    String service,
+    String handler,
+    String key,
+    String input,
+    int index,
+    int after,
+    @Nullable Place former) {
   public static final int LIVE = -2;
   public static final int FIRST = -1;
+
+  /** Where a call was made: its parent's position, and its place among that one's calls. */
+  public record Place(Position parent, int index, int after) {}
+
+  /** A call as a handler makes it. */
+  public Call(String name, String service, String handler, String key, String input, int index) {
+    this(name, service, handler, key, input, index, LIVE, null);
+  }
 
   public boolean wasSentLive() {
     return after == LIVE;
@@ -25,8 +42,17 @@ public record Call(
     return Hashes.of(Hashes.of(Hashes.of(Hashes.of(0, name), service), handler), key);
   }
 
-  public Call placed(int otherIndex, int otherAfter) {
-    return new Call(name, service, handler, key, input, otherIndex, otherAfter);
+  public Call placed(int otherIndex, int otherAfter, @Nullable Place from) {
+    return new Call(name, service, handler, key, input, otherIndex, otherAfter, from);
+  }
+
+  /** Without its place, for comparing what two runs sent. */
+  public Call unplaced() {
+    return placed(0, LIVE, null);
+  }
+
+  public Call withInput(String other) {
+    return new Call(name, service, handler, key, other, index, after, former);
   }
 
   /**
@@ -35,11 +61,16 @@ public record Call(
    * @param predecessor see {@link Position#child}
    */
   public Action create(
-      int source, Position parent, long wallMicros, int depth, @Nullable Position predecessor) {
+      int source,
+      int target,
+      Position parent,
+      long wallMicros,
+      int depth,
+      @Nullable Position predecessor) {
     return new Action(
         parent.child(index, identity(), predecessor),
         wallMicros,
-        new Origin.Called(source, parent, name, index, depth),
+        new Origin.Called(source, parent, name, index, depth, target, null),
         key,
         handler,
         0,

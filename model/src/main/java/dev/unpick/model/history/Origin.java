@@ -2,6 +2,7 @@ package dev.unpick.model.history;
 
 import dev.unpick.model.Position;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Why an action ran. */
 public sealed interface Origin {
@@ -23,16 +24,30 @@ public sealed interface Origin {
    * Another action called it.
    *
    * @param source the parent's partition
-   * @param index its place among the parent's calls
+   * @param index see {@link Call#index}
    * @param depth how many replay-only calls lead to it, itself included; 0 if it was sent live
+   * @param target the partition that runs it; 0 in history up to release 0.3.0, whose random values
+   *     do not depend on it
+   * @param home null unless a replay has moved the call here from another position
    */
-  record Called(int source, Position parent, String name, int index, int depth) implements Origin {
+  record Called(
+      int source,
+      Position parent,
+      String name,
+      int index,
+      int depth,
+      int target,
+      @Nullable Home home)
+      implements Origin {
     /** Whether it had been sent by the time that an action sent its call of an index. */
     public boolean isSentBy(Position action, int lastIndex) {
       int order = parent.compareTo(action);
       return order < 0 || (order == 0 && index <= lastIndex);
     }
   }
+
+  /** Where a call that has moved first ran, and the seed of its random values. */
+  record Home(Position position, long seed) {}
 
   /** The receiver of an outside effect of this partition answered. */
   record Result(Position action, String effect) implements Origin {}

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  *     those of the last run as it stands
  */
 public record Revised(Action action, List<Revision> revisions, @Nullable List<Write> writes) {
+  public Revised {
+    writes = writes == null ? null : WideWrites.ifMany(writes);
+  }
+
   public static Revised never(Action action) {
     return new Revised(action, List.of(), null);
   }

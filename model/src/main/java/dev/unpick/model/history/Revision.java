@@ -46,6 +46,11 @@ public record Revision(
     return doubt != null && doubt.cause() == Doubt.Cause.ROW_INCOMPLETE;
   }
 
+  /** The same for a call that another repair has moved, and otherwise left as it was. */
+  public Revision repeatedBy(long other) {
+    return new Revision(other, offered, verdict, run, doubt, wouldSucceed, new Trigger.Amended());
+  }
+
   public Revision withDoubt(@Nullable Doubt other) {
     return new Revision(repair, offered, verdict, run, other, wouldSucceed, trigger);
   }

@@ -7,8 +7,6 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +47,10 @@ public record Run(
 
   public record Serial(String sequence, String name, long number) {}
 
+  public Run {
+    writes = WideWrites.ifMany(writes);
+  }
+
   public static Run refused(Status status, String input, String reason, Reads reads) {
     return new Run(status, input, reason, reads, List.of(), List.of(), List.of(), List.of());
   }
@@ -77,12 +79,8 @@ public record Run(
 
   /** The write that takes effect on a row, if any. */
   public @Nullable Write write(RowRef row) {
-    for (Write write : writes) {
-      if (write.row().equals(row)) {
-        return write.dormant() ? null : write;
-      }
-    }
-    return null;
+    Write write = WideWrites.find(writes, row);
+    return write == null || write.dormant() ? null : write;
   }
 
   /** The length of the texts and bytes that it wrote, sent and answered. */
@@ -157,25 +155,7 @@ public record Run(
     return new Run(status, input, answer, reads, writes, calls, effects, other);
   }
 
-  /** This replay, with its calls lined up with those that an earlier run sent live. */
-  public Run placedAfter(Run earlier) {
-    if (calls.isEmpty()) {
-      return this;
-    }
-    var sentLive = new HashMap<Long, Call>();
-    earlier.calls.forEach(call -> sentLive.put(call.identity(), call));
-    var lastLive = new HashMap<List<String>, Integer>();
-    var placed = new ArrayList<Call>(calls.size());
-    for (Call call : calls) {
-      Call live = sentLive.get(call.identity());
-      List<String> lane = List.of(call.service(), call.key());
-      if (live == null || !live.wasSentLive()) {
-        placed.add(call.placed(call.index(), lastLive.getOrDefault(lane, Call.FIRST)));
-      } else {
-        placed.add(call.placed(live.index(), Call.LIVE));
-        lastLive.put(lane, live.index());
-      }
-    }
-    return new Run(status, input, answer, reads, writes, placed, effects, serials);
+  public Run withCalls(List<Call> other) {
+    return new Run(status, input, answer, reads, writes, other, effects, serials);
   }
 }

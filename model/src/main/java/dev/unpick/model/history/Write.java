@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a run did to one row. An insert or a delete sets {@link Cells#ALL}.
  *
+ * @param addMask in an insert, the counters that it added to and did not set
  * @param values the new values of the set cells, and the deltas of the added ones
  * @param before the values that the set cells had, since their own writes may have expired. A first
  *     run also notes what the added cells had, which no repair corrects
@@ -41,6 +42,16 @@ public record Write(
 
   public Write withBefore(Cells other) {
     return new Write(row, setMask, addMask, values, other, dormant);
+  }
+
+  /** The cells in which it adds to what was there. */
+  public long adds() {
+    return addMask & ~setMask;
+  }
+
+  /** Only what it does to its row, for comparing two runs. */
+  public Write effect() {
+    return new Write(row, setMask, adds(), values, Cells.EMPTY, dormant);
   }
 
   /** The cells that two writes to one row treat differently. Null is no write. */

@@ -32,6 +32,14 @@ public record StoredAction(@Nullable Revised first, List<RevisionRef> refs, Revi
     return index < 0 ? this : new StoredAction(first, refs.subList(0, index), blocks);
   }
 
+  /** The epoch that published one of its revisions. Later repairs have higher ones. */
+  public long epochOf(int revision) {
+    int earlier = first == null ? 0 : first.revisions().size();
+    return revision < earlier
+        ? 0
+        : refs.stream().filter(RevisionRef::revises).toList().get(revision - earlier).epoch();
+  }
+
   /** Null if there is no action. The result is for the thread that may use the blocks. */
   public @Nullable Revised revised() {
     if (refs.isEmpty()) {

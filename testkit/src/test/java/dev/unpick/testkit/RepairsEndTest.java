@@ -1,0 +1,243 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.history.Revised;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Shapes of history on which a repair could go round in circles, or work with their square. */
+final class RepairsEndTest {
+  record Job(String key, String other, int count) {}
+
+  private final Table item = Table.of("shop", "item");
+  private final Field<Long> price = item.integer("price");
+  private final Table line = Table.scannable("shop", "line");
+  private final Field<Long> amount = line.integer("amount");
+  private final Table bin = Table.of("stock", "bin");
+  private final Field<Long> held = bin.counter("held");
+  private final Endpoint<Job> copy = shop("copy");
+  private final Endpoint<Job> supply = shop("supply");
+  private final Endpoint<Job> count = shop("count");
+  private final Endpoint<Job> post = shop("post");
+  private final Endpoint<Job> number = shop("number");
+  private final Endpoint<Job> fill = shop("fill");
+  private final Endpoint<Job> empty = shop("empty");
+  private final Endpoint<Job> peek = shop("peek");
+  private final Endpoint<Job> adjust = new Endpoint<>("stock", "adjust", Job.class, "key");
+  private final Endpoint<Job> weigh = new Endpoint<>("stock", "weigh", Job.class, "key");
+  private int handlerRuns;
+
+  private final TestCluster unpick =
+      TestCluster.of(
+          new Catalog()
+              .add(
+                  Service.named("shop")
+                      .tables(item, line)
+                      .handler(Handler.of(copy, 1, this::copy))
+                      .handler(Handler.of(supply, 1, this::supply))
+                      .handler(Handler.of(count, 1, this::count))
+                      .handler(Handler.of(post, 1, this::post))
+                      .handler(Handler.of(number, 1, this::number))
+                      .handler(Handler.of(fill, 1, this::fill))
+                      .handler(Handler.of(empty, 1, this::empty))
+                      .handler(Handler.of(peek, 1, this::peek).fact())
+                      .build(),
+                  2)
+              .add(
+                  Service.named("stock")
+                      .tables(bin)
+                      .handler(Handler.of(adjust, 1, this::adjust))
+                      .handler(Handler.of(weigh, 1, this::adjust).fact())
+                      .build(),
+                  1),
+          new Settings("test", Duration.ofDays(30), 2048, 4, () -> handlerRuns++));
+  private final Actor ann = unpick.as("ann");
+  private final Actor bot = unpick.as("bot");
+
+  private static Endpoint<Job> shop(String name) {
+    return new Endpoint<>("shop", name, Job.class, "key");
+  }
+
+  private void copy(Context context, Job in) {
+    context.row(item, in.key()).upsert().set(price, context.lookUp(item, in.other()).get(price));
+  }
+
+  private void supply(Context context, Job in) {
+    int units = context.row(item, in.key()).get(price).intValue();
+    context.call("it", adjust, new Job(in.other(), "", units));
+  }
+
+  private void count(Context context, Job in) {
+    context.row(item, in.key()).upsert().set(price, context.lookUp(bin, in.other()).get(held));
+  }
+
+  private void post(Context context, Job in) {
+    if (context.row(item, in.key()).get(price) > 0) {
+      context.call("tax", adjust, new Job(in.other(), "", 1));
+    }
+    context.call("goods", adjust, new Job(in.other(), "", 1000));
+  }
+
+  private void number(Context context, Job in) {
+    Row row = context.row(item, in.key());
+    long sum = 0;
+    for (long left = row.get(price); left > 0; left--) {
+      sum += context.serial("tickets", "n" + left);
+    }
+    context.row(line, in.key() + "/sum").upsert().set(amount, sum);
+  }
+
+  private void fill(Context context, Job in) {
+    for (int index = 0; index < in.count(); index++) {
+      context.row(line, in.key() + "/" + index).upsert().set(amount, Long.parseLong(in.other()));
+    }
+  }
+
+  private void empty(Context context, Job in) {
+    context.scan(line, in.key() + "/", in.count()).forEach(Row::delete);
+  }
+
+  private void peek(Context context, Job in) {
+    context
+        .row(item, in.key())
+        .upsert()
+        .set(price, (long) context.scan(line, in.key() + "/", 1).size());
+  }
+
+  private void adjust(Context context, Job in) {
+    context.row(bin, in.key()).upsert().add(held, in.count());
+  }
+
+  private long storeReads() {
+    return unpick.cluster().groups().stream().mapToLong(Group::storeReads).sum();
+  }
+
+  private long readsOfRevoking() {
+    unpick.settle();
+    long before = storeReads();
+    unpick.revoke("bot");
+    return storeReads() - before;
+  }
+
+  @Test
+  void anActionThatReadsOneCounterAtTwoPointsIsRepaired() {
+    ann.insert(item, "i0", Map.of("price", 1));
+    bot.set(price, "i0", 2L);
+    for (int hop = 1; hop <= 20; hop++) {
+      ann.call(copy, new Job("i" + hop, "i" + (hop - 1), 0));
+      ann.call(supply, new Job("i" + hop, "tea", 0));
+    }
+    Receipt early = ann.readRow(bin, "tea").receipt();
+    unpick.settleAfterEachWrite(false);
+    for (int add = 0; add < 1500; add++) {
+      ann.call(adjust, new Job("tea", "", 1));
+    }
+    unpick.as("clerk").cite(early).call(count, new Job("total", "tea", 0));
+    unpick.as("other").call(adjust, new Job("tea", "", 5));
+    unpick.revoke("other");
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.get(held, "tea")).isEqualTo(1520);
+  }
+
+  @Test
+  void anAddToARowThatComesBackStaysAnAdd() {
+    ann.call(adjust, new Job("tea", "", 100));
+    bot.delete(bin, "tea");
+    ann.call(weigh, new Job("tea", "", 1));
+
+    unpick.revoke("bot");
+    assertThat(unpick.get(held, "tea")).isEqualTo(101);
+    unpick.decide(unpick.decisions().getFirst().keep());
+
+    assertThat(unpick.get(held, "tea")).isEqualTo(101);
+  }
+
+  @Test
+  void aCounterThatWasSetInANewRowIsStillSetWhenTheRowComesBack() {
+    ann.call(adjust, new Job("tea", "", 100));
+    bot.delete(bin, "tea");
+    ann.insert(bin, "tea", Map.of("held", 90));
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.get(held, "tea")).isEqualTo(90);
+  }
+
+  @Test
+  void newCallsFindTheirPlacesInALongQueueWithoutReadingIt() {
+    int orders = 600;
+    ann.insert(item, "a", Map.of("price", 1));
+    bot.set(price, "a", 0L);
+    unpick.settleAfterEachWrite(false);
+    Group stock = unpick.cluster().partitionOf("stock", "tea");
+    stock.stop(0);
+    for (int order = 0; order < orders; order++) {
+      ann.call(post, new Job("a", "tea", 0));
+    }
+    stock.start();
+
+    assertThat(readsOfRevoking()).isLessThan(150L * orders);
+    assertThat(unpick.get(held, "tea")).isEqualTo(1001L * orders);
+  }
+
+  @Test
+  void aReplayTakesManySerialNumbersInFewRuns() {
+    long numbers = 500;
+    ann.insert(item, "a", Map.of("price", numbers));
+    bot.set(price, "a", 0L);
+    ann.call(number, new Job("a", "", 0));
+    handlerRuns = 0;
+
+    unpick.revoke("bot");
+
+    assertThat(handlerRuns).isLessThan(100);
+    // Every second number, from 1 or from 2, and none left out.
+    assertThat(unpick.get(amount, "a/sum")).isIn(numbers * numbers, numbers * (numbers + 1));
+  }
+
+  @Test
+  void anActionThatIsAskedAboutDoesNotRecordAllThatItsScanWouldNowCover() {
+    ann.call(fill, new Job("a", "1", 500));
+    bot.call(empty, new Job("a", "", 500));
+    ann.call(peek, new Job("a", "", 0));
+
+    unpick.revoke("bot");
+
+    Revised fact = unpick.revised().get(unpick.decisions().getFirst().action());
+    assertThat(fact.current().reads().scans()).singleElement().matches(it -> it.keys().size() == 1);
+  }
+
+  @Test
+  void aWideActionIsNotLoadedAgainForEachOfItsRows() {
+    int rows = 2000;
+    ann.call(fill, new Job("a", "1", rows));
+    bot.call(empty, new Job("a", "", rows));
+    ann.call(fill, new Job("a", "2", rows));
+    ann.call(fill, new Job("a", "3", rows));
+    bot.call(fill, new Job("a", "4", rows));
+    ann.call(fill, new Job("a", "5", rows));
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = thread.getCurrentThreadAllocatedBytes();
+
+    unpick.revoke("bot");
+
+    assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(100_000L * rows);
+    assertThat(unpick.get(amount, "a/7")).isEqualTo(5);
+  }
+}
