@@ -96,7 +96,7 @@ public final class Node implements AutoCloseable {
             GroupsConfig.of(
                 links,
                 self.data(),
-                placement(cluster),
+                placement(cluster, self),
                 catalog,
                 settings(cluster, beforeHandler),
                 cluster.connectors()));
@@ -171,8 +171,12 @@ public final class Node implements AutoCloseable {
         .collect(toMap(NodeSpec::name, node -> new Address(node.host(), node.peerPort())));
   }
 
-  private static Placement placement(Cluster cluster) {
-    return new Placement(cluster.groups().stream().map(GroupSpec::nodeNames).toList());
+  private static Placement placement(Cluster cluster, NodeSpec self) {
+    return new Placement(
+        cluster.groups().stream().map(GroupSpec::nodeNames).toList(),
+        cluster.nodes().stream()
+            .filter(node -> node.host().equals(self.host()))
+            .collect(toMap(NodeSpec::name, NodeSpec::data)));
   }
 
   /** Takes up new keys, and new nodes and placements. Anything else waits for a restart. */
@@ -203,7 +207,7 @@ public final class Node implements AutoCloseable {
     }
     LayoutRecord.verify(changed, self);
     LayoutRecord.save(changed, self);
-    groups.reconfigure(peers(changed), placement(changed));
+    groups.reconfigure(peers(changed), placement(changed, self));
     cluster = changed;
     LOG.info("Took up the nodes and placement in {}", changed.file());
   }

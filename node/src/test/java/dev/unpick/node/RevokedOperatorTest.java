@@ -14,8 +14,10 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.node.auth.Role;
+import dev.unpick.storage.file.Folders;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,10 +95,55 @@ class RevokedOperatorTest {
     }
   }
 
-  private static String resume(ShopCluster shop, String token, int group, String gone)
-      throws Exception {
+  @Test
+  void aLoneSurvivorRefusesWhomItKnowsAsRevoked_andAnOrderOutlivesItsRestart() throws Exception {
+    String layout = "services: [{name: shop}, {name: sales}]";
+    try (var shop = new ShopCluster(folder, 3, "", layout).start();
+        UnpickClient client = shop.client()) {
+      String leaver = shop.token("leaver", Role.OPERATOR);
+      String admin = shop.token("admin", Role.OPERATOR);
+      Operator operator = client.operator(admin);
+      var revoke = new Orders.Revoke(List.of(Orders.Target.of("leaver")), "left", false);
+      long repair = operator.revoke(revoke).join().id();
+      while (!operator.show(repair).join().notBlocked().isEmpty()) {
+        Thread.onSpinWait();
+      }
+      List.of("n3", "n2", "n1").forEach(shop::stop);
+      // Without its snapshots it has the revocation in its logs alone, as after a kill.
+      for (int group = 0; group < 3; group++) {
+        Folders.delete(
+            shop.cluster.nodes().getFirst().data().resolve("group-" + group + "/raft/snapshots"));
+      }
+      shop.start("n1");
+      while (shop.send(admin, "GET", "/v1/node", "").body().contains("starting")) {
+        Thread.onSpinWait();
+      }
+
+      var refused =
+          CompletableFuture.supplyAsync(
+              () -> resume(shop, leaver, 1, "n2\",\"n3"), Thread::startVirtualThread);
+      assertThat(resume(shop, admin, 2, "n3")).contains("n2 is not running");
+      assertThat(refused.join()).contains("leaver is revoked");
+
+      shop.stop("n1");
+      for (String name : List.of("n1", "n2")) {
+        shop.start(name);
+      }
+      List<AuditEntry> entries = List.of();
+      while (entries.isEmpty()) {
+        entries = operator.audit(Long.MAX_VALUE, 10).join();
+      }
+      assertThat(entries).extracting(AuditEntry::detail).containsExactly("sales/0 without n3");
+    }
+  }
+
+  private static String resume(ShopCluster shop, String token, int group, String gone) {
     String body = "{\"gone\":[\"%s\"],\"reason\":\"fire\"}".formatted(gone);
-    return shop.send(token, "POST", "/v1/admin/groups/" + group + "/resume", body).body();
+    try {
+      return shop.send(token, "POST", "/v1/admin/groups/" + group + "/resume", body).body();
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static String madeAnHourEarlier(String token, ShopCluster shop) throws Exception {

@@ -97,6 +97,11 @@ final class ShopCluster implements AutoCloseable {
     return Objects.requireNonNull(running.get(name));
   }
 
+  /** Does not wait for its replicas. */
+  void start(String name) throws IOException {
+    running.put(name, Node.start(cluster, name, Shop.SERVICES, () -> {}));
+  }
+
   void stop(String name) {
     Objects.requireNonNull(running.remove(name)).close();
   }

@@ -1,8 +1,9 @@
 package dev.unpick.replication;
 
+import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a log. An entry commits once a majority has synced it to disk. */
@@ -33,10 +34,13 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   CompletableFuture<Boolean> confirmLeadership(long term);
 
-  /** The node that this replica takes for the leader. It never blocks. */
+  /** The node that this replica follows or, failing that, has seen leading. It never blocks. */
   @Nullable String leader();
 
   LogStatus status();
+
+  /** Reads the saved entries after an index, committed or not, on this thread. */
+  void readAfter(long index, Consumer<ByteBuffer> reader);
 
   /** Saves a snapshot through the listener, and drops the log up to the snapshot before it. */
   CompletableFuture<Boolean> snapshot();
@@ -51,10 +55,10 @@ public interface ReplicatedLog extends AutoCloseable {
   CompletableFuture<List<String>> changeMembers(List<String> members);
 
   /**
-   * Stops waiting for replicas that are gone for good. Whatever only they held is lost. If the rest
-   * are not a majority, they become the whole group, and each of them has to be told.
+   * Goes on from the log that the order names. Whatever that lacks is lost. Each survivor has to be
+   * told. It fails if this replica has moved on since it was asked how it stands.
    */
-  void resumeWithout(Set<String> gone);
+  CompletableFuture<?> resume(Resumption order);
 
   @Override
   void close();

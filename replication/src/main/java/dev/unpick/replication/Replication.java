@@ -2,7 +2,6 @@ package dev.unpick.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 
 /** One node's replicas of any number of replicated logs. Any thread may call it. */
 public interface Replication extends AutoCloseable {
@@ -12,10 +11,9 @@ public interface Replication extends AutoCloseable {
    * snapshot, if there is one.
    *
    * @param group a letter, then letters, digits, dashes and underscores
-   * @param firstMembers used only while the log is empty; afterwards the log says who is a member
    * @throws CorruptionException if what is in the directory is damaged
    */
-  ReplicatedLog open(String group, Path directory, List<String> firstMembers, LogListener listener)
+  ReplicatedLog open(String group, Path directory, Whereabouts where, LogListener listener)
       throws IOException;
 
   /** Closes the logs that are still open. */

@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DiskRuleTest {
@@ -47,6 +47,10 @@ class DiskRuleTest {
       group.kill(leader);
       inflict(harm, group, harmed);
 
+      if (harm == Harm.LAST_ENTRY_DAMAGED) {
+        assertThatThrownBy(() -> group.start(harmed)).isInstanceOf(CorruptionException.class);
+        group.wipe(harmed);
+      }
       TestNode suspect = group.start(harmed);
       TestNode stale = group.start(lagging);
       Await.until(
@@ -118,7 +122,7 @@ class DiskRuleTest {
           "they wait",
           () -> rest.stream().allMatch(it -> it.log.status().waitingFor().equals(List.of("c"))));
 
-      rest.forEach(node -> node.log.resumeWithout(Set.of("c")));
+      group.resume();
       group.write("2");
       group.awaitEverywhere("1", "2");
     }
@@ -130,7 +134,8 @@ class DiskRuleTest {
       group.write("1");
       group.awaitEverywhere("1");
       rebootAll(group);
-      group.start("a").log.resumeWithout(Set.of("b", "c"));
+      group.start("a");
+      group.resume();
       group.write("2");
 
       List<String> members = List.of("a", "d", "e");
@@ -139,6 +144,42 @@ class DiskRuleTest {
       Await.until("they may follow", () -> joining.stream().noneMatch(it -> it.disk() == UNPROVEN));
       assertThat(group.leader().log.changeMembers(members).join()).isEqualTo(members);
       group.awaitEverywhere("1", "2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLogThatIsDamagedInTheMiddleIsReportedAndLeftAsItIs(boolean rebooted) throws IOException {
+    try (var group = new TestGroup(root, "a").startAll()) {
+      group.write("acknowledged", "later");
+      group.kill("a");
+      inflict(Harm.LAST_ENTRY_DAMAGED, group, "a");
+      if (rebooted) {
+        group.loseMark("a");
+      }
+      Path segment = group.folder("a").resolve("log/00000000000000000001.log1");
+      byte[] damaged = Files.readAllBytes(segment);
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> group.start("a")).isInstanceOf(CorruptionException.class);
+      }
+      assertThat(segment).hasBinaryContent(damaged);
+    }
+  }
+
+  @Test
+  void aFolderThatTheReplicaHasLeftForAnotherIsNoLongerTrusted() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      group.kill("a");
+      group.kill("c");
+      group.backUp("b");
+      group.kill("b");
+      group.folders.put("b", root.resolve("b.old"));
+      group.start("b");
+      group.kill("b");
+      group.folders.clear();
+
+      assertThat(group.start("b").disk()).isEqualTo(UNPROVEN);
     }
   }
 

@@ -17,6 +17,9 @@ import org.apache.commons.io.FileUtils;
 
 /** Replicas of one log in this process, on real sockets and files. */
 final class TestGroup implements AutoCloseable {
+  /** Of the nodes that do not use their usual ones. */
+  final Map<String, Path> folders = new HashMap<>();
+
   private final Path root;
   private final List<String> members;
   private final Map<String, Address> addresses = new HashMap<>();
@@ -54,7 +57,7 @@ final class TestGroup implements AutoCloseable {
   }
 
   Path folder(String name) {
-    return root.resolve(name);
+    return folders.getOrDefault(name, root.resolve(name));
   }
 
   /** What a restart of its machine does to a stopped node. */
@@ -106,6 +109,14 @@ final class TestGroup implements AutoCloseable {
     Await.until(
         "every replica has the entries",
         () -> running.values().stream().allMatch(node -> node.entries.equals(List.of(entries))));
+  }
+
+  /** Goes on without the nodes that are not running. */
+  void resume() {
+    var census = new Census();
+    running.values().forEach(node -> census.add(node.log.status()));
+    Resumption order = census.resumption(0);
+    census.survivors().forEach(name -> node(name).log.resume(order).join());
   }
 
   void awaitCurrent() {

@@ -34,9 +34,10 @@ final class TestNode implements LogListener, AutoCloseable {
     name = config.self();
     entries.addAll(initial);
     links = Links.open(config, InstantSource.system());
-    replication = new RaftReplication(links, marks, folder.resolveSibling(name + "-shared-log"));
+    replication =
+        new RaftReplication(links, marks, folder.resolveSibling(name + "-shared-log"), _ -> true);
     try {
-      log = replication.open("test", folder, members, this);
+      log = replication.open("test", folder, new Whereabouts.Fixed(members, List.of()), this);
     } catch (IOException e) {
       close();
       throw e;

@@ -133,6 +133,8 @@ public final class ReplicaCommand {
           "Let halted groups go on without nodes that are gone for good. Writes that only those"
               + " nodes held are lost.")
   static final class Resume extends ForGroups {
+    private static final int SECONDS_TO_STEP_DOWN = 5;
+
     @Option(
         names = "--gone",
         required = true,
@@ -144,14 +146,20 @@ public final class ReplicaCommand {
     @Mixin private ReasonOption reason = new ReasonOption();
 
     @Override
-    Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group) {
-      List<String> lost = gone.stream().filter(group.replicas()::contains).toList();
-      return group.leader() != null || lost.isEmpty()
+    Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group)
+        throws InterruptedException {
+      Replicas replicas = Replicas.of(connection, group);
+      // A leader takes a few seconds to notice that it has lost its majority.
+      for (int second = 0; second < SECONDS_TO_STEP_DOWN && replicas.isLedByTooFew(); second++) {
+        Thread.sleep(Duration.ofSeconds(1));
+        replicas = Replicas.of(connection, group);
+      }
+      return replicas.leader().isPresent() || gone.stream().noneMatch(replicas::names)
           ? Optional.empty()
           : Optional.of(
               await(
                   Replicas.order(
-                      connection, group, "resume", new Orders.Resume(lost, reason.text()))));
+                      connection, group, "resume", new Orders.Resume(gone, reason.text()))));
     }
   }
 }

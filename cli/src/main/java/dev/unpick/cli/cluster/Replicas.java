@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,13 +28,32 @@ record Replicas(List<ReplicaStatus> replicas) {
         .call(connection.token(), "POST", path(group) + "/" + verb, order, Replicas.class);
   }
 
+  Optional<ReplicaStatus> leader() {
+    return replicas.stream().filter(it -> it.state() == ReplicaStatus.State.LEADER).findFirst();
+  }
+
   /** Whether the leader's log has exactly these members. */
   boolean areOn(List<String> nodes) {
-    return replicas.stream()
-        .anyMatch(
-            replica ->
-                replica.state() == ReplicaStatus.State.LEADER
-                    && Set.copyOf(replica.members()).equals(Set.copyOf(nodes)));
+    return leader().filter(it -> Set.copyOf(it.members()).equals(Set.copyOf(nodes))).isPresent();
+  }
+
+  /** Whether there is a leader, and no majority of its members answers. */
+  boolean isLedByTooFew() {
+    return leader()
+        .map(ReplicaStatus::members)
+        .filter(
+            members ->
+                replicas.stream()
+                        .filter(it -> it.state() != ReplicaStatus.State.UNREACHABLE)
+                        .filter(it -> members.contains(it.node()))
+                        .count()
+                    <= members.size() / 2)
+        .isPresent();
+  }
+
+  /** Whether the node has a replica, or the group waits for its word. */
+  boolean names(String node) {
+    return replicas.stream().anyMatch(it -> it.node().equals(node));
   }
 
   static String table(Map<String, Replicas> byGroup) {

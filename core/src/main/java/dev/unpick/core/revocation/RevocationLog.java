@@ -15,7 +15,7 @@ import java.util.Objects;
  * every copy is a prefix of its own, and any group can bring another up to date.
  */
 public final class RevocationLog {
-  private static final char TAG = 'R';
+  static final char TAG = 'R';
   private static final int PRINCIPALS_PER_MESSAGE = 2000;
 
   /**

@@ -5,14 +5,18 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The layout that a data folder was last run with. It stops a node from taking up an edit to the
@@ -41,7 +45,69 @@ public record LayoutRecord(
         throw new IllegalArgumentException(
             "%s does not fit %s: %s".formatted(cluster.file(), file, e.getMessage()), e);
       }
+    } else {
+      for (Path folder : foldersAround(node.data())) {
+        checkNotStranded(cluster, folder);
+      }
     }
+  }
+
+  /** Where the same entry of the file kept its data, if it had other names for its processes. */
+  private static List<Path> foldersAround(Path data) {
+    Path parent = data.resolve("..").normalize();
+    return Stream.concat(
+            Stream.of(parent),
+            Stream.of(parent, data)
+                .map(folder -> folder.toFile().listFiles(File::isDirectory))
+                .filter(Objects::nonNull)
+                .flatMap(Arrays::stream)
+                .map(File::toPath))
+        .filter(folder -> Files.isReadable(folder.resolve(FILE)))
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * A group is founded once every node of the file has said that it holds none. So the file must
+   * not have dropped all those that do.
+   */
+  private static void checkNotStranded(Cluster cluster, Path folder) throws IOException {
+    LayoutRecord layout;
+    try {
+      layout = Json.read(Files.readString(folder.resolve(FILE)), LayoutRecord.class);
+    } catch (IllegalArgumentException _) {
+      // Its own node says what is wrong with it.
+      return;
+    }
+    List<String> names = cluster.nodes().stream().map(NodeSpec::name).toList();
+    if (!layout.cluster.equals(cluster.name()) || names.contains(layout.node)) {
+      return;
+    }
+    for (GroupSpec group : cluster.groups().stream().limit(layout.replicas.size()).toList()) {
+      boolean isKept =
+          cluster.isLocal()
+              ? cluster.nodes().stream().anyMatch(it -> holds(it.data(), group))
+              : !Collections.disjoint(names, layout.replicas.get(group.number()));
+      check(
+          isKept || !holds(folder, group),
+          "%s does not fit %s: that holds %s for the node %s, and the file has none of the nodes"
+              + " that hold it, so it would start empty. Put them back. To rename nodes, or to"
+              + " change processPerReplica, add the new ones beside them and move the replicas."
+              + " If that folder is not wanted, move it away",
+          cluster.file(),
+          folder,
+          group.name(),
+          layout.node);
+    }
+  }
+
+  private static boolean holds(Path data, GroupSpec group) {
+    return Files.exists(replicaFolder(data, group.number()));
+  }
+
+  /** Everything that a node keeps of one group. */
+  public static Path replicaFolder(Path data, int group) {
+    return data.resolve("group-" + group);
   }
 
   /** Whether the node has ever started with its data folder. */
@@ -98,7 +164,7 @@ public record LayoutRecord(
         services.stream()
             .map(it -> it.name() + " (" + it.partitions() + ")")
             .collect(joining(", ")));
-    // Empty replicas that hear only each other would found the group anew, with no data.
+    // Nodes look for a leader among those that its group is placed on.
     for (int group = 0; group < replicas.size(); group++) {
       GroupSpec now = next.groups().get(group);
       check(

@@ -13,14 +13,13 @@ import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,19 +28,19 @@ import org.slf4j.LoggerFactory;
 final class AuditRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(AuditRoutes.class);
   private static final int MAX_LISTED = 1000;
-  private static final int MAX_UNRECORDED = 1024;
+
   private static final Duration FRESH_TOKEN = Duration.ofMinutes(5);
 
   private final Catalog catalog;
   private final Groups groups;
   private final Credentials credentials;
-  private final Semaphore unrecorded = new Semaphore(MAX_UNRECORDED);
-  private volatile boolean closed;
+  private final UnrecordedOrders unrecorded;
 
-  AuditRoutes(Catalog catalog, Groups groups, Credentials credentials) {
+  AuditRoutes(Catalog catalog, Groups groups, Credentials credentials, Path data) {
     this.catalog = catalog;
     this.groups = groups;
     this.credentials = credentials;
+    unrecorded = new UnrecordedOrders(data, this::record);
   }
 
   void mount(Routes routes) {
@@ -61,29 +60,29 @@ final class AuditRoutes {
         new AuditCommand.Note(new Control.Author(given.principal(), reason, key), action, detail);
     boolean coordinatorAnswers = requireUnrevoked(exchange);
     LOG.warn("{} orders: {} {}: {}", given.principal(), action, detail, reason);
-    if (coordinatorAnswers && ask(Catalog.COORDINATOR, note).join() instanceof Reply.Audit) {
-      return;
+    if (!(coordinatorAnswers && record(note))) {
+      unrecorded.add(note, groups.clock().instant());
     }
-    if (!unrecorded.tryAcquire()) {
-      throw new RefusedException(Problem.OVERLOADED, "Too many orders wait for the coordinator");
-    }
-    keepTrying(note);
   }
 
   void close() {
-    closed = true;
+    unrecorded.close();
   }
 
-  /** Returns whether the coordinator answered. Every partition knows who is revoked, too. */
+  /** Returns whether the coordinator answered. Every replica knows who is revoked, too. */
   private boolean requireUnrevoked(Exchange exchange) {
     var question = new Command.Vouch(exchange.identity().caller());
     if (vouches(ask(Catalog.COORDINATOR, question).join())) {
       return true;
     }
+    CompletableFuture<Boolean> revoked = groups.isKnownAsRevoked(question.caller());
     List<CompletableFuture<Reply>> answers =
         IntStream.rangeClosed(1, catalog.partitionCount())
             .mapToObj(partition -> ask(partition, question))
             .toList();
+    if (revoked.join()) {
+      throw new RefusedException(Problem.REVOKED, question.caller().principal() + " is revoked");
+    }
     if (answers.stream().filter(answer -> vouches(answer.join())).toList().isEmpty()) {
       requireFreshToken(exchange);
     }
@@ -97,7 +96,10 @@ final class AuditRoutes {
     return reply instanceof Reply.Accepted;
   }
 
-  /** Nobody can say who is revoked, but whoever has just made a token holds the keys. */
+  /**
+   * The replicas that are left may have missed a revocation, but whoever has just made a token
+   * holds the keys.
+   */
   private void requireFreshToken(Exchange exchange) {
     Instant made =
         credentials.tokens().madeAt(Objects.requireNonNull(Routes.token(exchange.request())));
@@ -109,18 +111,8 @@ final class AuditRoutes {
     }
   }
 
-  private void keepTrying(AuditCommand.Note note) {
-    var _ =
-        ask(Catalog.COORDINATOR, note)
-            .thenAccept(
-                reply -> {
-                  if (reply instanceof Reply.Audit || closed) {
-                    unrecorded.release();
-                  } else {
-                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
-                        .execute(() -> keepTrying(note));
-                  }
-                });
+  private boolean record(AuditCommand.Note note) {
+    return ask(Catalog.COORDINATOR, note).join() instanceof Reply.Audit;
   }
 
   /** The token shows that it exists. Only its claims are kept. */

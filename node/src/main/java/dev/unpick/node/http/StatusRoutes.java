@@ -250,6 +250,13 @@ final class StatusRoutes {
             .max(Comparator.comparingLong(ReplicaStatus::term));
     List<String> members =
         leader
+            .or(
+                () ->
+                    reports.stream()
+                        .filter(it -> it.lastIndex() > 0)
+                        .max(
+                            Comparator.comparingLong(ReplicaStatus::term)
+                                .thenComparingLong(ReplicaStatus::lastIndex)))
             .map(ReplicaStatus::members)
             .filter(names -> !names.isEmpty())
             .orElse(group.nodeNames());

@@ -60,10 +60,7 @@ public final class LocalCluster {
     var _ = cluster.catalog(ServiceJar.loadAll(cluster.jars()));
   }
 
-  /**
-   * Throws if the file does not fit any node's data. A new node cannot tell that by itself, and
-   * would found an empty group in place of one that has been moved to it by mistake.
-   */
+  /** Throws if the file does not fit any node's data. */
   public void checkLayout() {
     try {
       for (LocalNode node : nodes) {

@@ -1,27 +1,38 @@
 package dev.unpick.node.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.unpick.model.Json;
 import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.replication.Census;
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Resumption;
+import dev.unpick.replication.Whereabouts;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.Links;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Questions and operators' orders for a replica on any node. */
+/** Questions and operators' orders for a replica on any node. Its workers may block. */
 final class Admin implements Links.Service {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
@@ -29,94 +40,59 @@ final class Admin implements Links.Service {
   private static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(6);
 
   private static final Duration CHANGE_TIMEOUT = Duration.ofHours(12);
+  private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration ELECTION = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(200);
 
-  enum Verb {
-    STATUS,
-    CHANGE_REPLICAS,
-    RESUME_WITHOUT
-  }
+  /** With neither members nor a resumption, it only asks how the replica stands. */
+  record Order(int group, @Nullable List<String> members, @Nullable Resumption resumption) {}
 
-  record Order(Verb verb, int group, List<String> nodes) {}
-
-  /** The replica's status after the order, or why the order failed. */
-  record Result(@Nullable ReplicaStatus status, @Nullable String error) {}
+  /**
+   * How the replica stands after the order, or why that failed. All are null if the node has no
+   * such replica.
+   *
+   * @param log null unless that is open
+   */
+  record Result(@Nullable ReplicaStatus status, @Nullable LogStatus log, @Nullable String error) {}
 
   private final Links links;
   private final Map<Integer, Replica> replicas;
-  private final Supplier<Placement> placement;
+  private final IntPredicate mayHold;
+  private final Supplier<Locator> locator;
+  private final InstantSource clock;
   private final Executor workers;
 
   Admin(
       Links links,
       Map<Integer, Replica> replicas,
-      Supplier<Placement> placement,
+      IntPredicate mayHold,
+      Supplier<Locator> locator,
+      InstantSource clock,
       Executor workers) {
     this.links = links;
     this.replicas = replicas;
-    this.placement = placement;
+    this.mayHold = mayHold;
+    this.locator = locator;
+    this.clock = clock;
     this.workers = workers;
   }
 
   /** For upkeep, which asks again in a second anyway. */
-  CompletableFuture<List<ReplicaStatus>> survey(int group) {
-    return survey(group, STATUS_TIMEOUT);
+  CompletableFuture<Survey> survey(int group) {
+    return CompletableFuture.supplyAsync(() -> survey(group, Set.of(), STATUS_TIMEOUT), workers);
   }
 
   /** For an operator, who must not be told that a busy node is gone. */
-  CompletableFuture<List<ReplicaStatus>> surveyPatiently(int group) {
-    return survey(group, PATIENT_TIMEOUT);
-  }
-
-  /** Asks the nodes in the cluster file, and then any other members that their logs name. */
-  private CompletableFuture<List<ReplicaStatus>> survey(int group, Duration timeout) {
-    List<String> placed = placement.get().nodesOf(group);
-    return survey(group, placed, timeout)
-        .thenCompose(
-            first -> {
-              Set<String> others = new LinkedHashSet<>();
-              first.forEach(status -> others.addAll(status.members()));
-              placed.forEach(others::remove);
-              return survey(group, List.copyOf(others), timeout)
-                  .thenApply(
-                      second -> {
-                        List<ReplicaStatus> all = new ArrayList<>(first);
-                        all.addAll(second);
-                        return all;
-                      });
-            });
+  CompletableFuture<Survey> surveyPatiently(int group) {
+    return CompletableFuture.supplyAsync(() -> survey(group, Set.of(), PATIENT_TIMEOUT), workers);
   }
 
   CompletableFuture<?> changeReplicas(int group, List<String> nodes) {
-    return surveyPatiently(group)
-        .thenCompose(
-            all -> {
-              Placement.check(nodes);
-              for (ReplicaStatus status : all) {
-                if (status.state() == State.LEADER) {
-                  return order(
-                      status.node(), new Order(Verb.CHANGE_REPLICAS, group, nodes), CHANGE_TIMEOUT);
-                }
-              }
-              throw new IllegalStateException("The group has no leader to change its replicas");
-            });
+    return CompletableFuture.runAsync(() -> change(group, nodes), workers);
   }
 
   CompletableFuture<?> resumeWithout(int group, Set<String> gone) {
-    var order = new Order(Verb.RESUME_WITHOUT, group, List.copyOf(gone));
-    return surveyPatiently(group)
-        .thenCompose(
-            all -> {
-              all.forEach(status -> checkResumable(status, gone));
-              List<String> nodes = all.stream().map(ReplicaStatus::node).toList();
-              if (!nodes.containsAll(gone) || gone.containsAll(nodes)) {
-                throw new IllegalArgumentException("Name some, but not all, of " + nodes);
-              }
-              return CompletableFuture.allOf(
-                  nodes.stream()
-                      .filter(node -> !gone.contains(node))
-                      .map(node -> order(node, order, CHANGE_TIMEOUT))
-                      .toArray(CompletableFuture<?>[]::new));
-            });
+    return CompletableFuture.runAsync(() -> resume(group, gone), workers);
   }
 
   @Override
@@ -125,73 +101,180 @@ final class Admin implements Links.Service {
         CompletableFuture.supplyAsync(
                 () -> Json.read(new String(request, UTF_8), Order.class), workers)
             .thenCompose(this::obey)
-            .handle((status, error) -> new Result(status, error == null ? null : describe(error)))
+            .exceptionally(Admin::failure)
             .thenAccept(result -> respond.accept(Json.write(result).getBytes(UTF_8)));
   }
 
-  private static void checkResumable(ReplicaStatus status, Set<String> gone) {
-    if (status.state() == State.LEADER) {
-      throw new IllegalStateException(status.node() + " leads the group, so nothing is halted");
-    }
-    if (gone.contains(status.node()) && status.running()) {
-      throw new IllegalStateException(status.node() + " is not gone: its replica is running");
-    }
-    if (!gone.contains(status.node()) && !status.running()) {
-      throw new IllegalStateException(
-          status.node() + " is not running. Start it, or name it as gone too");
-    }
-  }
-
-  private CompletableFuture<List<ReplicaStatus>> survey(
-      int group, List<String> nodes, Duration timeout) {
-    List<CompletableFuture<ReplicaStatus>> answers = new ArrayList<>();
-    for (String node : nodes) {
-      answers.add(
-          order(node, new Order(Verb.STATUS, group, List.of()), timeout)
-              .exceptionally(e -> ReplicaStatus.idle(group, node, State.UNREACHABLE, describe(e))));
-    }
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
-  }
-
-  private CompletableFuture<ReplicaStatus> order(String node, Order order, Duration timeout) {
-    if (node.equals(links.self())) {
-      return completedFuture(order).thenComposeAsync(this::obey, workers);
-    }
-
-    return links
-        .request(node, Lane.ADMIN, Json.write(order).getBytes(UTF_8), timeout)
-        .thenApplyAsync(
-            bytes -> {
-              Result result = Json.read(new String(bytes, UTF_8), Result.class);
-              if (result.status() == null) {
-                throw new IllegalStateException(result.error());
-              }
-              return result.status();
-            },
-            workers);
-  }
-
-  private CompletableFuture<ReplicaStatus> obey(Order order) {
-    Replica replica = replicas.get(order.group());
-    if (replica == null) {
-      return failedFuture(
-          new IllegalStateException(links.self() + " has no replica of group " + order.group()));
-    }
-    return switch (order.verb()) {
-      case STATUS -> completedFuture(replica.status());
-      case CHANGE_REPLICAS ->
-          replica.logOrThrow().changeMembers(order.nodes()).thenApply(_ -> replica.status());
-      case RESUME_WITHOUT -> {
-        replica.logOrThrow().resumeWithout(Set.copyOf(order.nodes()));
-        yield completedFuture(replica.status());
+  /** A long copy can outlast a leader, and the next one then gets the order. */
+  private void change(int group, List<String> nodes) {
+    Placement.check(nodes);
+    String failure = "The group has no leader to change its replicas";
+    for (long triedTerm = 0; ; ) {
+      LogStatus leader = awaitLeader(group);
+      if (leader == null || leader.term() == triedTerm) {
+        throw new IllegalStateException(failure);
       }
-    };
+      triedTerm = leader.term();
+      failure = send(leader.node(), new Order(group, nodes, null), CHANGE_TIMEOUT).join().error();
+      if (failure == null) {
+        return;
+      }
+    }
   }
 
-  private static String describe(Throwable error) {
+  private @Nullable LogStatus awaitLeader(int group) {
+    long deadline = System.nanoTime() + ELECTION.toNanos();
+    while (true) {
+      Optional<LogStatus> leader = survey(group, Set.of(), PATIENT_TIMEOUT).leader();
+      if (leader.isPresent() || System.nanoTime() - deadline > 0) {
+        return leader.orElse(null);
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  /** The best log is told first, so that an order which is cut short never passes it over. */
+  private void resume(int group, Set<String> gone) {
+    Survey survey = survey(group, gone, PATIENT_TIMEOUT);
+    survey
+        .leader()
+        .ifPresent(
+            leader -> {
+              throw new IllegalStateException(
+                  leader.node() + " leads the group, so nothing is halted");
+            });
+    Census census = survey.census();
+    survey.replicas().forEach(status -> checkResumable(status, gone, census));
+    List<String> nodes = survey.replicas().stream().map(ReplicaStatus::node).toList();
+    if (census.logs().isEmpty() || nodes.stream().noneMatch(gone::contains)) {
+      throw new IllegalArgumentException("Name some, but not all, of " + nodes);
+    }
+    var order = new Order(group, null, census.resumption(clock.millis()));
+    for (String node : census.survivors()) {
+      String failure = send(node, order, RESUME_TIMEOUT).join().error();
+      if (failure != null) {
+        throw new IllegalStateException(failure);
+      }
+    }
+  }
+
+  private static void checkResumable(ReplicaStatus status, Set<String> gone, Census census) {
+    String node = status.node();
+    if (gone.contains(node) && status.state() != State.UNREACHABLE) {
+      throw new IllegalStateException(node + " is not gone: it answers. Stop it first");
+    }
+    if (!gone.contains(node) && !census.hasHeard(node)) {
+      throw new IllegalStateException(
+          status.state() == State.UNREACHABLE
+              ? node + " is not running. Start it, or name it as gone too"
+              : "The replica on %s is not running: %s. Mend that, or stop %1$s and name it as gone too"
+                  .formatted(
+                      node, requireNonNullElse(status.problem(), "it is starting or stopping")));
+    }
+  }
+
+  /**
+   * Asks the nodes that the group is placed on, and then those that their logs name. If none of
+   * them leads, it asks every node that may hold the group.
+   */
+  private Survey survey(int group, Set<String> gone, Duration timeout) {
+    Whereabouts where = locator.get().locate(group);
+    var answers = new LinkedHashMap<String, Result>();
+    Set<String> wanted = new LinkedHashSet<>(where.placed());
+    if (replicas.containsKey(group)) {
+      wanted.add(links.self());
+    }
+    wanted.addAll(gone);
+    while (true) {
+      ask(group, wanted, timeout, answers);
+      Survey survey = summarise(group, where, gone, answers);
+      survey.census().logs().forEach(log -> wanted.addAll(log.members()));
+      if (answers.keySet().containsAll(wanted) && survey.leader().isEmpty()) {
+        wanted.addAll(where.others());
+      }
+      if (answers.keySet().containsAll(wanted)) {
+        return survey;
+      }
+    }
+  }
+
+  private void ask(
+      int group, Collection<String> nodes, Duration timeout, Map<String, Result> answers) {
+    var asked = new LinkedHashMap<String, CompletableFuture<Result>>();
+    for (String node : nodes) {
+      if (!answers.containsKey(node)) {
+        asked.put(node, send(node, new Order(group, null, null), timeout));
+      }
+    }
+    asked.forEach((node, answer) -> answers.put(node, answer.join()));
+  }
+
+  private static Survey summarise(
+      int group, Whereabouts where, Set<String> gone, Map<String, Result> answers) {
+    var census = new Census();
+    answers.forEach(
+        (node, result) -> {
+          if (result.log() != null) {
+            census.add(result.log());
+          } else if (result.status() == null && result.error() == null) {
+            census.addAbsent(node);
+          }
+        });
+    Set<String> expected = new LinkedHashSet<>(where.placed());
+    if (!census.logs().isEmpty()) {
+      expected.addAll(census.witnesses(where, gone));
+      expected.removeIf(
+          node ->
+              census.hasHeard(node)
+                  && !where.placed().contains(node)
+                  && !census.best().members().contains(node));
+    }
+    var statuses = new ArrayList<ReplicaStatus>();
+    answers.forEach(
+        (node, result) -> {
+          if (result.status() != null) {
+            statuses.add(result.status());
+          } else if (expected.contains(node)) {
+            String why = requireNonNullElse(result.error(), "It has no replica of this group");
+            statuses.add(ReplicaStatus.idle(group, node, State.UNREACHABLE, why));
+          }
+        });
+    return new Survey(statuses, census);
+  }
+
+  /** The result never fails. */
+  private CompletableFuture<Result> send(String node, Order order, Duration timeout) {
+    CompletableFuture<Result> result =
+        node.equals(links.self())
+            ? completedFuture(order).thenComposeAsync(this::obey, workers)
+            : links
+                .request(node, Lane.ADMIN, Json.write(order).getBytes(UTF_8), timeout)
+                .thenApplyAsync(
+                    bytes -> Json.read(new String(bytes, UTF_8), Result.class), workers);
+    return result.exceptionally(Admin::failure);
+  }
+
+  private CompletableFuture<Result> obey(Order order) {
+    Replica replica = replicas.get(order.group());
+    boolean onlyAsks = order.members() == null && order.resumption() == null;
+    if (replica == null && onlyAsks && !mayHold.test(order.group())) {
+      return completedFuture(new Result(null, null, null));
+    }
+    if (replica == null) {
+      throw new IllegalStateException(links.self() + " runs no replica of group " + order.group());
+    }
+    CompletableFuture<?> done =
+        onlyAsks
+            ? completedFuture(order)
+            : order.members() != null
+                ? replica.runningOrThrow().log().changeMembers(order.members())
+                : replica.runningOrThrow().log().resume(requireNonNull(order.resumption()));
+    return done.thenApply(_ -> new Result(replica.status(), replica.logStatus(), null));
+  }
+
+  private static Result failure(Throwable error) {
     Throwable cause =
         error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
-    return String.valueOf(cause.getMessage());
+    return new Result(null, null, String.valueOf(cause.getMessage()));
   }
 }

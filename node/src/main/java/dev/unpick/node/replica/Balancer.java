@@ -43,11 +43,8 @@ final class Balancer {
     return preferredIsFit ? Optional.of(preferred) : bestSuccessor(own, all);
   }
 
-  /** It takes two rounds, since the leader may need this replica to commit the change itself. */
-  synchronized boolean hasBeenRemoved(ReplicaStatus own, List<ReplicaStatus> all) {
-    boolean leftOut =
-        all.stream()
-            .anyMatch(it -> it.state() == State.LEADER && !it.members().contains(own.node()));
+  /** It takes two rounds in a row. */
+  synchronized boolean hasBeenRemoved(boolean leftOut) {
     removedRounds = leftOut ? removedRounds + 1 : 0;
     return removedRounds >= 2;
   }

@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -71,10 +72,13 @@ public interface Groups extends AutoCloseable {
   CompletableFuture<?> changeReplicas(int group, List<String> nodes);
 
   /**
-   * Tells the group's other replicas to stop waiting for nodes that are gone for good. Whatever
-   * only those held is lost. It fails if one of them still answers, or the group has a leader.
+   * Has the group go on from its best log, without nodes that are gone for good. Whatever only
+   * those held is lost. It fails if one of them still answers, or the group has a leader.
    */
   CompletableFuture<?> resumeWithout(int group, Set<String> gone);
+
+  /** By the latest word of any replica that can be reached, whether or not it has a leader. */
+  CompletableFuture<Boolean> isKnownAsRevoked(Caller caller);
 
   /** Takes up a changed cluster file, and starts the replicas that it newly puts on this node. */
   void reconfigure(Map<String, Address> peers, Placement placement);

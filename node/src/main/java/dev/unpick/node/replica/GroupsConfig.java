@@ -3,6 +3,7 @@ package dev.unpick.node.replica;
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.replication.disk.Mark;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
@@ -78,7 +79,7 @@ public record GroupsConfig(
 
   /** Everything that a node keeps of one group. */
   public static Path replicaFolder(Path data, int group) {
-    return data.resolve("group-" + group);
+    return LayoutRecord.replicaFolder(data, group);
   }
 
   /**

@@ -7,10 +7,10 @@ import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Machine;
 import dev.unpick.core.partition.Workers;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.MemoryStore;
-import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.transport.Courier;
 import dev.unpick.node.transport.Leaders;
@@ -66,13 +66,15 @@ final class HostedGroups implements Groups {
 
   private final Dispatcher dispatcher;
   private final Admin admin;
+  private final Hearsay hearsay;
   private final CodeExchange codeExchange;
   private final Services services;
-  private volatile Placement placement;
+  private volatile Locator locator;
+  private volatile boolean started;
 
   HostedGroups(GroupsConfig config, Services.Machines machines, InstantSource system)
       throws IOException {
-    placement = config.placement();
+    locator = new Locator(config.links().peers().keySet(), config.placement());
     var clock = new SteadyClock(system, System::nanoTime);
     Connectors connectors = Connectors.open(config.connectors(), System.getenv(), clock);
     folderLock = lock(config.data());
@@ -82,19 +84,24 @@ final class HostedGroups implements Groups {
       folderLock.close();
       throw e;
     }
-    leaders = new Leaders(links.self(), group -> placement.nodesOf(group), replicas::get);
+    leaders = new Leaders(links.self(), this::placedOn, replicas::get);
     router = new Router(links, leaders, WORKERS);
     var courier = new Courier(links, leaders);
     dispatcher = new Dispatcher(connectors, router, clock);
-    admin = new Admin(links, replicas, () -> placement, WORKERS);
+    admin = new Admin(links, replicas, this::mayHold, () -> locator, clock, WORKERS);
     services =
         new Services(
             config,
-            new RaftReplication(links, config.marks(), config.data().resolve("shared-log")),
+            new RaftReplication(
+                links,
+                config.marks(),
+                config.data().resolve("shared-log"),
+                name -> mayHold(RunningReplica.groupOf(name))),
             machines,
             clock,
             new FastestClock(links.self(), () -> System.nanoTime() / 1000),
             new DiskSpace(Files.getFileStore(config.data()), links.self()),
+            new Reach(links),
             courier,
             dispatcher,
             new LongAdder(),
@@ -107,10 +114,14 @@ final class HostedGroups implements Groups {
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
     links.serve(Lane.ADMIN, admin);
+    hearsay = new Hearsay(links, replicas.values(), WORKERS);
+    links.serve(Lane.HEARSAY, hearsay);
+    links.serve(Lane.REACH, services.reach());
     links.serve(Lane.CLOCKS, services.fastestClock());
     codeExchange = new CodeExchange(links, new KeptCode(config.data()), WORKERS);
     links.serve(Lane.CODE, codeExchange);
     startReplicas();
+    started = true;
     Thread.ofPlatform().daemon().name("warm-up").start(this::warmUp);
     Chores.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
     scheduleScrub(config.scrubPeriod());
@@ -152,11 +163,9 @@ final class HostedGroups implements Groups {
     return admin
         .surveyPatiently(group)
         .thenApply(
-            all -> {
-              all.stream()
-                  .filter(status -> status.state() == State.LEADER)
-                  .forEach(status -> leaders.confirm(group, status.node()));
-              return all;
+            survey -> {
+              survey.leader().ifPresent(leader -> leaders.confirm(group, leader.node()));
+              return survey.replicas();
             });
   }
 
@@ -171,9 +180,14 @@ final class HostedGroups implements Groups {
   }
 
   @Override
+  public CompletableFuture<Boolean> isKnownAsRevoked(Caller caller) {
+    return CompletableFuture.supplyAsync(() -> hearsay.isRevoked(caller, locator.nodes()), WORKERS);
+  }
+
+  @Override
   public void reconfigure(Map<String, Address> peers, Placement changed) {
     links.setAddresses(peers);
-    placement = changed;
+    locator = new Locator(Set.copyOf(peers.keySet()), changed);
     services.fastestClock().retain(peers.keySet());
     startReplicas();
   }
@@ -220,8 +234,18 @@ final class HostedGroups implements Groups {
     }
   }
 
+  private List<String> placedOn(int group) {
+    return locator.placement().nodesOf(group);
+  }
+
+  /** Once the node has started, each folder has its replica. */
+  private boolean mayHold(int group) {
+    return !started || replicas.containsKey(group);
+  }
+
   /** A replica that the cluster file has moved away is still a member until its log says not. */
   private synchronized void startReplicas() {
+    Placement placement = locator.placement();
     for (int number = 0; number < placement.replicas().size(); number++) {
       int group = number;
       boolean belongsHere =
@@ -229,8 +253,7 @@ final class HostedGroups implements Groups {
               || Files.exists(GroupsConfig.replicaFolder(services.config().data(), group));
       if (belongsHere && !replicas.containsKey(group)) {
         boolean leads = placement.nodesOf(group).getFirst().equals(links.self());
-        var replica =
-            new Replica(group, services, () -> placement.nodesOf(group), threads.assign(leads));
+        var replica = new Replica(group, services, () -> locator, threads.assign(leads));
         replicas.put(group, replica);
         replica.start();
       }
@@ -263,7 +286,7 @@ final class HostedGroups implements Groups {
 
   private void tellTime() {
     byte[] times = services.fastestClock().tell(services.clock().microsAtMost());
-    placement.nodesOf(Catalog.COORDINATOR).stream()
+    placedOn(Catalog.COORDINATOR).stream()
         .filter(node -> !node.equals(links.self()))
         .forEach(node -> links.send(node, Lane.CLOCKS, times));
   }
@@ -275,9 +298,12 @@ final class HostedGroups implements Groups {
       startReplicas();
     }
     replicas.values().forEach(Replica::keepUp);
+    services
+        .reach()
+        .keepUp(localStatus().stream().flatMap(status -> status.members().stream()).toList());
     codeExchange.keepUp(
         replicas.keySet().stream()
-            .flatMap(group -> placement.nodesOf(group).stream())
+            .flatMap(group -> placedOn(group).stream())
             .filter(node -> !node.equals(links.self()))
             .distinct()
             .toList());
@@ -292,8 +318,8 @@ final class HostedGroups implements Groups {
     return admin
         .survey(group)
         .thenAcceptAsync(
-            all ->
-                Balancer.bestSuccessor(own, all)
+            survey ->
+                Balancer.bestSuccessor(own, survey.replicas())
                     .ifPresent(
                         successor -> {
                           replica.handOver(successor);

@@ -1,6 +1,8 @@
 package dev.unpick.node.replica;
 
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -8,9 +10,15 @@ import java.util.stream.IntStream;
  * Which nodes hold each group.
  *
  * @param replicas by group number; a group's leadership returns to its first node when that is fit
+ * @param neighbours the data folders of the nodes that run on this machine
  */
-public record Placement(List<List<String>> replicas) {
+public record Placement(List<List<String>> replicas, Map<String, Path> neighbours) {
+  public Placement(List<List<String>> replicas) {
+    this(replicas, Map.of());
+  }
+
   public Placement {
+    neighbours = Map.copyOf(neighbours);
     replicas = replicas.stream().map(List::copyOf).toList();
     replicas.forEach(Placement::check);
   }

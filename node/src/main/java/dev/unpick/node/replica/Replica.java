@@ -6,15 +6,13 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.node.transport.LocalReplica;
 import dev.unpick.node.transport.ReplySink;
-import dev.unpick.replication.CorruptionException;
-import dev.unpick.replication.ReplicatedLog;
-import dev.unpick.storage.error.CorruptStoreException;
-import dev.unpick.storage.file.Folders;
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Whereabouts;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -24,20 +22,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one replica running. After a failure, such as a full disk, it opens the same files again.
- * If they are damaged it starts empty, and the group's leader refills it.
+ * If they are damaged, or the group was resumed without them, it starts empty as soon as the group
+ * can spare them, and the leader refills it.
  */
-final class Replica implements LocalReplica {
+final class Replica implements LocalReplica, Whereabouts {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
   private static final Duration RETRY = Duration.ofSeconds(1);
 
-  private static final String DAMAGED = ".damaged";
-  private static final String MOVED = ".moved";
+  private static final long SEARCH_GAP_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private interface Move {
+    Path make() throws IOException;
+  }
 
   private final Balancer balancer = new Balancer();
   private final int group;
   private final Services services;
-  private final Supplier<List<String>> placedOn;
+  private final Supplier<Locator> locator;
+  private final ReplicaFolder folder;
 
   /**
    * It opens and closes the files. In between, the work is done in the slot. It must not be
@@ -56,12 +59,16 @@ final class Replica implements LocalReplica {
   private volatile boolean stopping;
   private volatile boolean stopped;
   private volatile boolean removed;
+  private volatile boolean superseded;
+  private volatile List<String> others = List.of();
+  private long searchNotBeforeNanos = System.nanoTime();
 
-  Replica(int group, Services services, Supplier<List<String>> placedOn, ReplicaThreads.Slot slot) {
+  Replica(int group, Services services, Supplier<Locator> locator, ReplicaThreads.Slot slot) {
     this.slot = slot;
     this.group = group;
     this.services = services;
-    this.placedOn = placedOn;
+    this.locator = locator;
+    folder = new ReplicaFolder(GroupsConfig.replicaFolder(services.config().data(), group));
     thread = Thread.ofPlatform().daemon().name("group-" + group).unstarted(this::run);
     inbox = new Inbox(slot::wake);
     stall = new Stall(slot.thread());
@@ -98,12 +105,28 @@ final class Replica implements LocalReplica {
     return stuck == null ? current.status() : current.status().failed(stuck);
   }
 
-  ReplicatedLog logOrThrow() {
+  @Override
+  public List<String> placed() {
+    return locator.get().placement().nodesOf(group);
+  }
+
+  @Override
+  public List<String> others() {
+    return others;
+  }
+
+  /** Null unless its log is open. */
+  @Nullable LogStatus logStatus() {
+    RunningReplica current = running;
+    return stopping || current == null ? null : current.log().status();
+  }
+
+  RunningReplica runningOrThrow() {
     RunningReplica current = running;
     if (current == null) {
       throw new IllegalStateException("The replica on " + services.self() + " is not running");
     }
-    return current.log();
+    return current;
   }
 
   void handOver(String successor) {
@@ -158,42 +181,54 @@ final class Replica implements LocalReplica {
     try {
       watchForStall();
       RunningReplica current = running;
-      boolean rotted = current != null && current.rot().found() != null;
+
       ReplicaStatus own = status();
-      if (own.healthy() && Files.exists(sibling(DAMAGED))) {
-        Folders.delete(sibling(DAMAGED));
+      if (own.healthy()) {
+        folder.deleteDamaged();
+      } else {
+        others = locator.get().locate(group).others();
       }
-      List<String> nodes = placedOn.get();
-      boolean placedHere = nodes.contains(own.node());
-      if (balancer.isRestless(own, nodes.getFirst())
-          || !placedHere
-          || rotted
-          || own.awaitsActivation()) {
-        var _ =
-            services
-                .survey()
-                .apply(group)
-                .thenAccept(
-                    all -> {
-                      balancer
-                          .successor(
-                              own, nodes.getFirst(), all, current != null && current.isPressed())
-                          .ifPresent(this::handOver);
-                      if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
-                        current.activate();
-                      }
-                      if (current != null && rotted && Balancer.canSpare(own, all)) {
-                        current.giveUp();
-                      }
-                      if (!placedHere && balancer.hasBeenRemoved(own, all)) {
-                        removed = true;
-                        stop();
-                      }
-                    });
+      if (balancer.isRestless(own, placed().getFirst())
+          || !placed().contains(own.node())
+          || hasRotted(current)
+          || own.awaitsActivation()
+          || isSuperseded(current)) {
+        var _ = services.survey().apply(group).thenAccept(survey -> act(current, own, survey));
       }
     } catch (RuntimeException e) {
       LOG.warn("group-{}: upkeep failed", group, e);
     }
+  }
+
+  private void act(@Nullable RunningReplica current, ReplicaStatus own, Survey survey) {
+    List<ReplicaStatus> all = survey.replicas();
+    balancer
+        .successor(own, placed().getFirst(), all, current != null && current.isPressed())
+        .ifPresent(this::handOver);
+    if (current != null && own.awaitsActivation() && own.sharesItsCodeWith(all)) {
+      current.activate();
+    }
+    if (current != null && hasRotted(current) && Balancer.canSpare(own, all)) {
+      current.giveUp();
+    }
+    if (current != null && isSuperseded(current)) {
+      if (survey.isSoundWithout(own.node()) && current.equals(running)) {
+        superseded = true;
+        slot.wake();
+      }
+    } else if (!placed().contains(own.node())
+        && balancer.hasBeenRemoved(survey.hasRemoved(own.node()))) {
+      removed = true;
+      stop();
+    }
+  }
+
+  private static boolean hasRotted(@Nullable RunningReplica current) {
+    return current != null && current.rot().found() != null;
+  }
+
+  private static boolean isSuperseded(@Nullable RunningReplica current) {
+    return current != null && current.log().status().disk() == LogStatus.Disk.SUPERSEDED;
   }
 
   private void watchForStall() {
@@ -213,57 +248,71 @@ final class Replica implements LocalReplica {
     while (!stopped) {
       try (var replica = new RunningReplica(group, services, inbox, slot::wake)) {
         try {
-          replica.open(placedOn.get());
+          others = locator.get().locate(group).others();
+          replica.open(this);
+          superseded = false;
           running = replica;
           failure = null;
-          slot.run(() -> stopped ? ReplicaThreads.DONE : replica.turn());
+          slot.run(() -> stopped || superseded ? ReplicaThreads.DONE : replica.turn());
         } finally {
           running = null;
         }
       } catch (IOException | RuntimeException | Error e) {
+        superseded = false;
         recover(e);
       }
+      if (superseded && !putAside(folder::keep, "it was resumed without this replica")) {
+        pause();
+      }
     }
-    if (removed && moveFolder(MOVED)) {
-      LOG.info("group-{} has moved to other nodes. {} may be deleted", group, sibling(MOVED));
+    if (removed) {
+      putAside(folder::putAsideMoved, "it has moved to other nodes, and these may be deleted");
     }
   }
 
   private void recover(Throwable error) {
-    boolean damaged =
-        hasCause(error, CorruptionException.class) || hasCause(error, CorruptStoreException.class);
+    boolean damaged = Harm.isDamage(error);
     String description = (damaged ? "Its files are damaged: " : "It failed: ") + error.getMessage();
     if (!description.equals(lastLogged)) {
       lastLogged = description;
       LOG.error("group-{}: the replica has stopped", group, error);
     }
     failure = description;
-    if (!damaged) {
+    if (damaged) {
+      while (!stopped && !rebuildIfSpare()) {
+        pause();
+      }
+    } else if (!(Harm.isDeviceError(error) && hasBadSector() && rebuildIfSpare())) {
       pause();
-      return;
     }
+  }
 
-    while (!stopped && !(majorityRuns() && moveFolder(DAMAGED))) {
-      pause();
+  /** The error alone does not say whether a read failed, and whether it would again. */
+  private boolean hasBadSector() {
+    if (System.nanoTime() - searchNotBeforeNanos < 0) {
+      return false;
     }
-    if (!stopped) {
-      LOG.warn("group-{}: rebuilding from peers. The old files are in {}", group, sibling(DAMAGED));
-    }
+    Optional<Path> unreadable = folder.findUnreadable();
+    unreadable.ifPresent(file -> LOG.error("group-{}: {} cannot be read", group, file));
+    searchNotBeforeNanos = System.nanoTime() + SEARCH_GAP_NANOS;
+    return unreadable.isPresent();
   }
 
   /**
-   * Damaged files may still be the best that exist, so they stay in place unless a majority of the
-   * group is running without them.
+   * Damaged files may still be the best that exist. They stay in place unless a majority has logs
+   * without them, and are deleted only if that majority is known to be sound.
    */
-  private boolean majorityRuns() {
-    List<ReplicaStatus> all = services.survey().apply(group).join();
-    return all.stream().filter(ReplicaStatus::running).count() > placedOn.get().size() / 2;
+  private boolean rebuildIfSpare() {
+    Survey survey = services.survey().apply(group).join();
+    String why = "this replica is damaged, and will be rebuilt from its peers";
+    return survey.isSoundWithout(services.self())
+        ? putAside(folder::putAsideDamaged, why)
+        : survey.hasLogsWithout(services.self()) && putAside(folder::keep, why);
   }
 
-  private boolean moveFolder(String suffix) {
+  private boolean putAside(Move move, String why) {
     try {
-      Folders.delete(sibling(suffix));
-      Files.move(sibling(""), sibling(suffix));
+      LOG.warn("group-{}: its files are now in {}: {}", group, move.make(), why);
       return true;
     } catch (IOException | RuntimeException e) {
       failure = "Its files cannot be moved aside: " + e.getMessage();
@@ -271,24 +320,10 @@ final class Replica implements LocalReplica {
     }
   }
 
-  private Path sibling(String suffix) {
-    Path folder = GroupsConfig.replicaFolder(services.config().data(), group);
-    return folder.resolveSibling(folder.getFileName() + suffix);
-  }
-
   private void pause() {
     long deadline = System.nanoTime() + RETRY.toNanos();
     while (!stopped && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(deadline - System.nanoTime());
     }
-  }
-
-  private static boolean hasCause(Throwable error, Class<? extends Throwable> kind) {
-    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      if (kind.isInstance(cause)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -1,6 +1,8 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.partition.Workers;
+import dev.unpick.core.revocation.RevocationCopy;
+import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Growth;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
@@ -10,6 +12,7 @@ import dev.unpick.replication.LogListener;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.PeerSnapshot;
 import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.Whereabouts;
 import dev.unpick.replication.disk.Durable;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.error.CorruptStoreException;
@@ -22,12 +25,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class RunningReplica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
 
+  private static final String PREFIX = "group-";
   private static final long SNAPSHOT_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Replaying an entry costs about as much as this many of its bytes do. */
@@ -80,14 +84,14 @@ final class RunningReplica implements AutoCloseable {
         (long) (config.snapshotBytes() * ThreadLocalRandom.current().nextDouble(0.75, 1));
   }
 
-  void open(List<String> firstMembers) throws IOException {
+  void open(Whereabouts where) throws IOException {
     // Leadership returns only to a group's first node.
-    if (!firstMembers.getFirst().equals(services.self())) {
+    if (!where.placed().getFirst().equals(services.self())) {
       understudy.stop();
     }
     Path folder = GroupsConfig.replicaFolder(services.config().data(), group);
     closeToOthers(folder);
-    log = services.replication().open(name(), folder.resolve("raft"), firstMembers, new Listener());
+    log = services.replication().open(name(), folder.resolve("raft"), where, new Listener());
     store.startEmptyUnlessLoaded();
   }
 
@@ -118,7 +122,11 @@ final class RunningReplica implements AutoCloseable {
   }
 
   String name() {
-    return "group-" + group;
+    return PREFIX + group;
+  }
+
+  static int groupOf(String name) {
+    return Integer.parseInt(name.substring(PREFIX.length()));
   }
 
   Store store() {
@@ -198,6 +206,7 @@ final class RunningReplica implements AutoCloseable {
     CorruptStoreException damage = rot.found();
     State state =
         switch (raft.disk()) {
+          case HUNG, SUPERSEDED -> State.FAILED;
           case UNPROVEN -> State.UNPROVEN;
           case CATCHING_UP -> State.CATCHING_UP;
           case CURRENT ->
@@ -209,12 +218,18 @@ final class RunningReplica implements AutoCloseable {
       problem =
           "Its disk may be empty or old. It waits for a leader, or to hear from "
               + raft.waitingFor();
+    } else if (raft.disk() == LogStatus.Disk.HUNG) {
+      problem = "Its disk has not finished a write for seconds";
+    } else if (raft.disk() == LogStatus.Disk.SUPERSEDED) {
+      problem = "Its group was resumed without it. It starts again empty once the group is sound";
     } else if (!raft.members().contains(raft.node())) {
       problem = "It is not a member of its group";
     } else if (fetching) {
       problem = "It is fetching a snapshot";
     } else if (damage != null) {
       problem = "It waits to be rebuilt: " + damage.getMessage();
+    } else if (problem == null) {
+      problem = services.reach().problem(raft.members());
     }
     return new ReplicaStatus(
         group,
@@ -229,6 +244,27 @@ final class RunningReplica implements AutoCloseable {
         problem == null ? services.diskSpace().shortage() : problem,
         services.config().catalog().identity(),
         leadership.awaitsActivation());
+  }
+
+  /** As of the end of its log, committed or not. It blocks, so not for this replica's thread. */
+  RevocationLog revocations(Duration patience) {
+    record Applied(long index, RevocationCopy copy) {}
+    Applied applied =
+        events
+            .call(
+                () ->
+                    CompletableFuture.completedFuture(
+                        new Applied(appliedIndex, new RevocationCopy(store()))))
+            .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    log().readAfter(applied.index(), data -> applied.copy().take(decode(data).batch()));
+    return applied.copy().open();
+  }
+
+  private static Entry decode(ByteBuffer data) {
+    byte[] bytes = new byte[data.remaining()];
+    data.get(bytes);
+    return Entry.CODEC.decode(bytes);
   }
 
   /** Lets the log be closed although this replica's thread is stuck. Any thread may ask. */
@@ -305,9 +341,7 @@ final class RunningReplica implements AutoCloseable {
       int size = data.remaining();
       Workers.Room claim = expected != null ? expected : roomFor(size);
       expected = null;
-      byte[] bytes = new byte[size];
-      data.get(bytes);
-      Entry entry = Entry.CODEC.decode(bytes);
+      Entry entry = decode(data);
       events.postEntry(
           size,
           () -> {

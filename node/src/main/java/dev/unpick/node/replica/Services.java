@@ -7,7 +7,6 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.store.Store;
 import dev.unpick.node.transport.Courier;
 import dev.unpick.replication.Replication;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -26,13 +25,14 @@ record Services(
     SteadyClock clock,
     FastestClock fastestClock,
     DiskSpace diskSpace,
+    Reach reach,
     Courier courier,
     Dispatcher dispatcher,
     LongAdder proposedBytes,
     LargeEntries largeEntries,
     HeapRoom followersRoom,
     RepairWorkers workers,
-    IntFunction<CompletableFuture<List<ReplicaStatus>>> survey) {
+    IntFunction<CompletableFuture<Survey>> survey) {
 
   /** {@link Machine#open}, or a test's stand-in. */
   interface Machines {

@@ -154,6 +154,32 @@ class ClusterFileTest {
         .withMessageStartingWith(layout + " has format 2, which this release cannot read");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {name: n, count: 3, port: 7100} | {name: n, count: 3, port: 7100, processPerReplica: true}
+          {name: n, count: 3, port: 7100, processPerReplica: true} | {name: n, count: 3, port: 7100}
+          {name: n, count: 3, port: 7100} | {name: m, count: 3, port: 7100}
+          """)
+  void aFileThatDropsEveryNodeWithDataIsRefused(String nodes, String edited) throws IOException {
+    Cluster before = read(USUAL.replace("{name: n, count: 3, port: 7100}", nodes));
+    for (NodeSpec node : before.nodes()) {
+      LayoutRecord.save(before, node);
+      for (GroupSpec group : before.groupsOn(node)) {
+        Files.createDirectories(LayoutRecord.replicaFolder(node.data(), group.number()));
+      }
+    }
+
+    Cluster after = read(USUAL.replace("{name: n, count: 3, port: 7100}", edited));
+    for (NodeSpec node : after.nodes()) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> LayoutRecord.verify(after, node))
+          .withMessageContaining("would start empty");
+    }
+  }
+
   @Test
   void aGroupMovesOnlyToNodesOfWhichOneHoldsIt() throws IOException {
     String six = USUAL.replace("count: 3", "count: 6");

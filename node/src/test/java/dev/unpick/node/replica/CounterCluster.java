@@ -1,5 +1,7 @@
 package dev.unpick.node.replica;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Reply;
@@ -27,6 +29,8 @@ import java.util.function.BooleanSupplier;
 final class CounterCluster implements AutoCloseable {
   static final List<String> THREE = List.of("a", "b", "c");
 
+  static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f", "out");
+
   final Map<String, Address> addresses = new HashMap<>();
   volatile Runnable onHold = () -> {};
   Placement placement;
@@ -38,9 +42,9 @@ final class CounterCluster implements AutoCloseable {
 
   CounterCluster(Path root, List<List<String>> replicas) throws IOException {
     this.root = root;
-    placement = new Placement(replicas);
+    placement = place(replicas);
     List<ServerSocket> sockets = new ArrayList<>();
-    for (String name : List.of("a", "b", "c", "d", "out")) {
+    for (String name : NODES) {
       var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
       sockets.add(socket);
       addresses.put(
@@ -59,6 +63,11 @@ final class CounterCluster implements AutoCloseable {
     }
   }
 
+  /** All on one machine, so that no group waits for the word of a node that never starts. */
+  Placement place(List<List<String>> replicas) {
+    return new Placement(replicas, NODES.stream().collect(toMap(name -> name, this::data)));
+  }
+
   CounterCluster startAll() throws IOException {
     for (String name : placement.replicas().stream().flatMap(List::stream).distinct().toList()) {
       start(name);
@@ -68,10 +77,19 @@ final class CounterCluster implements AutoCloseable {
     return this;
   }
 
+  /** Gives every running node a cluster file that places the one group on these. */
+  void reconfigure(List<String> nodes) {
+    placement = place(List.of(nodes));
+    running.values().forEach(node -> node.reconfigure(addresses, placement));
+  }
+
   void start(String name) throws IOException {
+    start(name, addresses);
+  }
+
+  void start(String name, Map<String, Address> peers) throws IOException {
     var links =
-        new LinkConfig(
-            name, Objects.requireNonNull(addresses.get(name)), addresses, "secret", null);
+        new LinkConfig(name, Objects.requireNonNull(addresses.get(name)), peers, "secret", null);
     var config =
         new GroupsConfig(
             links,

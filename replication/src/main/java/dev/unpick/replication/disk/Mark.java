@@ -46,12 +46,42 @@ public final class Mark implements Closeable {
       path = null;
       return;
     }
+    // By path, because any identity that is stored in the folder would be rolled back with it.
+    path = prepare(marks).resolve(nameOf(replicaDirectory));
+  }
+
+  /**
+   * Call it before a replica promises anything. If it last ran in another folder, the mark of that
+   * one would go on vouching for it, however old it became.
+   *
+   * @param replica names it among all that run on this machine
+   */
+  public static void forgetOtherFolders(@Nullable Path marks, String replica, Path directory)
+      throws IOException {
+    if (marks == null) {
+      return;
+    }
+    Path latest = prepare(marks).resolve(UUID.nameUUIDFromBytes(replica.getBytes(UTF_8)) + ".in");
+    String name = nameOf(directory);
+    String before = Files.exists(latest) ? Files.readString(latest) : "";
+    if (!before.equals(name)) {
+      if (!before.isEmpty()) {
+        Files.deleteIfExists(marks.resolve(before));
+      }
+      Files.writeString(latest, name);
+    }
+  }
+
+  private static String nameOf(Path directory) {
+    byte[] path = directory.toAbsolutePath().normalize().toString().getBytes(UTF_8);
+    return UUID.nameUUIDFromBytes(path).toString();
+  }
+
+  private static Path prepare(Path marks) throws IOException {
     Files.createDirectories(
         marks, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     checkPrivate(marks);
-    // By path, because any identity that is stored in the folder would be rolled back with it.
-    byte[] name = replicaDirectory.toAbsolutePath().normalize().toString().getBytes(UTF_8);
-    path = marks.resolve(UUID.nameUUIDFromBytes(name).toString());
+    return marks;
   }
 
   /** This user's directory in the machine's memory-backed storage, if it has any. */
@@ -92,7 +122,12 @@ public final class Mark implements Closeable {
         bytes.getLong(), bytes.getLong() != 0, new Position(bytes.getLong(), bytes.getLong()));
   }
 
-  public void erase() throws IOException {
+  /** There is no mark until it is armed again. */
+  public synchronized void erase() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
     if (path != null) {
       Files.deleteIfExists(path);
     }

@@ -37,7 +37,7 @@ public final class ReplicaDisk implements Closeable {
    * Opens the files, and makes the log go on from the snapshot.
    *
    * @param snapshot the last entry that the latest snapshot covers
-   * @throws CorruptionException if entries are missing between the two
+   * @throws CorruptionException if entries are missing between the two, or are damaged
    */
   public ReplicaDisk(Path directory, @Nullable Path marks, SharedLog shared, Position snapshot)
       throws IOException {
@@ -48,7 +48,12 @@ public final class ReplicaDisk implements Closeable {
     votes = new VoteFile(directory);
     // Replicas append the same bytes, and should not all start a new file for the same entry.
     long segmentBytes = ThreadLocalRandom.current().nextLong(SEGMENT_BYTES * 7 / 8, SEGMENT_BYTES);
-    log = new SegmentLog(directory.resolve("log"), segmentBytes, this::note);
+    log =
+        new SegmentLog(
+            directory.resolve("log"),
+            segmentBytes,
+            this::note,
+            rest -> checkTorn(rest, snapshot, promised));
     tail = new SharedTail(shared, log, directory);
     try {
       tail.recover(this::note);
@@ -75,6 +80,10 @@ public final class ReplicaDisk implements Closeable {
     return votes.vote();
   }
 
+  public long firstIndex() {
+    return log.firstIndex();
+  }
+
   /** Null if the log does not hold that index. */
   public @Nullable LogRecord read(long index) throws IOException {
     byte[] recent = tail.read(index);
@@ -85,6 +94,19 @@ public final class ReplicaDisk implements Closeable {
   /** Starts moving the mark, now that the disk is known to be current. Any thread may. */
   public void trust() throws IOException {
     mark.arm();
+  }
+
+  /** Until it is trusted again, no restart finds it proven. Any thread may say so. */
+  public void distrust() throws IOException {
+    mark.erase();
+  }
+
+  public long lineage() {
+    return votes.lineage();
+  }
+
+  public void saveLineage(long lineage) throws IOException {
+    votes.saveLineage(lineage);
   }
 
   public void save(VoteFile.Vote vote) throws IOException {
@@ -154,6 +176,19 @@ public final class ReplicaDisk implements Closeable {
     if (tail.lastIndex() + records.size() != last.index()) {
       throw new IOException(
           records.size() + " entries after " + tail.lastIndex() + " do not end at " + last);
+    }
+  }
+
+  /**
+   * A write that a crash interrupted was never acknowledged, so it may be cut. Nothing else may.
+   */
+  private static void checkTorn(
+      SegmentLog.Remains rest, Position snapshot, Mark.@Nullable Promises promised)
+      throws CorruptionException {
+    long written = promised == null ? rest.writtenThrough() : promised.last().index();
+    if (written >= rest.index() && written > snapshot.index()) {
+      throw new CorruptionException(
+          "Entry " + rest.index() + " in " + rest.file() + " fails its checksum");
     }
   }
 

@@ -33,6 +33,7 @@ final class Segment implements Closeable {
   static final String SUFFIX = ".log1";
 
   private static final int HEADER_BYTES = 8;
+  private static final int SECTOR_BYTES = 512;
 
   // Syncing an overwrite needs no commit of the file system's journal, which every process on the
   // machine shares. So small appends go into zeros that were written ahead of them.
@@ -58,7 +59,7 @@ final class Segment implements Closeable {
     this.writer = FileChannel.open(path, CREATE, WRITE);
     this.reader = new RandomAccessFile(path.toFile(), "r");
     this.fileBytes = writer.size();
-    for (byte[] payload; (payload = readAt(count, fileBytes)) != null; ) {
+    for (byte[] payload; (payload = readAt(nextIndex(), bytes(), fileBytes)) != null; ) {
       add(payload.length);
       found.accept(payload);
     }
@@ -87,11 +88,60 @@ final class Segment implements Closeable {
 
   synchronized byte[] read(long index) throws IOException {
     int slot = Math.toIntExact(index - firstIndex);
-    byte[] payload = slot < count ? readAt(slot, offsets[slot + 1]) : null;
+    byte[] payload = slot < count ? readAt(index, offsets[slot], offsets[slot + 1]) : null;
     if (payload == null) {
       throw new CorruptionException("Entry " + index + " in " + path + " fails its checksum");
     }
     return payload;
+  }
+
+  /**
+   * Null if only zeros follow the whole records. A crash leaves whole sectors unwritten. So a bad
+   * record that lacks none, and that whole ones follow, was once whole too.
+   */
+  synchronized SegmentLog.@Nullable Remains remains() throws IOException {
+    long start = bytes();
+    if (isZero(start, fileBytes)) {
+      return null;
+    }
+    long through = 0;
+    if (start + HEADER_BYTES < fileBytes) {
+      reader.seek(start);
+      long end = start + HEADER_BYTES + Integer.toUnsignedLong(reader.readInt());
+      if (end < fileBytes && !lacksSector(start, end)) {
+        long index = nextIndex();
+        for (byte[] payload; (payload = readAt(++index, end, fileBytes)) != null; ) {
+          end += HEADER_BYTES + payload.length;
+          through = index;
+        }
+      }
+    }
+    return new SegmentLog.Remains(path, nextIndex(), through);
+  }
+
+  private boolean lacksSector(long start, long end) throws IOException {
+    for (long from = start; from < end; ) {
+      long to = (from / SECTOR_BYTES + 1) * SECTOR_BYTES;
+      if (isZero(from, Math.min(to, fileBytes))) {
+        return true;
+      }
+      from = to;
+    }
+    return false;
+  }
+
+  private boolean isZero(long start, long end) throws IOException {
+    byte[] zeros = new byte[(int) Math.min(end - start, SMALL_APPEND_BYTES)];
+    byte[] found = new byte[zeros.length];
+    reader.seek(start);
+    for (long at = start; at < end; at += zeros.length) {
+      int length = (int) Math.min(end - at, zeros.length);
+      reader.readFully(found, 0, length);
+      if (!Arrays.equals(found, 0, length, zeros, 0, length)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean hasZerosFor(List<byte[]> payloads) {
@@ -206,13 +256,14 @@ final class Segment implements Closeable {
     count++;
   }
 
-  private synchronized byte @Nullable [] readAt(int slot, long limit) throws IOException {
-    long room = Math.min(limit, reader.length()) - offsets[slot] - HEADER_BYTES;
+  private synchronized byte @Nullable [] readAt(long index, long offset, long limit)
+      throws IOException {
+    long room = Math.min(limit, reader.length()) - offset - HEADER_BYTES;
     if (room <= 0) {
       return null;
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    reader.seek(offsets[slot]);
+    reader.seek(offset);
     reader.readFully(header.array());
     int length = header.getInt();
     if (length <= 0 || length > room) {
@@ -220,7 +271,7 @@ final class Segment implements Closeable {
     }
     byte[] payload = new byte[length];
     reader.readFully(payload);
-    return header.getInt() == checksum(firstIndex + slot, payload) ? payload : null;
+    return header.getInt() == checksum(index, payload) ? payload : null;
   }
 
   private static int sizeOf(List<byte[]> payloads) {

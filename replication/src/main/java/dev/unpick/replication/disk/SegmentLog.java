@@ -14,18 +14,35 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Numbered, checksummed records in a directory of segments. One thread writes, and any may read.
  *
- * <p>Opening keeps the last unbroken run of records. A torn end cannot be told from a damaged one,
- * so the {@link Mark} decides whether what is left is enough. Damage further back makes the log
- * start later, which is harmless if a snapshot covers the gap.
+ * <p>Opening keeps the last unbroken run of records. Its caller says whether what follows that is a
+ * torn write, which is cut, or damage. Damage further back makes the log start later, which is
+ * harmless if a snapshot covers the gap.
  *
  * <p>After a failed write it takes no more. Only the last segment can therefore hold records that
  * no disk has, and opening writes that one again.
  */
 public final class SegmentLog implements Closeable {
+  /**
+   * Bytes after the last whole record.
+   *
+   * @param index the entry that they begin with
+   * @param writtenThrough the last entry that they show to have been written whole, or zero
+   */
+  public record Remains(Path file, long index, long writtenThrough) {}
+
+  /** Throws if the bytes must not be cut. Every file then stays as it is. */
+  public interface CutCheck {
+    void accept(Remains remains) throws IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+
   private final Path directory;
   private final long segmentBytes;
   private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
@@ -34,18 +51,24 @@ public final class SegmentLog implements Closeable {
   private volatile long firstIndex = 1;
   private volatile long nextIndex = 1;
 
+  /** Opens or creates a log whose end may always be cut. */
+  public SegmentLog(Path directory, long segmentBytes, Consumer<byte[]> found) throws IOException {
+    this(directory, segmentBytes, found, _ -> {});
+  }
+
   /**
    * Opens or creates a log.
    *
    * @param found is given every whole record, oldest first, even those before a gap
    */
-  public SegmentLog(Path directory, long segmentBytes, Consumer<byte[]> found) throws IOException {
+  public SegmentLog(Path directory, long segmentBytes, Consumer<byte[]> found, CutCheck check)
+      throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     spare = new SpareSegment(directory, segmentBytes);
     Durable.createDirectories(directory);
     try {
-      recover(found);
+      recover(found, check);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -162,7 +185,7 @@ public final class SegmentLog implements Closeable {
     return index >= firstIndex && index < nextIndex;
   }
 
-  private void recover(Consumer<byte[]> found) throws IOException {
+  private void recover(Consumer<byte[]> found, CutCheck check) throws IOException {
     for (Path file : files()) {
       var segment = new Segment(file, found);
       if (segment.firstIndex() != nextIndex) {
@@ -174,7 +197,21 @@ public final class SegmentLog implements Closeable {
       nextIndex = segment.nextIndex();
     }
     if (!segments.isEmpty()) {
-      segments.put(segments.lastKey(), segments.lastEntry().getValue().rewritten());
+      Segment last = segments.lastEntry().getValue();
+      Remains remains = last.remains();
+      if (remains != null) {
+        check.accept(remains);
+        // Damage can look just like a torn write.
+        Path kept = directory.resolve("before-last-cut");
+        Files.deleteIfExists(kept);
+        Files.createLink(kept, remains.file());
+        LOG.warn(
+            "Cutting {} at entry {}, which is not whole. {} is a copy",
+            remains.file(),
+            remains.index(),
+            kept);
+      }
+      segments.put(segments.lastKey(), last.rewritten());
       Durable.sync(directory);
     }
   }

@@ -12,21 +12,18 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * The current term and the vote cast in it. They fill one disk sector, which is overwritten in
- * place: that takes one sync, and works on a full disk.
+ * The current term, the vote cast in it, and the lineage. They fill one disk sector, which is
+ * overwritten in place: that takes one sync, and works on a full disk.
  *
  * <pre>
- * int CRC32C of the rest | int version | long term | int length | the vote, then zeros
+ * int CRC32C of the rest | int version | long term | int length | the vote | long lineage | zeros
  * </pre>
  */
 public final class VoteFile {
   private static final int SECTOR_BYTES = 512;
 
-  /**
-   * Version 1 has the same fields. The change keeps 0.3.0 from taking the new log entries for
-   * damage.
-   */
-  private static final int VERSION = 2;
+  /** Earlier versions have zeros for the lineage. */
+  private static final int VERSION = 3;
 
   /** A term, and whom this replica voted for in it: nobody, if the candidate is empty. */
   public record Vote(long term, String candidate) {}
@@ -34,6 +31,8 @@ public final class VoteFile {
   private final Path path;
   private final FailStop writes = new FailStop();
   private volatile Vote vote = new Vote(0, "");
+
+  private volatile long lineage;
 
   public VoteFile(Path directory) throws IOException {
     path = directory.resolve("vote");
@@ -49,10 +48,20 @@ public final class VoteFile {
     return vote;
   }
 
+  public long lineage() {
+    return lineage;
+  }
+
+  public synchronized void saveLineage(long next) throws IOException {
+    lineage = next;
+    save(vote);
+  }
+
   public synchronized void save(Vote next) throws IOException {
     byte[] candidate = next.candidate().getBytes(UTF_8);
     ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
     sector.putInt(0).putInt(VERSION).putLong(next.term()).putInt(candidate.length).put(candidate);
+    sector.putLong(lineage);
     sector.putInt(0, checksum(sector.array()));
     writes.run(
         () -> {
@@ -74,6 +83,7 @@ public final class VoteFile {
     }
     long term = sector.getLong();
     int length = sector.getInt();
+    lineage = sector.getLong(sector.position() + length);
     return new Vote(term, new String(bytes, sector.position(), length, UTF_8));
   }
 

@@ -11,5 +11,7 @@ public enum Lane {
   MESSAGES,
   ADMIN,
   CODE,
-  CLOCKS
+  CLOCKS,
+  REACH,
+  HEARSAY
 }

@@ -1,5 +1,7 @@
 package dev.unpick.replication.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -7,6 +9,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,6 +46,7 @@ public final class Links implements AutoCloseable {
   }
 
   private final String self;
+  private final UUID identity;
   private final EventLoop loop;
   private final Sockets sockets;
   private final Handshake handshake;
@@ -56,6 +60,7 @@ public final class Links implements AutoCloseable {
 
   private Links(LinkConfig config, InstantSource clock) throws IOException {
     self = config.self();
+    identity = UUID.nameUUIDFromBytes((self + "/" + config.secret()).getBytes(UTF_8));
     SSLContext security = config.tls() == null ? null : Tls.context(config.tls());
     loop = new EventLoop();
     sockets = new Sockets(loop, security);
@@ -84,6 +89,11 @@ public final class Links implements AutoCloseable {
 
   public String self() {
     return self;
+  }
+
+  /** Tells this node from its namesakes in other clusters. */
+  public UUID identity() {
+    return identity;
   }
 
   public void serve(Lane lane, Service service) {

@@ -1,13 +1,12 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.Census;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.LogStatus.Disk;
 import dev.unpick.replication.Position;
-import java.util.Comparator;
-import java.util.HashMap;
+import dev.unpick.replication.Whereabouts;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,27 +17,49 @@ import org.jspecify.annotations.Nullable;
  * and a log position at least as high as anything that it can have promised.
  *
  * <p>The floor comes from a leader that a majority without this replica has confirmed afresh, or
- * else from hearing every member. The replica then acts as if its log reached the floor, and is
- * current once it does. First boot and a restart of all machines are just the second case.
+ * else from hearing every {@link Census#witnesses witness}. The replica then acts as if its log
+ * reached the floor, and is current once it does. Founding a group and a restart of all machines
+ * are just the second case.
  */
 final class DiskGate {
   static final Message UNPROVEN =
       new Message.Refusal("This replica cannot prove its disk current yet");
 
-  record Floor(long term, Position last) {}
+  private static final int MAX_NAMED = 20;
 
-  private final Map<String, LogStatus> heard = new HashMap<>();
-  private final Set<String> gone = new HashSet<>();
+  record Floor(long lineage, long term, Position last) {}
+
+  private final Whereabouts where;
+
+  /** Nodes that have spoken as members of the group, whatever this replica knows of them. */
+  private final Set<String> callers = new HashSet<>();
+
+  private Census heard = new Census();
   private List<String> waitingFor = List.of();
+  private long lineage;
   private @Nullable Floor floor;
-  private boolean current;
   private @Nullable Floor confirmed;
+  private boolean current;
+  private boolean superseded;
+  private boolean greeted;
+
+  DiskGate(Whereabouts where, long lineage) {
+    this.where = where;
+    this.lineage = lineage;
+  }
 
   Disk disk() {
+    if (superseded) {
+      return Disk.SUPERSEDED;
+    }
     if (current) {
       return Disk.CURRENT;
     }
     return floor == null ? Disk.UNPROVEN : Disk.CATCHING_UP;
+  }
+
+  long lineage() {
+    return lineage;
   }
 
   List<String> waitingFor() {
@@ -46,11 +67,11 @@ final class DiskGate {
   }
 
   boolean mayFollow() {
-    return disk() != Disk.UNPROVEN;
+    return current || floor != null;
   }
 
   boolean mayStand() {
-    return current;
+    return current && greeted;
   }
 
   boolean mayVoteFor(Position candidateLast) {
@@ -58,18 +79,32 @@ final class DiskGate {
     return current || (known != null && candidateLast.reaches(known.last()));
   }
 
+  void calledBy(String node) {
+    callers.add(node);
+  }
+
   /** Notes an answer to a question that was asked after this replica started. */
   void heard(LogStatus status, boolean confirmedLeader) {
-    heard.put(status.node(), status);
-    if (confirmedLeader) {
-      confirmed = new Floor(status.term(), status.last());
+    heard.add(status);
+    if (confirmedLeader && status.lineage() >= lineage) {
+      confirmed = new Floor(status.lineage(), status.term(), status.last());
     }
   }
 
-  /** This replica's own list of members may be stale too, so the best log's list counts. */
-  Set<String> whomToAsk(LogStatus own) {
-    Set<String> nodes = new TreeSet<>(own.members());
-    nodes.addAll(best(own).members());
+  void heardAbsent(String node) {
+    heard.addAbsent(node);
+  }
+
+  /** A leader may be anywhere, so now and then it is worth asking everybody. */
+  Set<String> whomToAsk(LogStatus own, boolean everybody) {
+    heard.add(own);
+    Set<String> nodes = new TreeSet<>(heard.witnesses(where, Set.of()));
+    nodes.addAll(own.members());
+    nodes.addAll(where.placed());
+    nodes.addAll(callers);
+    if (everybody) {
+      nodes.addAll(where.others());
+    }
     nodes.remove(own.node());
     return nodes;
   }
@@ -79,17 +114,31 @@ final class DiskGate {
     if (confirmed != null) {
       return confirmed;
     }
-    heard.put(own.node(), own);
-    LogStatus best = best(own);
-    waitingFor =
-        best.members().stream()
-            .filter(member -> !gone.contains(member) && !agrees(heard.get(member), best))
-            .toList();
+    heard.add(own);
+    LogStatus best = heard.best();
+    Set<String> awaited = heard.witnesses(where, Set.of());
+    if (best.blank()) {
+      awaited.addAll(callers);
+    }
+    awaited.removeIf(heard::hasHeard);
+    if (best.blank()) {
+      awaited.addAll(unreadyToFound(own));
+    }
+    // They have followed a log that nobody here has.
+    heard.logs().stream()
+        .filter(status -> status.lineage() > best.lineage())
+        .forEach(status -> awaited.add(status.node()));
+    waitingFor = awaited.stream().limit(MAX_NAMED).toList();
     if (!waitingFor.isEmpty()) {
       return null;
     }
-    return new Floor(
-        heard.values().stream().mapToLong(LogStatus::term).max().orElse(0), best.last());
+    return new Floor(best.lineage(), heard.latestTerm(), best.last());
+  }
+
+  /** Comes before the floor's term and lineage are saved. */
+  void enter(long next) {
+    lineage = next;
+    superseded = false;
   }
 
   /** To be called once the floor's term is on disk, with no vote left to cast in it. */
@@ -99,35 +148,44 @@ final class DiskGate {
 
   boolean isReachedBy(Position durableLast) {
     Floor known = floor;
-    return known != null && durableLast.reaches(known.last());
+    return !current && known != null && durableLast.reaches(known.last());
   }
 
   void lift() {
     current = true;
   }
 
-  /** Starts the search again, since the floor may have come from a log that no longer exists. */
-  void excuse(Set<String> nodes) {
-    gone.addAll(nodes);
-    heard.clear();
+  /** Those who could know that the group has gone on without this replica have been asked. */
+  void greeted() {
+    greeted = true;
+  }
+
+  /** Forgets the floor, since it may have come from a log that no longer exists. */
+  void close() {
+    heard = new Census();
     confirmed = null;
     floor = null;
+    current = false;
+  }
+
+  void supersede() {
+    close();
+    superseded = true;
   }
 
   /**
-   * Until there is a log, each replica has its members from its own cluster file. Two lists could
-   * each elect a leader.
+   * Until there is a log, each replica has its members from its own cluster file, and two lists
+   * could each elect a leader. A blank replica that is catching up has been told of a log.
    */
-  private static boolean agrees(@Nullable LogStatus member, LogStatus best) {
-    return member != null
-        && (best.last().index() > 0
-            || Set.copyOf(member.members()).equals(Set.copyOf(best.members())));
-  }
-
-  private LogStatus best(LogStatus own) {
-    return heard.values().stream()
-        .filter(status -> status.last().compareTo(own.last()) > 0)
-        .max(Comparator.comparing(LogStatus::last))
-        .orElse(own);
+  private Set<String> unreadyToFound(LogStatus own) {
+    var unready = new TreeSet<>(own.members());
+    for (LogStatus status : heard.logs()) {
+      if (status.disk() == Disk.CATCHING_UP) {
+        unready.add(status.node());
+      } else if (Set.copyOf(status.members()).equals(Set.copyOf(own.members()))) {
+        unready.remove(status.node());
+      }
+    }
+    return unready;
   }
 }

@@ -1,6 +1,9 @@
 package dev.unpick.replication.raft;
 
 import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.LogStatus.Disk;
+import dev.unpick.replication.Resumption;
+import dev.unpick.replication.disk.ReplicaDisk;
 import io.microraft.impl.state.RaftState;
 import java.io.IOException;
 import java.util.HashSet;
@@ -10,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the questions that a {@link DiskGate} needs answered, and opens it when it may open. */
+/** Asks the questions that a {@link DiskGate} needs answered, and opens or closes it. */
 final class DiskProver {
   private static final Logger LOG = LoggerFactory.getLogger(DiskProver.class);
 
-  private static final int REMINDER_TICKS = 10_000 / RaftGroup.TICK_MILLIS;
+  private static final int SECOND_TICKS = 1000 / RaftGroup.TICK_MILLIS;
+  private static final int REMINDER_TICKS = 10 * SECOND_TICKS;
   private static final int VOTE_LIFETIME_TICKS =
       1 + RaftGroup.VOTE_LIFETIME_MILLIS / RaftGroup.TICK_MILLIS;
 
@@ -22,54 +26,108 @@ final class DiskProver {
   private final GroupLock lock;
   private final DiskGate gate;
   private final Consensus consensus;
+  private final Elections elections;
   private final WriteQueue writes;
+  private final ReplicaDisk disk;
   private final Supplier<LogStatus> own;
-  private final GroupLock.Step trust;
   private final Set<String> asking = new HashSet<>();
   private DiskGate.@Nullable Floor adopting;
+  private volatile @Nullable String sightedLeader;
   private int ticks;
 
-  /** The last argument starts the mark and lifts the gate. */
   DiskProver(
       String group,
       GroupLock lock,
       DiskGate gate,
       Consensus consensus,
+      Elections elections,
       WriteQueue writes,
-      Supplier<LogStatus> own,
-      GroupLock.Step trust) {
+      ReplicaDisk disk,
+      Supplier<LogStatus> own) {
     this.group = group;
     this.lock = lock;
     this.gate = gate;
     this.consensus = consensus;
+    this.elections = elections;
     this.writes = writes;
+    this.disk = disk;
     this.own = own;
-    this.trust = trust;
+  }
+
+  /**
+   * A mark cannot show that the group was resumed meanwhile. So a replica that it proves asks once
+   * before it stands, or two nodes that were declared gone could elect each other.
+   */
+  void start() throws IOException {
+    if (disk.provenCurrent()) {
+      disk.trust();
+      gate.lift();
+      ask(false);
+    }
+    if (asking.isEmpty()) {
+      gate.greeted();
+    }
+    tick();
   }
 
   void tick() {
-    if (!gate.mayFollow() && adopting == null) {
-      ticks++;
+    ticks++;
+    if (gate.disk() == Disk.UNPROVEN && adopting == null) {
       search();
+    } else if (gate.disk() == Disk.CURRENT || consensus.leader() != null) {
+      sightedLeader = null;
+    } else if (ticks % SECOND_TICKS == 0) {
+      ask(true);
     }
   }
 
   /** After each step. */
   void check() throws IOException {
-    if (!gate.mayStand() && gate.isReachedBy(writes.durableLast())) {
-      trust.run();
+    if (gate.isReachedBy(writes.durableLast())) {
+      disk.trust();
+      gate.lift();
+      if (consensus.leader() == null) {
+        elections.suspect();
+      }
       LOG.info("{}: this replica's disk is now known to be current", group);
     }
   }
 
-  void excuse(Set<String> gone) {
-    gate.excuse(gone);
+  /** A leader that this replica has found, but does not follow yet. Any thread may ask. */
+  @Nullable String sightedLeader() {
+    return sightedLeader;
+  }
+
+  /** Some replica is of this lineage. If it is a later one, this replica's log no longer counts. */
+  void noteLineage(long lineage) throws IOException {
+    boolean blank = consensus.last().index() == 0;
+    if (lineage <= gate.lineage()
+        || gate.disk() == Disk.SUPERSEDED
+        || (blank && gate.disk() == Disk.UNPROVEN)) {
+      return;
+    }
     adopting = null;
+    disk.distrust();
+    consensus.stepDown();
+    consensus.forgetLeader();
+    if (blank) {
+      gate.close();
+    } else {
+      LOG.warn("{}: the group was resumed without this replica, which takes no more part", group);
+      gate.supersede();
+    }
+  }
+
+  /** A disk that is current has forgotten nothing, and needs no floor. */
+  void resume(Resumption order) {
+    if (gate.disk() != Disk.CURRENT) {
+      gate.close();
+    }
+    adopt(new DiskGate.Floor(order.lineage(), order.term(), order.last()));
   }
 
   private void search() {
-    LogStatus status = own.get();
-    DiskGate.Floor floor = gate.findFloor(status);
+    DiskGate.Floor floor = gate.findFloor(own.get());
     if (floor != null) {
       adopt(floor);
       return;
@@ -80,27 +138,46 @@ final class DiskProver {
           group,
           gate.waitingFor());
     }
-    // With five members, a candidate could still win on a vote that this replica has forgotten,
-    // after a majority has confirmed the old leader. So wait until any such election is over.
-    var question =
-        new Message.AskStatus(status.members().size() <= 3 || ticks > VOTE_LIFETIME_TICKS);
-    for (String node : gate.whomToAsk(status)) {
+    ask(ticks % SECOND_TICKS == 0);
+  }
+
+  private void ask(boolean everybody) {
+    boolean late = ticks > VOTE_LIFETIME_TICKS;
+    var question = new Message.AskStatus(gate.disk() == Disk.UNPROVEN);
+    for (String node : gate.whomToAsk(own.get(), everybody)) {
       if (asking.add(node)) {
-        lock.request(
-            node,
-            question,
-            answer -> {
-              asking.remove(node);
-              if (answer instanceof Message.Status(LogStatus theirs, boolean confirmed)) {
-                gate.heard(theirs, confirmed);
-              }
-            });
+        lock.request(node, question, answer -> answered(node, answer, late));
       }
+    }
+  }
+
+  private void answered(String node, Message answer, boolean late) throws IOException {
+    asking.remove(node);
+    if (asking.isEmpty()) {
+      gate.greeted();
+    }
+    if (node.equals(sightedLeader)) {
+      sightedLeader = null;
+    }
+    if (answer instanceof Message.Status(LogStatus theirs, boolean confirmed)) {
+      noteLineage(theirs.lineage());
+      // With five members, a candidate could still win on a vote that this replica has forgotten,
+      // after a majority has confirmed the old leader. So wait until any such election is over.
+      gate.heard(theirs, confirmed && (late || theirs.members().size() <= 3));
+      if (theirs.leads() && theirs.lineage() >= gate.lineage()) {
+        sightedLeader = node;
+      }
+    } else if (answer instanceof Message.Absent) {
+      gate.heardAbsent(node);
     }
   }
 
   /** Moves on to the floor's term and spends its vote, in case it once cast it and forgot. */
   private void adopt(DiskGate.Floor floor) {
+    if (floor.lineage() != gate.lineage()) {
+      writes.saveLineage(floor.lineage());
+    }
+    gate.enter(floor.lineage());
     consensus.learnTerm(floor.term());
     RaftState state = consensus.state();
     if (state.term() > 0 && state.votedEndpoint() == null) {

@@ -55,7 +55,10 @@ final class Elections {
   }
 
   void tick() {
-    if (consensus.leads()) {
+    if (consensus.leads() && writes.isHung() && consensus.members().voters().size() > 1) {
+      // Its heartbeats would keep the others from electing one that can save.
+      consensus.stepDown();
+    } else if (consensus.leads()) {
       reassure();
     } else if (!eager && ++quietTicks >= (consensus.isCandidate() ? ROUND_TICKS : SILENT_TICKS)) {
       suspect();
@@ -194,7 +197,9 @@ final class Elections {
   }
 
   private boolean mayStand() {
-    return gate.mayStand() && consensus.members().voters().contains(host.self());
+    return gate.mayStand()
+        && !writes.isHung()
+        && consensus.members().voters().contains(host.self());
   }
 
   private boolean isCandidateIn(long term) {

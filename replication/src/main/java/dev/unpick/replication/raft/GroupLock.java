@@ -18,8 +18,21 @@ final class GroupLock {
     void run() throws IOException;
   }
 
+  /** Takes the answer to a request, inside a step. */
+  interface Answered {
+    void accept(Message answer) throws IOException;
+  }
+
+  /** Sees, inside a step, each request that leaves and each answer that comes. */
+  interface Envelope {
+    Message seal(Message request);
+
+    void open(Message answer) throws IOException;
+  }
+
   private final String group;
   private final Host host;
+  private final Envelope envelope;
   private final Step afterEach;
   private final Consumer<Exception> onFailure;
   private final Object tasks = new Object();
@@ -27,9 +40,11 @@ final class GroupLock {
   private int runningTasks;
   private volatile boolean stopped;
 
-  GroupLock(String group, Host host, Step afterEach, Consumer<Exception> onFailure) {
+  GroupLock(
+      String group, Host host, Envelope envelope, Step afterEach, Consumer<Exception> onFailure) {
     this.group = group;
     this.host = host;
+    this.envelope = envelope;
     this.afterEach = afterEach;
     this.onFailure = onFailure;
   }
@@ -68,8 +83,16 @@ final class GroupLock {
   }
 
   /** Inside a step: sends a request, whose answer is another step. */
-  void request(String peer, Message request, Consumer<Message> answered) {
-    then(() -> host.request(peer, group, request, answer -> step(() -> answered.accept(answer))));
+  void request(String peer, Message request, Answered answered) {
+    Message sealed = envelope.seal(request);
+    Consumer<Message> take =
+        answer ->
+            step(
+                () -> {
+                  envelope.open(answer);
+                  answered.accept(answer);
+                });
+    then(() -> host.request(peer, group, sealed, take));
   }
 
   /** Inside a step: takes another one later. */

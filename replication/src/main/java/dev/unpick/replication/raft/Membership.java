@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes who belongs to a group: one member at a time, or by force. */
 final class Membership {
-  /** A newcomer votes once it is this close to the end of the log. */
-  private static final int CAUGHT_UP_ENTRIES = 100;
+  /** A newcomer votes once it has saved all that the log held this long ago. */
+  private static final int ROUND_TICKS = 20;
 
   private static final int MAX_HANDOVER_TICKS = 30;
 
@@ -35,6 +35,11 @@ final class Membership {
   private boolean passedOn;
   private boolean forced;
 
+  /** The end of the log when the newcomer's present round of catching up began. */
+  private long roundEnd;
+
+  private int roundTicks;
+
   Membership(String self, GroupLock lock, Consensus consensus, Handover handover) {
     this.handover = handover;
     this.self = self;
@@ -42,15 +47,29 @@ final class Membership {
     this.consensus = consensus;
   }
 
+  /** An order that is repeated ends with the first. Any other takes its place. */
   void change(List<String> wanted, CompletableFuture<List<String>> result) {
-    if (order == null && consensus.leads()) {
+    if (order != null && Set.copyOf(order.wanted()).equals(Set.copyOf(wanted))) {
+      var _ =
+          order
+              .result()
+              .whenComplete(
+                  (voters, error) -> {
+                    var _ =
+                        error == null
+                            ? result.complete(voters)
+                            : result.completeExceptionally(error);
+                  });
+    } else if (consensus.leads() && !(order != null && passedOn)) {
+      if (order != null) {
+        finish("A later order has taken its place");
+      }
       order = new Order(wanted, result);
       handoverTicks = -1;
       passedOn = false;
+      beginRound();
     } else {
-      String reason =
-          order == null ? "This replica does not lead" : "Its members are already being changed";
-      lock.then(() -> result.completeExceptionally(new IOException(reason)));
+      lock.then(() -> result.completeExceptionally(new IOException("This replica does not lead")));
     }
   }
 
@@ -87,22 +106,21 @@ final class Membership {
   }
 
   void tick() {
+    roundTicks++;
     if (order != null && !passedOn && handoverTicks >= 0 && ++handoverTicks > MAX_HANDOVER_TICKS) {
       finish("No other replica took over from the leader");
     }
   }
 
-  /** Makes the survivors the whole group, without a vote, if they are too few to elect anyone. */
-  void shrinkIfNoMajority(Set<String> gone) {
-    List<String> voters = consensus.members().voters();
-    List<String> rest = voters.stream().filter(member -> !gone.contains(member)).toList();
-    if (rest.size() > voters.size() / 2) {
+  /** Makes these the whole group, without a vote. */
+  void force(List<String> voters) {
+    if (voters.equals(consensus.members().voters())) {
       return;
     }
     consensus.stepDown();
     RaftState state = consensus.state();
     RaftGroupMembersView view =
-        Model.view(state.effectiveGroupMembers().getLogIndex(), Members.of(rest));
+        Model.view(state.effectiveGroupMembers().getLogIndex(), Members.of(voters));
     if (consensus.isChangingMembers()) {
       state.revertGroupMembers();
       state.updateGroupMembers(view.getLogIndex(), view.getMembers(), view.getVotingMembers(), 0);
@@ -140,13 +158,21 @@ final class Membership {
     long matched = followers.matchIndex(newcomer);
     if (!now.learners().contains(newcomer)) {
       propose(new Members(voters, List.of(newcomer)));
+      beginRound();
     } else if (followers.isSilent(newcomer)) {
       propose(Members.of(voters));
       finish(newcomer + " does not answer, and so cannot catch up");
-    } else if (matched > 0 && matched + CAUGHT_UP_ENTRIES >= consensus.last().index()) {
+    } else if (matched >= roundEnd && roundTicks > ROUND_TICKS) {
+      beginRound();
+    } else if (matched >= roundEnd) {
       voters.add(newcomer);
       propose(Members.of(voters));
     }
+  }
+
+  private void beginRound() {
+    roundEnd = consensus.last().index();
+    roundTicks = 0;
   }
 
   private void propose(Members members) {

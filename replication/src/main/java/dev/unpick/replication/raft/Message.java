@@ -25,6 +25,15 @@ sealed interface Message {
   /** The index is where the logs match or, if they do not, where the follower's ends. */
   record Appended(long term, boolean matched, long index) implements Message {}
 
+  /** Any request from a replica whose group has been resumed. Without it, the lineage is zero. */
+  record InLineage(long lineage, Message request) implements Message {}
+
+  /** Answers a request from a replica that the group was resumed without. */
+  record Superseded(long lineage) implements Message {}
+
+  /** Answers any request. The node has no replica of the group, running or not. */
+  record Absent() implements Message {}
+
   /** A trial is a pre-vote, which changes nothing. */
   record AskVote(long term, boolean trial, Position last) implements Message {}
 

@@ -6,6 +6,8 @@ import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Members;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.ReplicatedLog;
+import dev.unpick.replication.Resumption;
+import dev.unpick.replication.Whereabouts;
 import dev.unpick.replication.disk.ReplicaDisk;
 import dev.unpick.replication.snapshot.Seal;
 import dev.unpick.replication.snapshot.SnapshotFetch;
@@ -14,10 +16,10 @@ import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -44,7 +46,7 @@ final class RaftGroup implements ReplicatedLog {
   private final String name;
   private final Host host;
   private final LogListener listener;
-  private final DiskGate gate = new DiskGate();
+  private final DiskGate gate;
   private final Proposals proposals = new Proposals();
   private final Promises promises = new Promises();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -67,16 +69,17 @@ final class RaftGroup implements ReplicatedLog {
   private volatile LogStatus status;
 
   /** Opens the files. Nothing is heard or said before {@link #start}. */
-  RaftGroup(String name, Path directory, List<String> firstMembers, LogListener listener, Host host)
+  RaftGroup(String name, Path directory, Whereabouts where, LogListener listener, Host host)
       throws IOException {
     this.name = name;
     this.host = host;
     this.listener = listener;
-    Members first = Members.of(firstMembers);
+    Members first = Members.of(where.placed());
     StoredReplica found = StoredReplica.read(directory, host, first, listener);
     Seal seal = found.seal();
     disk = found.disk();
-    lock = new GroupLock(name, host, this::settle, this::fail);
+    gate = new DiskGate(where, disk.lineage());
+    lock = new GroupLock(name, host, new Lineages(), this::settle, this::fail);
     writes = new WriteQueue(disk, lock, host, found.last());
     applier =
         new Applier(
@@ -93,17 +96,13 @@ final class RaftGroup implements ReplicatedLog {
     snapshotter =
         new Snapshotter(
             name, host, lock, consensus, writes, applier, found.snapshots(), fetch, listener);
-    prover = new DiskProver(name, lock, gate, consensus, writes, this::describe, this::trustDisk);
+    prover = new DiskProver(name, lock, gate, consensus, elections, writes, disk, this::describe);
     try {
       consensus.start(
           found.vote(host.self()),
           seal == null ? null : Model.snapshot(seal.last(), seal.members()),
           found.entries());
-      if (disk.provenCurrent()) {
-        disk.trust();
-        gate.lift();
-      }
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       disk.close();
       throw e;
     }
@@ -113,8 +112,8 @@ final class RaftGroup implements ReplicatedLog {
   void start() {
     lock.step(
         () -> {
+          prover.start();
           elections.suspect();
-          prover.tick();
         });
   }
 
@@ -148,10 +147,15 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   /** Responds once, on any thread. */
-  void handle(String peer, Message request, Consumer<Message> respond) {
+  void handle(String peer, Message message, Consumer<Message> respond) {
+    long lineage = message instanceof Message.InLineage sealed ? sealed.lineage() : 0;
+    Message request = message instanceof Message.InLineage sealed ? sealed.request() : message;
     Promises.Owed<Message> response = promises.owe(respond, GONE);
     lock.step(
         () -> {
+          if (!admits(peer, lineage, request, response)) {
+            return;
+          }
           switch (request) {
             case Message.Append append -> whenDurable(response, append(peer, append));
             case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
@@ -211,7 +215,8 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public @Nullable String leader() {
-    return leader(status);
+    String followed = leader(status);
+    return followed != null || lock.isStopped() ? followed : prover.sightedLeader();
   }
 
   @Override
@@ -219,13 +224,31 @@ final class RaftGroup implements ReplicatedLog {
     LogStatus seen = status;
     return new LogStatus(
         seen.node(),
+        seen.lineage(),
         seen.term(),
         leader(seen),
         seen.last(),
         applier.applied().index(),
         seen.disk(),
         seen.members(),
+        seen.changingMembers(),
         seen.waitingFor());
+  }
+
+  @Override
+  public void readAfter(long index, Consumer<ByteBuffer> reader) {
+    try {
+      LogRecord record;
+      for (long next = Math.max(index + 1, disk.firstIndex());
+          (record = disk.read(next)) != null;
+          next++) {
+        if (record instanceof LogRecord.Data data) {
+          reader.accept(data.bytes());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -262,16 +285,28 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   @Override
-  public void resumeWithout(Set<String> gone) {
-    if (gone.contains(host.self()) || !status.members().contains(host.self())) {
-      throw new IllegalArgumentException(host.self() + " would not be a member of " + name);
-    }
-    LOG.warn("{}: resuming without {}, on an operator's word", name, gone);
+  public CompletableFuture<?> resume(Resumption order) {
+    CompletableFuture<Boolean> saved =
+        promises.make(it -> it.completeExceptionally(new IOException(STOPPED)));
     lock.step(
         () -> {
-          membership.shrinkIfNoMajority(gone);
-          prover.excuse(gone);
+          Position last = consensus.last();
+          if (consensus.leads()
+              || !order.last().reaches(last)
+              || (last.index() > 0 && gate.lineage() != order.from())) {
+            var moved = new IOException(host.self() + " has moved on meanwhile. Try again");
+            lock.then(() -> saved.completeExceptionally(moved));
+            return;
+          }
+          LOG.warn("{}: resuming with {}, on an operator's word", name, order.members());
+          snapshotter.cancelFetch();
+          if (last.equals(order.last())) {
+            membership.force(order.members());
+          }
+          prover.resume(order);
+          writes.whenDurable(() -> lock.then(() -> saved.complete(true)));
         });
+    return saved;
   }
 
   @Override
@@ -291,6 +326,25 @@ final class RaftGroup implements ReplicatedLog {
 
   private @Nullable String leader(LogStatus seen) {
     return lock.isStopped() ? null : seen.leader();
+  }
+
+  /** Replicas of different lineages only ask each other how they stand. */
+  private boolean admits(
+      String peer, long lineage, Message request, Promises.Owed<Message> response)
+      throws IOException {
+    if (request instanceof Message.AskStatus
+        || request instanceof Message.ReadFile
+        || request instanceof Message.CheckSnapshot) {
+      return true;
+    }
+    gate.calledBy(peer);
+    prover.noteLineage(lineage);
+    if (lineage != gate.lineage()) {
+      whenDurable(
+          response,
+          lineage < gate.lineage() ? new Message.Superseded(gate.lineage()) : DiskGate.UNPROVEN);
+    }
+    return lineage == gate.lineage();
   }
 
   private Message append(String peer, Message.Append append) {
@@ -354,14 +408,6 @@ final class RaftGroup implements ReplicatedLog {
       servingTerm = term;
       LOG.info("{}: leading in term {}", name, term);
       applier.call(() -> listener.leadershipStarted(term));
-    }
-  }
-
-  private void trustDisk() throws IOException {
-    disk.trust();
-    gate.lift();
-    if (consensus.leader() == null) {
-      elections.suspect();
     }
   }
 
@@ -443,12 +489,16 @@ final class RaftGroup implements ReplicatedLog {
     Position last = consensus.leads() ? consensus.last() : writes.durableLast();
     return new LogStatus(
         host.self(),
+        gate.lineage(),
         consensus.term(),
         consensus.leader(),
         last,
         applier.applied().index(),
-        gate.disk(),
+        gate.disk() == LogStatus.Disk.CURRENT && writes.isHung()
+            ? LogStatus.Disk.HUNG
+            : gate.disk(),
         consensus.members().voters(),
+        consensus.isChangingMembers(),
         gate.waitingFor());
   }
 
@@ -477,5 +527,19 @@ final class RaftGroup implements ReplicatedLog {
     snapshotter.cancelFetch();
     proposals.failAll(STOPPED);
     promises.breakAll();
+  }
+
+  private final class Lineages implements GroupLock.Envelope {
+    @Override
+    public Message seal(Message request) {
+      return gate.lineage() == 0 ? request : new Message.InLineage(gate.lineage(), request);
+    }
+
+    @Override
+    public void open(Message answer) throws IOException {
+      if (answer instanceof Message.Superseded(long lineage)) {
+        prover.noteLineage(lineage);
+      }
+    }
   }
 }

@@ -3,6 +3,8 @@ package dev.unpick.replication.raft;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Replication;
+import dev.unpick.replication.Whereabouts;
+import dev.unpick.replication.disk.Mark;
 import dev.unpick.replication.disk.SharedLog;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.LinkException;
@@ -10,13 +12,13 @@ import dev.unpick.replication.link.Links;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Replication} on MicroRaft, with every group on the node's one set of links. */
@@ -34,6 +36,7 @@ public final class RaftReplication implements Replication {
 
   private final Links links;
   private final @Nullable Path marks;
+  private final Predicate<String> mayHold;
   private final GroupCommit groupCommit;
   private final Host host = new ThisProcess();
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
@@ -45,8 +48,11 @@ public final class RaftReplication implements Replication {
    * @param marks a directory in memory-backed storage, outside every replica's folder. With none,
    *     each restart has to be treated as a disk that may have been rolled back.
    * @param sharedLog a directory that stays and moves with the replicas' folders
+   * @param mayHold whether this node may have files of a group that is not open. It must not block.
    */
-  public RaftReplication(Links links, @Nullable Path marks, Path sharedLog) {
+  public RaftReplication(
+      Links links, @Nullable Path marks, Path sharedLog, Predicate<String> mayHold) {
+    this.mayHold = mayHold;
     groupCommit = new GroupCommit(new SharedLog(sharedLog), WORKERS);
     this.links = links;
     this.marks = marks;
@@ -68,14 +74,14 @@ public final class RaftReplication implements Replication {
   }
 
   @Override
-  public ReplicatedLog open(
-      String name, Path directory, List<String> firstMembers, LogListener listener)
+  public ReplicatedLog open(String name, Path directory, Whereabouts where, LogListener listener)
       throws IOException {
     RaftGroup previous = groups.get(name);
     if (previous != null && !previous.isClosed()) {
       throw new IllegalStateException("The replica of " + name + " is already open");
     }
-    var group = new RaftGroup(name, directory, firstMembers, listener, host);
+    Mark.forgetOtherFolders(marks, links.identity() + "/" + name, directory);
+    var group = new RaftGroup(name, directory, where, listener, host);
     groups.put(name, group);
     group.start();
     return group;
@@ -100,7 +106,9 @@ public final class RaftReplication implements Replication {
     Wire.Addressed request = Wire.decode(bytes);
     Consumer<Message> answer = response -> respond.accept(Wire.encode("", response));
     RaftGroup group = groups.get(request.group());
-    if (group == null) {
+    if (group == null && !mayHold.test(request.group())) {
+      answer.accept(new Message.Absent());
+    } else if (group == null) {
       answer.accept(new Message.Refusal("No replica of " + request.group() + " is running there"));
     } else {
       group.handle(peer, request.message(), answer);
@@ -135,7 +143,7 @@ public final class RaftReplication implements Replication {
     public void request(String peer, String group, Message request, Consumer<Message> answer) {
       Lane lane = request instanceof Message.ReadFile ? Lane.SNAPSHOTS : Lane.RAFT;
       Duration timeout =
-          switch (request) {
+          switch (request instanceof Message.InLineage sealed ? sealed.request() : request) {
             case Message.AskVote _ -> VOTE_LIFETIME;
             case Message.AskStatus _ -> STATUS_TIMEOUT;
             default -> TIMEOUT;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
+import dev.unpick.replication.raft.Message.Absent;
 import dev.unpick.replication.raft.Message.Append;
 import dev.unpick.replication.raft.Message.Appended;
 import dev.unpick.replication.raft.Message.AskStatus;
@@ -12,9 +13,11 @@ import dev.unpick.replication.raft.Message.ChangeMembers;
 import dev.unpick.replication.raft.Message.CheckSnapshot;
 import dev.unpick.replication.raft.Message.Chunk;
 import dev.unpick.replication.raft.Message.Done;
+import dev.unpick.replication.raft.Message.InLineage;
 import dev.unpick.replication.raft.Message.ReadFile;
 import dev.unpick.replication.raft.Message.Refusal;
 import dev.unpick.replication.raft.Message.Status;
+import dev.unpick.replication.raft.Message.Superseded;
 import dev.unpick.replication.raft.Message.TakeOver;
 import dev.unpick.replication.raft.Message.Vote;
 import java.nio.ByteBuffer;
@@ -40,7 +43,19 @@ final class Wire {
   static byte[] encode(String group, Message message) {
     ByteBuffer out =
         text(ByteBuffer.allocate(2 + group.length() + FIXED_BYTES + varyingBytes(message)), group);
+    write(out, message);
+    // A few spare bytes cost less than a copy of an entry.
+    return out.remaining() <= FIXED_BYTES
+        ? out.array()
+        : Arrays.copyOf(out.array(), out.position());
+  }
+
+  private static void write(ByteBuffer out, Message message) {
     switch (message) {
+      case InLineage(long lineage, Message request) ->
+          write(out.put((byte) 13).putLong(lineage), request);
+      case Superseded(long lineage) -> out.put((byte) 14).putLong(lineage);
+      case Absent() -> out.put((byte) 15);
       case Append append -> {
         position(out.put((byte) 0).putLong(append.term()), append.previous());
         flag(out.putLong(append.commitIndex()), append.offersSnapshot())
@@ -66,34 +81,34 @@ final class Wire {
       case Done() -> out.put((byte) 10);
       case Refusal(String reason) -> text(out.put((byte) 11), reason);
     }
-    // A few spare bytes cost less than a copy of an entry.
-    return out.remaining() <= FIXED_BYTES
-        ? out.array()
-        : Arrays.copyOf(out.array(), out.position());
   }
 
   static Addressed decode(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
-    String group = text(in);
+    return new Addressed(text(in), read(in));
+  }
+
+  private static Message read(ByteBuffer in) {
     byte tag = in.get();
-    return new Addressed(
-        group,
-        switch (tag) {
-          case 0 -> new Append(in.getLong(), position(in), in.getLong(), flag(in), records(in));
-          case 1 -> new Appended(in.getLong(), flag(in), in.getLong());
-          case 2 -> new AskVote(in.getLong(), flag(in), position(in));
-          case 3 -> new Vote(in.getLong(), flag(in));
-          case 4 -> new TakeOver(in.getLong(), position(in));
-          case 5 -> new AskStatus(flag(in));
-          case 6 -> new Status(status(in), flag(in));
-          case 7 -> new ReadFile(in.getLong(), text(in), in.getLong());
-          case 8 -> new Chunk(bytes(in, in.getInt()));
-          case 9 -> new CheckSnapshot();
-          case 10 -> new Done();
-          case 11 -> new Refusal(text(in));
-          case 12 -> new ChangeMembers(names(in));
-          default -> throw new IllegalArgumentException("No message has the tag " + tag);
-        });
+    return switch (tag) {
+      case 0 -> new Append(in.getLong(), position(in), in.getLong(), flag(in), records(in));
+      case 1 -> new Appended(in.getLong(), flag(in), in.getLong());
+      case 2 -> new AskVote(in.getLong(), flag(in), position(in));
+      case 3 -> new Vote(in.getLong(), flag(in));
+      case 4 -> new TakeOver(in.getLong(), position(in));
+      case 5 -> new AskStatus(flag(in));
+      case 6 -> new Status(status(in), flag(in));
+      case 7 -> new ReadFile(in.getLong(), text(in), in.getLong());
+      case 8 -> new Chunk(bytes(in, in.getInt()));
+      case 9 -> new CheckSnapshot();
+      case 10 -> new Done();
+      case 11 -> new Refusal(text(in));
+      case 12 -> new ChangeMembers(names(in));
+      case 13 -> new InLineage(in.getLong(), read(in));
+      case 14 -> new Superseded(in.getLong());
+      case 15 -> new Absent();
+      default -> throw new IllegalArgumentException("No message has the tag " + tag);
+    };
   }
 
   private static int varyingBytes(Message message) {
@@ -105,6 +120,7 @@ final class Wire {
         }
         yield bytes;
       }
+      case InLineage(_, Message request) -> 1 + Long.BYTES + varyingBytes(request);
       case Chunk chunk -> chunk.bytes().length;
       case Status(LogStatus status, _) ->
           TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size());
@@ -116,24 +132,27 @@ final class Wire {
 
   private static ByteBuffer status(ByteBuffer out, LogStatus status) {
     text(
-        text(out, status.node()).putLong(status.term()),
+        text(out, status.node()).putLong(status.lineage()).putLong(status.term()),
         Objects.requireNonNullElse(status.leader(), ""));
     text(position(out, status.last()).putLong(status.appliedIndex()), status.disk().name());
-    return names(names(out, status.members()), status.waitingFor());
+    return names(flag(names(out, status.members()), status.changingMembers()), status.waitingFor());
   }
 
   private static LogStatus status(ByteBuffer in) {
     String node = text(in);
+    long lineage = in.getLong();
     long term = in.getLong();
     String leader = text(in);
     return new LogStatus(
         node,
+        lineage,
         term,
         leader.isEmpty() ? null : leader,
         position(in),
         in.getLong(),
         LogStatus.Disk.valueOf(text(in)),
         names(in),
+        flag(in),
         names(in));
   }
 

@@ -26,12 +26,15 @@ final class WriteQueue {
   /** About how long an entry stays in the shared log alone. */
   private static final int TIDY_TICKS = 20;
 
+  private static final int HUNG_TICKS = 5000 / RaftGroup.TICK_MILLIS;
+
   private static final class Batch {
     final List<GroupLock.Step> writes = new ArrayList<>();
     final List<Runnable> waiters = new ArrayList<>();
     @Nullable Appends appends;
     @Nullable Position last;
     long bytes;
+    int ticksRunning;
     boolean durable;
   }
 
@@ -91,7 +94,15 @@ final class WriteQueue {
     return cachedBytes > host.entryCache().share() / 2;
   }
 
+  /** Whether the disk has been at one batch for seconds. */
+  boolean isHung() {
+    return running != null && running.ticksRunning >= HUNG_TICKS;
+  }
+
   void tick() {
+    if (running != null) {
+      running.ticksRunning++;
+    }
     if (host.sharesSyncs() && disk.isUntidy() && --ticksUntilTidy <= 0) {
       // At random, so that a majority is not busy with it at once.
       ticksUntilTidy = TIDY_TICKS / 2 + host.random(TIDY_TICKS);
@@ -106,6 +117,10 @@ final class WriteQueue {
       batch.writes.removeLast();
     }
     add(new Save(disk, vote));
+  }
+
+  void saveLineage(long lineage) {
+    add(() -> disk.saveLineage(lineage));
   }
 
   void append(LogEntry entry) {

@@ -7,9 +7,12 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AppenderBase;
+import dev.unpick.replication.Census;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.PeerSnapshot;
+import dev.unpick.replication.Resumption;
 import dev.unpick.replication.TextEntries;
+import dev.unpick.replication.Whereabouts;
 import dev.unpick.replication.disk.SharedLog;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -37,6 +40,10 @@ final class SimulatedCluster implements AutoCloseable {
 
   final SimulatedNetwork network;
   final Map<String, Replica> replicas = new TreeMap<>();
+
+  /** As in a cluster file. One that has never started answers that it has no replica. */
+  final List<String> nodes = new ArrayList<>();
+
   final List<String> violations = new ArrayList<>();
 
   /** Every entry that any replica was given, in order. */
@@ -75,7 +82,8 @@ final class SimulatedCluster implements AutoCloseable {
         new RaftGroup(
             "test",
             folder(name),
-            firstMembers,
+            new Whereabouts.Fixed(
+                firstMembers, nodes.stream().filter(it -> !firstMembers.contains(it)).toList()),
             replica,
             network.host(name, marks(name), logWindow, replica.sharedLog));
     replicas.put(name, replica);
@@ -93,6 +101,21 @@ final class SimulatedCluster implements AutoCloseable {
 
   Path folder(String name) {
     return root.resolve(name);
+  }
+
+  /** Goes on without the stopped replicas. Entries after the first so many may be lost. */
+  void resume(int keptEntries) {
+    int applied = replicas.values().stream().mapToInt(it -> it.state.size()).max().orElse(0);
+    history.subList(Math.max(keptEntries, applied), history.size()).clear();
+    leaders.clear();
+    var census = new Census();
+    replicas.values().forEach(replica -> census.add(replica.log.status()));
+    Resumption order = census.resumption(network.now());
+    for (String name : census.survivors()) {
+      CompletableFuture<?> done = replicas.get(name).log.resume(order);
+      runUntil(name + " has resumed", done::isDone);
+      done.join();
+    }
   }
 
   /** All that think they lead. */

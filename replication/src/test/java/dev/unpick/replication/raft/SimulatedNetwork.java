@@ -27,6 +27,9 @@ final class SimulatedNetwork {
   /** The longest that a node's background tasks wait. Its writes are lost if it stops meanwhile. */
   final Map<String, Integer> diskMillis = new HashMap<>();
 
+  /** The last entry that gets through to a node, as if its link were slow. */
+  final Map<String, Long> appendLimit = new HashMap<>();
+
   final Map<String, LargeAppends> largeAppends = new HashMap<>();
 
   boolean sharesSyncs;
@@ -35,6 +38,7 @@ final class SimulatedNetwork {
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::millis).thenComparingLong(Event::order));
+  private final Set<String> started = new HashSet<>();
   private long now;
   private long order;
   private boolean servingFile;
@@ -62,6 +66,7 @@ final class SimulatedNetwork {
   }
 
   void start(String name, RaftGroup group) {
+    started.add(name);
     groups.put(name, group);
     group.start();
     after(random.nextInt(RaftGroup.TICK_MILLIS), () -> tick(group));
@@ -188,10 +193,24 @@ final class SimulatedNetwork {
       return;
     }
     if (group == null) {
-      respond.accept(new Message.Refusal("down"));
+      respond.accept(started.contains(to) ? new Message.Refusal("down") : new Message.Absent());
     } else {
-      group.handle(from, copy(request), respond);
+      group.handle(from, copy(limited(request, to)), respond);
     }
+  }
+
+  private Message limited(Message request, String to) {
+    if (!(request instanceof Message.Append append) || !appendLimit.containsKey(to)) {
+      return request;
+    }
+    int count =
+        Math.clamp(appendLimit.get(to) - append.previous().index(), 0, append.records().size());
+    return new Message.Append(
+        append.term(),
+        append.previous(),
+        Math.min(append.commitIndex(), appendLimit.get(to)),
+        append.offersSnapshot(),
+        append.records().subList(0, count));
   }
 
   private boolean arrives(String from, String to) {

@@ -175,6 +175,7 @@ class SimulationTest {
 
   private SimulatedCluster begin(long seed, int size) throws IOException {
     cluster = new SimulatedCluster(root, seed, seed % 2 == 0 ? 100 : 10_000);
+    cluster.nodes.addAll(NODES);
     network = cluster.network;
     random = network.random;
     placed = NODES.subList(0, size);

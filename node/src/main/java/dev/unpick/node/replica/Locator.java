@@ -1,0 +1,26 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.replication.Whereabouts;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Where each group may be, by the cluster file. A group can be on any node, since a placement only
+ * says where it should go.
+ */
+record Locator(Set<String> nodes, Placement placement) {
+  /** It looks at the disk: a neighbour without the group's folder need not be asked, or be up. */
+  Whereabouts.Fixed locate(int group) {
+    List<String> placed = placement.nodesOf(group);
+    return new Whereabouts.Fixed(
+        placed,
+        nodes.stream().filter(node -> !placed.contains(node) && mayHold(node, group)).toList());
+  }
+
+  private boolean mayHold(String node, int group) {
+    Path data = placement.neighbours().get(node);
+    return data == null || !Files.notExists(GroupsConfig.replicaFolder(data, group));
+  }
+}

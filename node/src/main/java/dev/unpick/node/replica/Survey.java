@@ -1,0 +1,58 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.replication.Census;
+import dev.unpick.replication.LogStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * How a group stands, by the word of every node that may hold it.
+ *
+ * @param replicas those that answered, and those that should have
+ * @param census the logs of those that have theirs open
+ */
+record Survey(List<ReplicaStatus> replicas, Census census) {
+  /** One that the group has been resumed without does not count. */
+  Optional<LogStatus> leader() {
+    return census.logs().stream()
+        .filter(log -> log.lineage() == census.latestLineage())
+        .filter(log -> is(log.node(), status -> status.state() == State.LEADER))
+        .findFirst();
+  }
+
+  /** Whether a leader's committed list of members leaves the node out. */
+  boolean hasRemoved(String node) {
+    return leader().filter(it -> !it.changingMembers() && !it.members().contains(node)).isPresent();
+  }
+
+  /** If so, the node's files have nothing that the group needs. */
+  boolean isSoundWithout(String node) {
+    return leader()
+        .filter(it -> isMajority(it, node, log -> is(log.node(), ReplicaStatus::healthy)))
+        .isPresent();
+  }
+
+  /**
+   * Whether a majority has logs that may be whole. After a reboot of all machines that is the most
+   * that can be known, since they wait for the node.
+   */
+  boolean hasLogsWithout(String node) {
+    return !census.logs().isEmpty()
+        && isMajority(
+            census.best(), node, log -> !log.blank() && log.disk() != LogStatus.Disk.CATCHING_UP);
+  }
+
+  private boolean isMajority(LogStatus of, String without, Predicate<LogStatus> counts) {
+    return census.logs().stream()
+            .filter(log -> !log.node().equals(without) && of.members().contains(log.node()))
+            .filter(log -> log.lineage() == of.lineage() && counts.test(log))
+            .count()
+        > of.members().size() / 2;
+  }
+
+  private boolean is(String node, Predicate<ReplicaStatus> test) {
+    return replicas.stream().anyMatch(status -> status.node().equals(node) && test.test(status));
+  }
+}

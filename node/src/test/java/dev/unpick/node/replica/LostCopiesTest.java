@@ -1,0 +1,149 @@
+package dev.unpick.node.replica;
+
+import static dev.unpick.node.replica.CounterCluster.THREE;
+import static dev.unpick.node.replica.CounterCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.replication.link.Address;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Moves, resumes and damage, where the group is not what the cluster file says. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LostCopiesTest {
+  @TempDir Path root;
+
+  @Test
+  void aGroupThatIsPlacedOnBlankNodesAloneIsFoundAndMoved() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      List<String> fresh = List.of("d", "e", "f");
+      cluster.reconfigure(fresh);
+      for (String name : fresh) {
+        cluster.start(name);
+      }
+      await("they may follow", () -> fresh.stream().allMatch(it -> isPastUnproven(cluster, it)));
+
+      assertThat(cluster.add(0)).isEqualTo(2);
+      assertThatThrownBy(() -> cluster.node("d").resumeWithout(0, Set.of("a")).join())
+          .hasMessageContaining("leads the group");
+      cluster.node("out").changeReplicas(0, fresh).join();
+      THREE.forEach(cluster::kill);
+      assertThat(cluster.add(0)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aResumeFindsASurvivorOutsideThePlacement_andKeepsWhatAGoneNodeBringsBack()
+      throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.awaitCaughtUp("c");
+      cluster.kill("c");
+      assertThat(cluster.add(0)).isEqualTo(2);
+      List.of("a", "b").forEach(cluster::kill);
+      cluster.reconfigure(List.of("a", "b", "d"));
+      cluster.start("c");
+      cluster.start("d");
+      await("they run", () -> cluster.status("c").running() && cluster.status("d").running());
+
+      cluster.node("out").resumeWithout(0, Set.of("a", "b")).join();
+      assertThat(cluster.add(0)).isEqualTo(2);
+      assertThat(cluster.add(0)).isEqualTo(3);
+
+      cluster.start("a");
+      cluster.start("b");
+      for (String name : List.of("a", "b")) {
+        await(
+            name + " gives way", () -> Files.exists(cluster.data(name).resolve("group-0.kept-1")));
+        await(name + " may follow", () -> cluster.status(name).state() == State.CATCHING_UP);
+      }
+      cluster.node("out").changeReplicas(0, List.of("a", "b", "d")).join();
+      cluster.kill("c");
+      assertThat(cluster.add(0)).isEqualTo(4);
+      assertThat(cluster.data("a").resolve("group-0.kept-1/raft/vote")).exists();
+    }
+  }
+
+  @Test
+  void theOnlyCopyStaysAlthoughItIsDamaged_andNoResumePassesItOver() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.awaitCaughtUp("a");
+      THREE.forEach(cluster::kill);
+      List.of("b", "c").forEach(name -> Folders.delete(cluster.data(name)));
+      Path vote = cluster.data("a").resolve("group-0/raft/vote");
+      byte[] sound = Files.readAllBytes(vote);
+      Files.write(vote, new byte[sound.length]);
+      cluster.start("b");
+      cluster.start("c");
+      await("they run", () -> cluster.status("b").running() && cluster.status("c").running());
+      cluster.start("a");
+      await("a has looked", () -> cluster.status("a").state() != State.STARTING);
+      Waiting.until(() -> cluster.status("a").state() != State.FAILED, Duration.ofMillis(1500));
+
+      assertThat(cluster.status("a").problem()).contains("damaged");
+      assertThatThrownBy(() -> cluster.node("out").resumeWithout(0, Set.of("a")).join())
+          .hasMessageContaining("a is not gone");
+      cluster.kill("a");
+      Files.write(vote, sound);
+      cluster.start("a");
+      assertThat(cluster.read(0)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void afterEveryMachineRestartsADamagedReplicaIsRebuiltAndItsFilesAreKept() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      for (String name : THREE) {
+        cluster.kill(name);
+        Folders.delete(cluster.marks(name));
+      }
+      Files.write(cluster.data("a").resolve("group-0/raft/vote"), new byte[512]);
+      for (String name : THREE) {
+        cluster.start(name);
+      }
+
+      assertThat(cluster.read(0)).isEqualTo(1);
+      cluster.awaitCaughtUp("a");
+      assertThat(cluster.data("a").resolve("group-0.kept-1")).exists();
+    }
+  }
+
+  @Test
+  void aLeaderThatNobodyCanConnectToGivesWay() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE))) {
+      var blocked = new HashMap<>(cluster.addresses);
+      blocked.put("a", cluster.addresses.getOrDefault("f", new Address("127.0.0.1", 0)));
+      cluster.startAll();
+      await("a leads", () -> cluster.leader(0).equals("a"));
+      for (String name : List.of("b", "c")) {
+        cluster.kill(name);
+        cluster.start(name, blocked);
+        cluster.awaitCaughtUp(name);
+      }
+
+      await("another leads", () -> !cluster.leader(0).equals("a"));
+      await(
+          "a says why",
+          () ->
+              String.valueOf(cluster.status("a").problem()).contains("cannot connect to its node"));
+    }
+  }
+
+  private static boolean isPastUnproven(CounterCluster cluster, String name) {
+    return cluster.status(name).running() && cluster.status(name).state() != State.UNPROVEN;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.unpick.replication;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What nodes have said of one group: whose log is the best, and who may have a better one. */
+public final class Census {
+  private static final Comparator<LogStatus> BY_WORTH =
+      Comparator.comparing((LogStatus status) -> !status.blank())
+          .thenComparingLong(LogStatus::lineage)
+          .thenComparing(LogStatus::last)
+          .thenComparing(status -> status.members().contains(status.node()));
+
+  private final Map<String, LogStatus> logs = new TreeMap<>();
+  private final Set<String> absent = new HashSet<>();
+
+  public void add(LogStatus status) {
+    absent.remove(status.node());
+    logs.put(status.node(), status);
+  }
+
+  /** The node runs, and has no replica of the group. */
+  public void addAbsent(String node) {
+    logs.remove(node);
+    absent.add(node);
+  }
+
+  public Collection<LogStatus> logs() {
+    return logs.values();
+  }
+
+  public boolean hasHeard(String node) {
+    return logs.containsKey(node) || absent.contains(node);
+  }
+
+  /** Some replica must have been heard. */
+  public LogStatus best() {
+    return logs.values().stream().max(BY_WORTH).orElseThrow();
+  }
+
+  public long latestLineage() {
+    return logs.values().stream().mapToLong(LogStatus::lineage).max().orElse(0);
+  }
+
+  public long latestTerm() {
+    return logs.values().stream().mapToLong(LogStatus::term).max().orElse(0);
+  }
+
+  /**
+   * The nodes that have to be heard before the best log so far can be taken for the best of all.
+   *
+   * <p>Its members are enough while each has a log, since they would know of a move. One that has
+   * none may have retired after a move, so then the nodes of the placement count too. If most have
+   * none, or there is no log at all, the group could be anywhere.
+   */
+  public Set<String> witnesses(Whereabouts where, Set<String> gone) {
+    LogStatus best = best();
+    var nodes = new TreeSet<>(best.members());
+    long empty = nodes.stream().filter(this::isEmpty).count();
+    if (best.blank() || empty > 0 || nodes.stream().anyMatch(gone::contains)) {
+      nodes.addAll(where.placed());
+    }
+    if (empty > best.members().size() / 2 || (best.blank() && !gone.isEmpty())) {
+      nodes.addAll(where.others());
+    }
+    return nodes;
+  }
+
+  /**
+   * Goes on from the best log. Its voters stay if most of them can take part. Otherwise those that
+   * can become the whole group. Every witness that is not gone must have been heard.
+   *
+   * @param nowMillis so that of two orders that know nothing of each other, the later one holds
+   */
+  public Resumption resumption(long nowMillis) {
+    LogStatus best = best();
+    List<String> left = best.members().stream().filter(survivors()::contains).toList();
+    List<String> members =
+        left.size() > best.members().size() / 2 && left.contains(best.node())
+            ? best.members()
+            : Stream.concat(left.stream(), Stream.of(best.node())).distinct().toList();
+    return new Resumption(
+        best.lineage(),
+        Math.max(nowMillis, latestLineage() + 1),
+        latestTerm(),
+        best.last(),
+        members);
+  }
+
+  /** The replicas that can follow the best log without giving up their own. The best is first. */
+  public List<String> survivors() {
+    long lineage = best().lineage();
+    return Stream.concat(Stream.of(best()), logs.values().stream())
+        .filter(status -> status.blank() || status.lineage() == lineage)
+        .map(LogStatus::node)
+        .distinct()
+        .toList();
+  }
+
+  private boolean isEmpty(String node) {
+    LogStatus status = logs.get(node);
+    return status == null ? absent.contains(node) : status.blank();
+  }
+}

@@ -1,0 +1,370 @@
+package dev.unpick.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.LogStatus.Disk;
+import dev.unpick.replication.raft.SimulatedCluster.Replica;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Groups that are not where their cluster file says, and resumes. More seeds:
+ *
+ * <pre>mvn -pl replication test -Dtest=MoveSimulationTest -Dfirst=1 -Dseeds=1000</pre>
+ */
+class MoveSimulationTest {
+  private static final String NODES = "abcdef";
+
+  @TempDir Path root;
+
+  private SimulatedCluster cluster;
+  private SimulatedNetwork network;
+  private List<String> placed;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 12))
+        .map(seed -> seed + Long.getLong("first", 1));
+  }
+
+  @AfterEach
+  void check() {
+    cluster.close();
+    assertThat(cluster.violations).isEmpty();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aWipedOldOrDeadNodeAtAnyStepOfAMoveLosesNothing(long seed) throws IOException {
+    found(seed);
+    Random random = network.random;
+    String victim = shuffled("abc").getFirst();
+    FileUtils.copyDirectory(cluster.folder(victim).toFile(), root.resolve("old").toFile());
+    String lagging = shuffled("abc".replace(victim, "")).getFirst();
+    cluster.kill(lagging);
+    write(3);
+    beginRandomMove();
+    if (random.nextBoolean()) {
+      cluster.start(lagging, placed);
+    }
+    workOnTheMove();
+
+    stop(victim);
+    if (seed % 3 != 0) {
+      FileUtils.deleteDirectory(cluster.folder(victim).toFile());
+    }
+    if (seed % 3 == 1) {
+      Files.move(root.resolve("old"), cluster.folder(victim));
+    }
+    // Any of the others may be away too, and they come back in any order.
+    for (String name : List.copyOf(cluster.replicas.keySet())) {
+      if (random.nextBoolean()) {
+        stop(name);
+      }
+    }
+    for (String name : shuffled(NODES)) {
+      if (!cluster.replicas.containsKey(name) && (placed.contains(name) || "abc".contains(name))) {
+        cluster.start(name, placed);
+        network.runFor(random.nextInt(3000));
+        for (Replica leader : cluster.leaders()) {
+          var _ = leader.write();
+        }
+      }
+    }
+    finishMove();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aResumeAtAnyStepOfAMoveKeepsAllThatASurvivorHas(long seed) throws IOException {
+    found(seed);
+    beginRandomMove();
+    workOnTheMove();
+    List<String> gone = shuffled("abc").subList(0, 1 + network.random.nextInt(2));
+    List<String> running = List.copyOf(cluster.replicas.keySet());
+    int held = 0;
+    for (String name : running) {
+      held = gone.contains(name) ? held : Math.max(held, cluster.replicas.get(name).state.size());
+      cluster.cutPower(name);
+    }
+    List<String> before = List.copyOf(cluster.history.subList(0, held));
+    for (String name : running) {
+      if (!gone.contains(name)) {
+        cluster.start(name, placed);
+      }
+    }
+    network.runFor(3000);
+    if (cluster.leaders().isEmpty()) {
+      cluster.resume(held);
+    }
+    write(2);
+    assertThat(leader().state).startsWith(before.toArray(String[]::new));
+
+    for (String name : gone) {
+      cluster.start(name, placed);
+    }
+    network.runFor(3000);
+    for (String name : gone) {
+      if (status(name).disk() == Disk.SUPERSEDED) {
+        wipe(name);
+        cluster.start(name, placed);
+      }
+    }
+    finishMove();
+  }
+
+  @Test
+  void blankReplicasFoundNothingWhileANodeThatMayHoldTheGroupIsSilent() throws IOException {
+    found(1);
+    names("bc").forEach(cluster::kill);
+    wipe("a");
+    start("ade", "ade");
+    network.runFor(5000);
+    assertThat(cluster.leaders()).isEmpty();
+    assertThat(status("d").waitingFor()).containsExactly("b", "c");
+
+    start("bc", "ade");
+    finishMove();
+  }
+
+  @Test
+  void newcomersDoNotVouchForAWipedMember() throws IOException {
+    found(1);
+    cluster.kill("c");
+    write(3);
+    start("de", "bde");
+    network.runFor(2000);
+    cluster.kill("a");
+    wipe("b");
+    start("bc", "bde");
+    network.runFor(5000);
+    assertThat(cluster.leaders()).isEmpty();
+    assertThat(status("b").waitingFor()).containsExactly("a");
+
+    start("a", "bde");
+    finishMove();
+  }
+
+  @Test
+  void aDiskFromBeforeAMoveIsRefilled() throws IOException {
+    found(1);
+    FileUtils.copyDirectory(cluster.folder("b").toFile(), root.resolve("old").toFile());
+    start("de", "bde");
+    finishMove();
+    names("ac").forEach(cluster::kill);
+    wipe("b");
+    Files.move(root.resolve("old"), cluster.folder("b"));
+    start("b", "bde");
+    finishMove();
+  }
+
+  @Test
+  void aNewcomerFindsTheLeaderAlthoughNoNodeOfThePlacementKnowsIt() throws IOException {
+    found(1);
+    cluster.kill("b");
+    start("de", "dbe");
+    write(1);
+    cluster.runUntil("d knows", () -> leader().name.equals(cluster.replicas.get("d").log.leader()));
+  }
+
+  @Test
+  void aStaleSurvivorDoesNotOutvoteTheRest() throws IOException {
+    found(1);
+    cluster.kill("c");
+    start("de", "abcde");
+    cluster.runUntil("they may follow", () -> status("d").disk() == Disk.CATCHING_UP);
+    CompletableFuture<?> grown = leader().log.changeMembers(placed);
+    cluster.runUntil("it has grown", grown::isDone);
+    write(3);
+    network.runFor(500);
+    for (String name : names("abde")) {
+      cluster.cutPower(name);
+    }
+    start("cde", "abcde");
+    cluster.resume(cluster.history.size());
+    write(1);
+    assertThat(leader().state).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodesThatWereDeclaredGoneTakeNoPartWhenTheyReturn(boolean rebooted) throws IOException {
+    found(1);
+    cluster.kill("c");
+    for (int terms = 0; terms < 4; terms++) {
+      write(1);
+      leader().log.standAgain(leader().term);
+      network.runFor(500);
+    }
+    for (String name : names("ab")) {
+      if (rebooted) {
+        cluster.cutPower(name);
+      } else {
+        cluster.kill(name);
+      }
+    }
+    start("c", "abc");
+    cluster.resume(1);
+    write(2);
+
+    start("ab", "abc");
+    for (int millis = 0; millis < 3000; millis++) {
+      network.runFor(1);
+      assertThat(cluster.leaders()).extracting(it -> it.name).containsExactly("c");
+    }
+    assertThat(names("ab")).allMatch(name -> status(name).disk() == Disk.SUPERSEDED);
+    assertThat(leader().state).hasSize(3);
+  }
+
+  @Test
+  void aNewcomerVotesOnlyOnceItHasTheLog_andARepeatedOrderWaitsForThat() throws IOException {
+    found(1);
+    write(20);
+    start("d", "abd");
+    cluster.runUntil("d may follow", () -> status("d").disk() == Disk.CATCHING_UP);
+    network.appendLimit.put("d", 3L);
+    Replica leader = leader();
+    var orders = List.of(leader.log.changeMembers(placed), leader.log.changeMembers(placed));
+    network.runFor(2000);
+    assertThat(status("d").last().index()).isEqualTo(3);
+    assertThat(leader.log.status().members()).containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(orders).noneMatch(CompletableFuture::isDone);
+
+    network.appendLimit.clear();
+    cluster.runUntil("it has moved", () -> orders.stream().allMatch(CompletableFuture::isDone));
+    assertThat(orders).allMatch(order -> order.join().equals(placed));
+  }
+
+  @Test
+  void aLeaderWhoseDiskHangsGivesWay() throws IOException {
+    found(1);
+    String hung = leader().name;
+    network.diskMillis.put(hung, Integer.MAX_VALUE - 1);
+    var _ = leader().write();
+    cluster.runUntil(
+        "another leads", () -> cluster.leaders().stream().anyMatch(it -> !it.name.equals(hung)));
+    assertThat(status(hung).disk()).isEqualTo(Disk.HUNG);
+  }
+
+  /** On a, b and c, with one entry that all of them have. */
+  private void found(long seed) throws IOException {
+    cluster = new SimulatedCluster(root, seed, 10_000);
+    cluster.nodes.addAll(names(NODES));
+    network = cluster.network;
+    start("abc", "abc");
+    write(1);
+    finishMove();
+  }
+
+  private void beginRandomMove() throws IOException {
+    int kept = 1 + network.random.nextInt(3);
+    List<String> fresh = shuffled("def").subList(0, kept == 3 ? 2 : 3 - kept);
+    var next = new ArrayList<>(shuffled("abc").subList(0, kept));
+    next.addAll(fresh);
+    placed = next;
+    for (String name : fresh) {
+      if (network.random.nextInt(4) > 0) {
+        cluster.start(name, placed);
+      }
+    }
+  }
+
+  /** Stops at a random point, which may be before the order or after its end. */
+  private void workOnTheMove() {
+    network.runFor(network.random.nextInt(3000));
+    for (int steps = network.random.nextInt(40); steps > 0; steps--) {
+      for (Replica leader : cluster.leaders()) {
+        var _ = leader.write();
+        var _ = leader.log.changeMembers(placed);
+      }
+      network.runFor(network.random.nextInt(8));
+    }
+  }
+
+  private void finishMove() throws IOException {
+    for (String name : placed) {
+      if (!cluster.replicas.containsKey(name)) {
+        cluster.start(name, placed);
+      }
+    }
+    cluster.runUntil(
+        "the group is whole on " + placed,
+        () -> {
+          for (Replica leader : cluster.leaders()) {
+            var _ = leader.log.changeMembers(placed);
+          }
+          return cluster.leaders().size() == 1 && placed.stream().allMatch(this::isWhole);
+        });
+  }
+
+  private boolean isWhole(String name) {
+    LogStatus status = status(name);
+    return status.disk() == Disk.CURRENT
+        && status.members().size() == placed.size()
+        && status.members().containsAll(placed)
+        && cluster.replicas.get(name).state.equals(cluster.history);
+  }
+
+  private void write(int entries) {
+    for (int i = 0; i < entries; i++) {
+      CompletableFuture<Boolean> committed = leader().write();
+      cluster.runUntil("it is decided", committed::isDone);
+      assertThat(committed.join()).isTrue();
+    }
+  }
+
+  private Replica leader() {
+    if (cluster.leaders().size() != 1) {
+      cluster.runUntil("one leads", () -> cluster.leaders().size() == 1);
+    }
+    return cluster.leaders().getFirst();
+  }
+
+  private void start(String nodes, String placement) throws IOException {
+    placed = names(placement);
+    for (String name : names(nodes)) {
+      cluster.start(name, placed);
+    }
+  }
+
+  private void stop(String name) throws IOException {
+    if (network.random.nextBoolean()) {
+      cluster.kill(name);
+    } else {
+      cluster.cutPower(name);
+    }
+  }
+
+  private void wipe(String name) throws IOException {
+    cluster.kill(name);
+    FileUtils.deleteDirectory(cluster.folder(name).toFile());
+  }
+
+  private LogStatus status(String name) {
+    return cluster.replicas.get(name).log.status();
+  }
+
+  private List<String> shuffled(String nodes) {
+    var names = new ArrayList<>(names(nodes));
+    Collections.shuffle(names, network.random);
+    return names;
+  }
+
+  private static List<String> names(String nodes) {
+    return List.of(nodes.split(""));
+  }
+}
