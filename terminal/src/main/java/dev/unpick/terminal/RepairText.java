@@ -81,8 +81,7 @@ public final class RepairText {
   /** What it was ordered to do, in a few words. */
   public static String subject(RepairView repair) {
     List<String> rulings =
-        repair.rulings().stream()
-            .filter(ruling -> !(ruling instanceof Ruling.Verdict))
+        RepairView.withoutDecisions(repair.rulings()).stream()
             .map(
                 each ->
                     each instanceof Ruling.Amend ? new Ruling.Amend(repair.amendedActions()) : each)
@@ -135,6 +134,10 @@ public final class RepairText {
       case Ruling.Unblock unblock -> "unblock " + unblock.principal();
       case Ruling.Amend amend -> "amend " + Words.count(amend.actions(), "action");
       case Ruling.Retract stop -> "take back repair " + stop.repair();
+      case Ruling.Restore stop -> "take back repair " + stop.repair();
+      case Ruling.TakeBack back ->
+          (back.stopped() ? "take back repair " : "reopen repair ") + back.repair();
+      case Ruling.Decide _, Ruling.Recall _ -> "decisions";
       case Ruling.Verdict verdict -> "decide " + verdict.action();
     };
   }

@@ -235,7 +235,7 @@ public final class DecisionCommand {
         terminal.say(
             "It leaves "
                 + Words.count(reopened.remaining(), "decision")
-                + " standing: replacements, and any that were overruled or have expired.");
+                + " standing: those to replace or run.");
       }
       return reopened;
     }

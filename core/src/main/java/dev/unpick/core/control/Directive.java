@@ -3,6 +3,7 @@ package dev.unpick.core.control;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.VerdictLog;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ public record Directive(
    * @param inForce their revocations after this repair
    * @param changed the revocations that it adds or ends
    * @param patches those that it makes or ends. Null for none
+   * @param takenBack the repairs whose runs no longer count. Null for none
    */
   public record Brief(
       long repair,
@@ -85,8 +87,9 @@ public record Directive(
       @Nullable List<String> principals,
       List<Ruling.Revoke> inForce,
       List<Ruling.Revoke> changed,
-      List<Ruling.Verdict> verdicts,
-      @Nullable List<Ruling> patches) {
+      List<VerdictLog.Entry> verdicts,
+      @Nullable List<Ruling> patches,
+      @Nullable List<Long> takenBack) {
     public int first() {
       return from == null ? 0 : from;
     }

@@ -9,6 +9,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Paging;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,19 @@ import org.jspecify.annotations.Nullable;
 final class Cascade {
   private static final long RESEND_MICROS = 100_000;
 
+  private static final int MOST_PER_ROUND = 25_000;
+
+  /**
+   * What the undo did not cause, and nobody was shown.
+   *
+   * @param lastClock the actions after it ran after the order's questions were read
+   * @param spared those that were open already
+   */
+  record Bounds(long lastClock, List<String> spared) {}
+
+  private final long lastClock;
+  private final Set<String> spared;
+  private final long room;
   private final Post post;
   private final long epoch;
   private final int round;
@@ -36,6 +50,10 @@ final class Cascade {
 
   Cascade(Repair plan, String group, Catalog catalog, Post post) {
     this.post = post;
+    Bounds bounds = plan.cascadeBounds.getOrDefault(group, new Bounds(Long.MAX_VALUE, List.of()));
+    lastClock = bounds.lastClock;
+    spared = new HashSet<>(bounds.spared);
+    room = Math.clamp(Orders.MAX_RULINGS - plan.verdicts(), 0, MOST_PER_ROUND);
     epoch = plan.epoch;
     round = plan.rulings.size();
     selection = new Query.Selection(new Query.Repair(plan.id, true), group, null, null, null);
@@ -67,8 +85,10 @@ final class Cascade {
     if (asked == null || answer == null || !asked.answered(answer).equals(reply)) {
       return;
     }
-    answer.items().forEach(open -> found.add(open.id()));
-    if (answer.next() == null || found.size() >= Orders.MAX_RULINGS) {
+    answer.items().stream()
+        .filter(open -> open.clock() <= lastClock && !spared.contains(open.id()))
+        .forEach(open -> found.add(open.id()));
+    if (answer.next() == null || found.size() >= room) {
       unanswered.remove(partition);
     } else {
       Inquiry next = inquiry(answer.next());
@@ -80,7 +100,7 @@ final class Cascade {
   /** A verdict to undo each that was found, as far as the plan has room. */
   List<Ruling.Verdict> verdicts() {
     return found.stream()
-        .limit(Math.max(0, Orders.MAX_RULINGS - round))
+        .limit(room)
         .map(id -> new Ruling.Verdict(ActionId.parse(id), Ruling.Choice.UNDO, "", 0))
         .toList();
   }

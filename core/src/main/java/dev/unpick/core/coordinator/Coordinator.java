@@ -66,7 +66,7 @@ public final class Coordinator implements Machine {
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
-    reversals = new Reversals(docket, new VerdictIndex(staging));
+    reversals = new Reversals(docket);
     orders =
         new Orders(
             staging,
@@ -162,9 +162,8 @@ public final class Coordinator implements Machine {
   private List<Ruling> shownRulings(Repair repair, Control control) {
     return switch (control) {
       case Control.Show show when show.whole() -> docket.verdicts().expand(repair);
-      case Control.ListRepairs _ ->
-          repair.rulings.stream().filter(ruling -> !(ruling instanceof Ruling.Verdict)).toList();
-      default -> List.copyOf(repair.rulings);
+      case Control.ListRepairs _ -> RepairView.withoutDecisions(repair.rulings);
+      default -> docket.verdicts().show(repair);
     };
   }
 
@@ -292,8 +291,7 @@ public final class Coordinator implements Machine {
     if (!repair.cascades.isEmpty() && course.hasCaughtUp()) {
       followCascade(repair, now);
     }
-    boolean indexed = (published || course.hasIssuedFrontier()) && reversals.indexSome(repair);
-    if (published && indexed) {
+    if (published) {
       docket.endRevocations(repair, reports.furthestClock());
       reversals.finish(repair, course.shares(), now);
     }
@@ -306,10 +304,12 @@ public final class Coordinator implements Machine {
     if (round.advance(now)) {
       List<Ruling.Verdict> verdicts = round.verdicts();
       if (verdicts.isEmpty()) {
-        plan.cascades.removeFirst();
+        plan.cascadeBounds.remove(plan.cascades.removeFirst());
       } else {
-        plan.add(
-            verdicts, Objects.requireNonNull(plan.cascadeOrders.get(plan.cascades.getFirst())));
+        docket.addDecisions(
+            plan,
+            verdicts,
+            Objects.requireNonNull(plan.cascadeOrders.get(plan.cascades.getFirst())));
       }
       docket.save(plan);
       cascades.remove(plan.id);
@@ -337,7 +337,7 @@ public final class Coordinator implements Machine {
       if (repair.epoch != 0) {
         epochs.add(repair.epoch);
         courses.computeIfAbsent(
-            repair.epoch, _ -> new Course(repair, docket.verdicts(), reports, losingEpoch));
+            repair.epoch, _ -> new Course(repair, docket, reports, losingEpoch));
       }
     }
     courses.keySet().retainAll(epochs);

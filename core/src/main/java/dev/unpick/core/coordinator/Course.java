@@ -2,19 +2,14 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Report;
-import dev.unpick.core.revocation.PrincipalState;
-import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * What this leader knows of one open epoch. Only whether it loses to live traffic is stored:
@@ -22,11 +17,11 @@ import java.util.stream.IntStream;
  */
 final class Course {
   private final Repair repair;
-  private final Verdicts verdicts;
+
   private final Reports reports;
   private final Register<Long> losingEpoch;
   private final FenceWidth fenceWidth;
-  private final Map<Integer, Directive.Brief> briefs = new HashMap<>();
+  private final Briefs briefs;
   private Frontier computed = new Frontier(Position.START, Map.of());
   private Position issued = Position.START;
   private boolean overLimit;
@@ -40,11 +35,11 @@ final class Course {
   private int plannedRulings;
   private int caughtUpRulings;
 
-  Course(Repair repair, Verdicts verdicts, Reports reports, Register<Long> losingEpoch) {
+  Course(Repair repair, Docket docket, Reports reports, Register<Long> losingEpoch) {
     this.losingEpoch = losingEpoch;
     fenceWidth = new FenceWidth(losingEpoch.get() == repair.epoch);
     this.repair = repair;
-    this.verdicts = verdicts;
+    briefs = new Briefs(repair, docket);
     this.reports = reports;
   }
 
@@ -156,7 +151,7 @@ final class Course {
     return holders;
   }
 
-  Directive.Drive drive(int partition, Revocations before) {
+  Directive.Drive drive(int partition) {
     Report.Progress progress = reports.of(partition, repair.epoch);
     var reported = new TreeMap<Integer, Long>();
     for (int peer : progress == null ? Set.<Integer>of() : progress.sent().keySet()) {
@@ -166,43 +161,12 @@ final class Course {
     boolean briefed = progress != null && progress.rulings() == repair.rulings.size();
     return new Directive.Drive(
         repair.epoch,
-        briefed ? null : brief(partition, progress == null ? 0 : progress.rulings(), before),
+        briefed ? null : briefs.after(partition, progress == null ? 0 : progress.rulings()),
         isApplying(),
         issued,
         computed.position(),
         isApplying() ? reports.furthestClock() : 0,
         fenceWidth.isWide(),
         reported);
-  }
-
-  /** The rulings from one on, up to and including a page of amendments. */
-  private Directive.Brief brief(int partition, int from, Revocations before) {
-    int size = repair.rulings.size();
-    int end =
-        1
-            + IntStream.range(from, size)
-                .filter(index -> repair.rulings.get(index) instanceof Ruling.Amend)
-                .findFirst()
-                .orElse(size - 1);
-    Directive.Brief last = briefs.get(partition);
-    if (last == null || last.first() != from || last.rulings() != end) {
-      var delta = RevocationDelta.of(repair, before);
-      last =
-          new Directive.Brief(
-              repair.id,
-              from,
-              end,
-              delta.after().stream().map(PrincipalState::principal).toList(),
-              delta.after().stream().flatMap(state -> state.revocations().stream()).toList(),
-              delta.changed(),
-              IntStream.range(from, end)
-                  .boxed()
-                  .flatMap(index -> verdicts.at(repair, index).stream())
-                  .filter(verdict -> verdict.action().partition() == partition)
-                  .toList(),
-              List.copyOf(repair.rulingsOf(Ruling.OnHandler.class)));
-      briefs.put(partition, last);
-    }
-    return last;
   }
 }

@@ -55,9 +55,7 @@ final class Director {
               books.followUpsTaken.getOrDefault(partition, 0L),
               books.changedEffects,
               List.copyOf(books.withheld),
-              courses.stream()
-                  .map(course -> course.drive(partition, revocations.current()))
-                  .toList());
+              courses.stream().map(course -> course.drive(partition)).toList());
       Last last = sent.get(partition);
       if (last == null
           || Math.abs(now - last.at) >= (current && courses.isEmpty() ? QUIET_MICROS : BUSY_MICROS)

@@ -12,6 +12,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Standing;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,14 +29,18 @@ final class Docket {
   private final Shelf<Long, Repair> stored;
   private final RevocationLog revocations;
   private final Verdicts verdicts;
+  private final Reinstated reinstated;
+  private final Deciders deciders;
   private final Map<Long, Repair> open = new TreeMap<>();
 
   Docket(Staging staging) {
     books = staging.register(Spaces.META, 'B', Codec.json(Books.class), new Books());
     plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
-    stored = staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Codec.json(Repair.class));
+    stored = staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Repair.CODEC);
     revocations = new RevocationLog(staging);
-    verdicts = new Verdicts(staging);
+    verdicts = new Verdicts(staging, id -> Objects.requireNonNull(find(id)));
+    reinstated = new Reinstated(staging);
+    deciders = new Deciders(staging);
     books.get().open.forEach(id -> open.put(id, Objects.requireNonNull(stored.get(id))));
   }
 
@@ -58,14 +63,25 @@ final class Docket {
     return verdicts;
   }
 
+  Reinstated reinstated() {
+    return reinstated;
+  }
+
+  Deciders deciders() {
+    return deciders;
+  }
+
+  /** What a repair would do to the revocations, if it were done now. */
+  RevocationDelta deltaOf(Repair repair) {
+    return new RevocationDelta(repair, isWithheld(repair), revocations.current(), reinstated);
+  }
+
   PrincipalState stateOf(String principal) {
     return revocations.current().of(principal);
   }
 
-  /** A delegate's name is that of its delegator, a tilde, and its own. */
   Standing standing(String principal) {
-    for (int end = principal.length(); end > 0; end = principal.lastIndexOf('~', end - 1)) {
-      PrincipalState state = stateOf(principal.substring(0, end));
+    for (PrincipalState state : revocations.current().ofWithDelegators(principal)) {
       if (state.isBlocked()) {
         return new Standing(state.principal(), state.blockedBy(), state.blockedMicros());
       }
@@ -115,6 +131,7 @@ final class Docket {
     repair.add(rulings, 0);
     repair.createdMicros = now;
     repair.record(command, author, now);
+    reviewDecisions(repair);
     List<PrincipalState> blocked =
         repair.rulingsOf(Ruling.Revoke.class).stream()
             .map(Ruling.Revoke::principal)
@@ -123,7 +140,7 @@ final class Docket {
             .toList();
     revocations.append(blocked);
     repair.blockVersion = blocked.isEmpty() ? 0 : revocations.version();
-    if (RevocationDelta.of(repair, revocations.current()).changed().stream()
+    if (deltaOf(repair).changed().stream()
             .anyMatch(revocation -> revocation.earliestMicros() < books.horizon)
         || repair.rulingsOf(Ruling.OnHandler.class).stream()
             .anyMatch(each -> each.patch().sinceMicros() < books.horizon)) {
@@ -133,6 +150,40 @@ final class Docket {
     open.put(repair.id, repair);
     save(repair);
     return repair;
+  }
+
+  /** A principal's decisions and amendments come and go with its requests. */
+  private void reviewDecisions(Repair repair) {
+    var reviews = new LinkedHashSet<Ruling.Recall>();
+    for (Ruling.OnPrincipal ruling : repair.rulingsOf(Ruling.OnPrincipal.class)) {
+      String name = ruling.principal();
+      for (long id : ruling instanceof Ruling.Unblock ? List.<Long>of() : deciders.of(name)) {
+        Repair other = Objects.requireNonNull(find(id));
+        if (other.discarded || (other.doneMicros != 0 && other.doneMicros < books().horizon)) {
+          continue;
+        }
+        List<Ruling.Recall> own =
+            Verdicts.recalls(
+                other,
+                Ruling.Choice.REVIEW,
+                order ->
+                    order != null
+                        && (order.principal() + "~").startsWith(name + "~")
+                        && (!(ruling instanceof Ruling.Revoke range)
+                            || range.spans(order.atMicros())));
+        if (reviews.addAll(own) && ruling instanceof Ruling.Revoke && other.hasOnlyVerdicts()) {
+          repair.voids.add(id);
+        }
+      }
+    }
+    repair.rulings.addAll(reviews);
+  }
+
+  /** Adds a page of decisions that one of a repair's orders has given. */
+  void addDecisions(Repair repair, List<Ruling.Verdict> page, int order) {
+    repair.add(List.of(Verdicts.marker(page)), order);
+    verdicts.putLast(repair, page);
+    save(repair);
   }
 
   void approve(Repair repair) {
@@ -157,8 +208,20 @@ final class Docket {
       amend().withheld.remove(repair.id);
       if (repair.doneMicros != 0) {
         amend().resumed.add(repair.id);
+        confirmReinstatements(repair);
       }
       save(repair);
+    }
+  }
+
+  /** A reinstatement that was withheld unblocks only once it can no longer be stopped. */
+  private void confirmReinstatements(Repair repair) {
+    for (Ruling.Reinstate ruling : repair.rulingsOf(Ruling.Reinstate.class)) {
+      PrincipalState state = stateOf(ruling.principal());
+      reinstated.confirm(repair.id, ruling.principal());
+      if (state.isBlocked() && repair.mayUnblock(state)) {
+        revocations.append(List.of(state.unblock()));
+      }
     }
   }
 
@@ -182,7 +245,9 @@ final class Docket {
 
   void finish(Repair repair, List<RepairView.Share> shares, long now) {
     Books books = amend();
-    revocations.append(RevocationDelta.of(repair, revocations.current()).after());
+    RevocationDelta delta = deltaOf(repair);
+    revocations.append(delta.after());
+    delta.keepEndedIn(reinstated);
     books.lastDone = repair.epoch;
     List<Integer> changed =
         shares.stream()

@@ -22,10 +22,11 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.AmendmentOrder;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and records operators' commands. Each takes effect once, however often it is sent. */
@@ -35,6 +36,7 @@ final class Orders {
 
   private final Docket docket;
   private final Reversals reversals;
+  private final Answers answers;
   private final Reports reports;
   private final Catalog catalog;
   private final ToLongFunction<Repair> outsideCount;
@@ -51,6 +53,7 @@ final class Orders {
       ToLongFunction<Repair> outsideCount) {
     this.docket = docket;
     this.reversals = reversals;
+    answers = new Answers(staging, docket);
     this.reports = reports;
     this.catalog = catalog;
     this.outsideCount = outsideCount;
@@ -123,17 +126,14 @@ final class Orders {
     }
     String content = "revoke " + Hashes.of(0, Json.write(command.revocations()));
     Repair repair = twin(content);
-    long id = repair == null ? 0 : repair.id;
-    if (repair == null
-        || command.revocations().stream()
-            .anyMatch(revocation -> isUnblockedAfter(revocation.principal(), id))) {
+    if (repair == null || !standsWhole(repair)) {
       long ordered = command.dateAt(now);
       List<Ruling.Revoke> stamped =
           command.revocations().stream().map(each -> stamp(each, ordered)).toList();
       repair = docket.create(stamped, "revoke", command.author(), now, ordered);
       known.put(content, repair.id);
     }
-    return command.apply() ? approve(repair, null, command.author(), now) : repair;
+    return command.apply() ? approveIfPlan(repair, command.author(), now) : repair;
   }
 
   /** A principal that is blocked already may have slipped writes in ever since that order. */
@@ -156,10 +156,32 @@ final class Orders {
     return repair == null || repair.discarded || repair.stopped ? null : repair;
   }
 
-  private boolean isUnblockedAfter(String principal, long repair) {
-    return Stream.of("reinstate ", "unblock ")
-        .map(command -> twin(command + principal))
-        .anyMatch(later -> later != null && later.id > repair);
+  /** Whether to give a repair's revocations again would change nothing. */
+  private boolean standsWhole(Repair repair) {
+    Set<String> ending =
+        docket.open().stream()
+            .filter(later -> later.id > repair.id)
+            .flatMap(later -> later.rulingsOf(Ruling.OnPrincipal.class).stream())
+            .filter(each -> each instanceof Ruling.Reinstate || each instanceof Ruling.Unblock)
+            .map(Ruling.OnPrincipal::principal)
+            .collect(Collectors.toSet());
+    return repair.rulingsOf(Ruling.Revoke.class).stream()
+        .allMatch(
+            revocation ->
+                !ending.contains(revocation.principal())
+                    && (docket.isOpen(repair)
+                        || docket.stateOf(revocation.principal()).inForce().stream()
+                            .anyMatch(
+                                each ->
+                                    each.repair() == repair.id
+                                        && each.revocation().lastClock() == null)));
+  }
+
+  /** An order that repeats an approved one leaves its limit as it is. */
+  private Repair approveIfPlan(Repair repair, Control.Author author, long now) {
+    return docket.isOpen(repair) && !docket.isApproved(repair)
+        ? approve(repair, null, author, now)
+        : repair;
   }
 
   Repair reinstate(Control.Reinstate command, long now) {
@@ -177,7 +199,7 @@ final class Orders {
               List.of(new Ruling.Reinstate(principal)), "reinstate", command.author(), now);
       known.put("reinstate " + principal, repair.id);
     }
-    return command.apply() ? approve(repair, null, command.author(), now) : repair;
+    return command.apply() ? approveIfPlan(repair, command.author(), now) : repair;
   }
 
   Repair unblock(Control.Unblock command, long now) {
@@ -287,7 +309,7 @@ final class Orders {
         repair.takesBack == 0 && !repair.isAutomatic(),
         Problem.CONFLICT,
         "Repair " + repair.id + " only completes another, and ends by itself");
-    requireReversible(repair);
+
     repair.record("stop", command.author(), now);
     if (docket.isOpen(repair) && (repair.order == 0 || repair.unpublished)) {
       docket.discard(repair);
@@ -304,26 +326,26 @@ final class Orders {
 
   Repair reopen(Control.Reopen command, long now) {
     Repair repair = findOrThrow(command.repair());
-    requireReversible(repair);
+
     require(
         repair.doneMicros != 0
             && !repair.isAutomatic()
-            && (repair.amendedActions() > 0
-                || repair.rulingsOf(Ruling.Verdict.class).stream()
-                    .anyMatch(verdict -> verdict.choice() != Ruling.Choice.REPLACE)),
+            && repair.verdicts() > repair.lastingVerdicts(),
         Problem.CONFLICT,
         "Repair "
             + repair.id
             + " has applied nobody's decision to keep or undo. A replacement cannot be taken"
             + " back, nor can a run");
-    List<Ruling.Verdict> verdicts = reversals.reopenings(repair);
+    Repair earlier = docket.find(repair.reopenedBy);
     require(
-        !verdicts.isEmpty(),
+        !repair.stopped && (earlier == null || earlier.discarded || earlier.stopped),
         Problem.CONFLICT,
-        "Every decision of repair "
-            + repair.id
-            + " has since been taken back or overruled, or has expired");
-    return decide(new Control.Decide(command.author(), null, verdicts), now);
+        "The decisions of repair " + repair.id + " have been taken back already");
+    require(
+        repair.doneMicros >= docket.books().horizon,
+        Problem.CONFLICT,
+        "The actions that repair " + repair.id + " decided about have expired");
+    return reversals.reopen(repair, command.author(), now);
   }
 
   Repair decide(Control.Decide command, long now) {
@@ -332,25 +354,37 @@ final class Orders {
         Problem.BAD_REQUEST,
         "Decide from 1 to " + MAX_RULINGS + " items at once");
     command.verdicts().forEach(this::check);
-    List<String> cascade =
-        command.cascade() == null ? List.of() : List.of(checked(command.cascade()));
-    if (command.plan() == null) {
-      Repair repair = docket.create(command.verdicts(), "decide", command.author(), now);
-      if (cascade.isEmpty()) {
-        docket.approve(repair);
-      }
-      repair.cascades.addAll(cascade);
-      cascade.forEach(group -> repair.cascadeOrders.put(group, 0));
-      docket.save(repair);
-      return repair;
+    String cascade = command.cascade() == null ? null : checked(command.cascade());
+    Repair repair = command.plan() == null ? null : planOrThrow(command.plan());
+    Control.Basis basis = command.basis();
+    if (basis != null) {
+      answers.requireUnanswered(command, basis);
     }
-    Repair plan = planOrThrow(command.plan());
-    plan.add(command.verdicts(), plan.orders.size());
-    cascade.forEach(group -> plan.cascadeOrders.put(group, plan.orders.size()));
-    plan.cascades.addAll(cascade);
-    plan.record("decide", command.author(), now);
-    docket.save(plan);
-    return plan;
+    if (repair == null) {
+      repair = docket.create(List.of(), "decide", command.author(), now);
+    } else {
+      repair.record("decide", command.author(), now);
+    }
+    int order = repair.orders.size() - 1;
+    docket.addDecisions(repair, command.verdicts(), order);
+    note(repair, command.verdicts());
+    if (cascade != null) {
+      repair.cascades.add(cascade);
+      repair.cascadeOrders.put(cascade, order);
+      if (basis != null) {
+        repair.cascadeBounds.put(cascade, new Cascade.Bounds(basis.lastClock(), basis.spared()));
+      }
+    } else if (command.plan() == null) {
+      docket.approve(repair);
+    }
+    docket.save(repair);
+    return repair;
+  }
+
+  /** Indexes the verdicts of a repair's last order. */
+  private void note(Repair repair, List<Ruling.Verdict> verdicts) {
+    answers.note(repair, repair.orders.size() - 1, verdicts);
+    docket.deciders().add(repair.orders.getLast().principal(), repair.id);
   }
 
   Repair amend(Control.Amend command, long now) {
@@ -381,6 +415,7 @@ final class Orders {
       plan.add(marker, plan.orders.size() - 1);
     }
     docket.verdicts().putLast(plan, page);
+    note(plan, page);
     plan.incomplete = command.more();
     docket.save(plan);
     return plan;
@@ -393,16 +428,6 @@ final class Orders {
         Problem.CONFLICT,
         "Repair " + plan.id + " is no longer a plan");
     return plan;
-  }
-
-  private static void requireReversible(Repair repair) {
-    require(
-        repair.canBeTakenBack()
-            || repair.order == 0
-            || (repair.unpublished && repair.doneMicros == 0),
-        Problem.CONFLICT,
-        "Repair %d has over %d amendments, and cannot be taken back. Amend its actions again"
-            .formatted(repair.id, MAX_RULINGS));
   }
 
   private static String checked(String group) {
@@ -452,7 +477,9 @@ final class Orders {
         Problem.CONFLICT,
         "The action " + verdict.action() + " has expired");
     require(
-        (verdict.choice() == Ruling.Choice.REPLACE || verdict.input().isEmpty())
+        (verdict.choice() == Ruling.Choice.REPLACE
+                || verdict.choice() == Ruling.Choice.EDIT
+                || verdict.input().isEmpty())
             && verdict.input().length() <= Limits.INPUT_CHARS,
         Problem.BAD_REQUEST,
         "Only a replacement takes an input, of up to " + Limits.INPUT_CHARS + " characters");

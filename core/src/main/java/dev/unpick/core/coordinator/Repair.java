@@ -1,9 +1,11 @@
 package dev.unpick.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored record of one repair. Times are microseconds, and 0 until they happen. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+@JsonIgnoreProperties("indexed") // Value format 2 has it.
 final class Repair {
+  static final Codec<Repair> CODEC = Codec.json(Repair.class);
+
   long id;
   List<Ruling> rulings = new ArrayList<>();
   List<RepairView.Order> orders = new ArrayList<>();
@@ -37,7 +42,13 @@ final class Repair {
   /** The stopped repair that this one reverses, or 0. */
   long takesBack;
 
-  /** The earlier rulings that it ended or replaced. Kept only if it may yet be taken back. */
+  /** The last repair that took its decisions back, or 0. */
+  long reopenedBy;
+
+  /** The repairs whose runs no longer count once this one is done. */
+  List<Long> voids = new ArrayList<>();
+
+  /** Only from value format 2: the earlier rulings that it ended, while it may be taken back. */
   List<Ruling> overruled = new ArrayList<>();
 
   /** The groups of decisions whose members this plan has yet to finish undoing. */
@@ -46,14 +57,14 @@ final class Repair {
   /** By group, the place among the orders of the one that asked for its cascade. */
   TreeMap<String, Integer> cascadeOrders = new TreeMap<>();
 
+  /** By group, the questions that were open or yet to come when its cascade was asked for. */
+  TreeMap<String, Cascade.Bounds> cascadeBounds = new TreeMap<>();
+
   /** By the first of a run of rulings, the place of the order that gave them. */
   TreeMap<Integer, Integer> givenBy = new TreeMap<>();
 
   /** More amendments are on their way. */
   boolean incomplete;
-
-  /** If it is too large to take back, how many of its rulings are in the {@link VerdictIndex}. */
-  int indexed;
 
   int fences;
   List<RepairView.Share> shares = new ArrayList<>();
@@ -73,6 +84,12 @@ final class Repair {
     rulings.addAll(given);
   }
 
+  /** The place of the order that gave a ruling. */
+  int orderNumberOf(int ruling) {
+    Map.Entry<Integer, Integer> noted = givenBy.floorEntry(ruling);
+    return noted == null ? 0 : noted.getValue();
+  }
+
   /** Release 0.3.0 did not note which of several orders gave a verdict. */
   RepairView.@Nullable Order orderOf(int ruling) {
     Map.Entry<Integer, Integer> noted = givenBy.floorEntry(ruling);
@@ -90,9 +107,20 @@ final class Repair {
     return rulingsOf(Ruling.Amend.class).stream().mapToInt(Ruling.Amend::actions).sum();
   }
 
-  /** Taking a repair back is one step of the coordinator. */
-  boolean canBeTakenBack() {
-    return amendedActions() <= Orders.MAX_RULINGS;
+  /** How many decisions and amendments it has. */
+  long verdicts() {
+    return rulings.stream().mapToLong(Ruling::verdicts).sum();
+  }
+
+  /** How many of them stand when it is stopped or reopened. */
+  long lastingVerdicts() {
+    return rulingsOf(Ruling.Decide.class).stream().mapToLong(Ruling.Decide::lasting).sum()
+        + rulingsOf(Ruling.Verdict.class).stream().filter(Ruling.Verdict::lasts).count();
+  }
+
+  boolean hasOnlyVerdicts() {
+    return rulingsOf(Ruling.OnPrincipal.class).isEmpty()
+        && rulingsOf(Ruling.OnHandler.class).isEmpty();
   }
 
   boolean isAutomatic() {

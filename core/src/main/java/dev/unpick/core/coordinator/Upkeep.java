@@ -7,6 +7,7 @@ import dev.unpick.model.history.Ruling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** What the coordinator does between repairs: follow-ups, releasing corrections, and retention. */
@@ -76,8 +77,10 @@ final class Upkeep {
         Math.min(
             Math.min(due, reports.furthestClock() - retentionMicros),
             reports.least(Report::pinClock));
-    // A verdict that is still to be taken would fall below the horizon, and be dropped.
+    // A verdict that is still to be taken would fall below the horizon, and be dropped. So would
+    // what the stop of a withheld repair has to bring back.
     if (books.open.isEmpty()
+        && books.withheld.isEmpty()
         && reports.all(report -> report.followUps().isEmpty())
         && horizon > firstClock
         && horizon - books.horizon > retentionMicros / RETENTION_STEPS) {
@@ -116,8 +119,17 @@ final class Upkeep {
       }
     }
     if (!verdicts.isEmpty()) {
-      docket.approve(docket.create(verdicts, "follow-up", AUTOMATIC, now));
+      Repair repair = docket.create(List.of(), "follow-up", AUTOMATIC, now);
+      docket.addDecisions(repair, verdicts.stream().map(Upkeep::automatic).toList(), 0);
+      docket.approve(repair);
     }
     return !verdicts.isEmpty();
+  }
+
+  /** What a receiver answers is offered to the result's action, and overrules nobody. */
+  private static Ruling.Verdict automatic(Ruling.Verdict asked) {
+    return asked.isRetry()
+        ? asked
+        : new Ruling.Verdict(asked.action(), Ruling.Choice.ANSWERED, asked.input(), 0);
   }
 }

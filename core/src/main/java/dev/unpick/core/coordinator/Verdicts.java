@@ -6,34 +6,49 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Quota;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Paging;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A repair's verdicts. Decisions are among its rulings. Amendments are in pages of their own, so
- * that no step of the coordinator handles more than a page of them.
+ * A repair's verdicts. They are in pages, one for each order, so that no step of the coordinator
+ * handles more than a few pages. Only value format 2 had decisions among the rulings themselves.
  */
 final class Verdicts {
   /** How many a search for one action passes in one query. */
   private static final int MOST_SEARCHED = 25_000;
 
-  /** By its repair, and the place of its {@link Ruling.Amend} among the rulings. */
+  /** How many decisions a view shows, unless it is whole, and with how much input. */
+  private static final int MOST_SHOWN = 25_000;
+
+  private static final int MOST_SHOWN_CHARS = 1024 * 1024;
+
+  /** How many of the decisions of format 2 one recall covers. */
+  private static final int MOST_RECALLED = 10_000;
+
+  /** By its repair, and the place of the ruling that stands for it. */
   private record PageKey(long repair, int ruling) {}
 
   private final Shelf<PageKey, List<Ruling.Verdict>> pages;
 
-  Verdicts(Staging staging) {
+  private final LongFunction<Repair> repairs;
+
+  Verdicts(Staging staging, LongFunction<Repair> repairs) {
+    this.repairs = repairs;
     pages =
         staging.shelf(
             Spaces.CONTROL,
@@ -51,37 +66,122 @@ final class Verdicts {
 
   void dropPages(Repair repair) {
     for (int index = 0; index < repair.rulings.size(); index++) {
-      if (repair.rulings.get(index) instanceof Ruling.Amend) {
+      if (repair.rulings.get(index) instanceof Ruling.Amend
+          || repair.rulings.get(index) instanceof Ruling.Decide) {
         pages.put(new PageKey(repair.id, index), null);
       }
     }
   }
 
-  /** Those that one of its rulings gives. */
-  List<Ruling.Verdict> at(Repair repair, int index) {
+  /** The ruling that stands for a page of decisions. */
+  static Ruling.Decide marker(List<Ruling.Verdict> page) {
+    return new Ruling.Decide(
+        page.size(), (int) page.stream().filter(Ruling.Verdict::lasts).count());
+  }
+
+  /** Rulings that between them name each verdict that some of a repair's orders gave. */
+  static List<Ruling.Recall> recalls(
+      Repair repair, Ruling.Choice choice, Predicate<RepairView.@Nullable Order> isWanted) {
+    var recalls = new ArrayList<Ruling.Recall>();
+    for (int from = 0, to; from < repair.rulings.size(); from = to) {
+      to = from + 1;
+      while (to < Math.min(repair.rulings.size(), from + MOST_RECALLED)
+          && repair.rulings.get(from) instanceof Ruling.Verdict
+          && repair.rulings.get(to) instanceof Ruling.Verdict
+          && repair.orderNumberOf(to) == repair.orderNumberOf(from)) {
+        to++;
+      }
+      if (repair.rulings.get(from).verdicts() > 0 && isWanted.test(repair.orderOf(from))) {
+        recalls.add(new Ruling.Recall(repair.id, from, to, choice));
+      }
+    }
+    return recalls;
+  }
+
+  /**
+   * Those that one of its rulings gives.
+   *
+   * @param review the input of a review of an order
+   */
+  List<VerdictLog.Entry> at(Repair repair, int index, Function<RepairView.Order, String> review) {
     return switch (repair.rulings.get(index)) {
-      case Ruling.Verdict verdict -> List.of(verdict);
-      case Ruling.Amend _ ->
-          Objects.requireNonNullElse(pages.read(new PageKey(repair.id, index)), List.of());
+      case Ruling.Verdict verdict ->
+          List.of(new VerdictLog.Entry(repair.id, VerdictLog.Entry.WHOLE, verdict));
+      case Ruling.Amend _, Ruling.Decide _ -> {
+        int order = repair.orderNumberOf(index);
+        yield Objects.requireNonNullElse(
+                pages.read(new PageKey(repair.id, index)), List.<Ruling.Verdict>of())
+            .stream()
+            .map(verdict -> new VerdictLog.Entry(repair.id, order, verdict))
+            .toList();
+      }
+      case Ruling.Recall recall -> recalled(recall, review);
       default -> List.of();
     };
   }
 
-  /** In the order given. */
-  Stream<Ruling.Verdict> of(Repair repair) {
-    return IntStream.range(0, repair.rulings.size())
+  private List<VerdictLog.Entry> recalled(
+      Ruling.Recall recall, Function<RepairView.Order, String> review) {
+    Repair source = repairs.apply(recall.repair());
+    boolean reviews = recall.choice() == Ruling.Choice.REVIEW;
+    boolean all = reviews || source.rulings.get(recall.from()) instanceof Ruling.Amend;
+    String input =
+        reviews ? review.apply(Objects.requireNonNull(source.orderOf(recall.from()))) : "";
+    int order = source.orderNumberOf(recall.from());
+    return IntStream.range(recall.from(), recall.to())
         .boxed()
-        .flatMap(index -> at(repair, index).stream());
+        .flatMap(index -> at(source, index).stream())
+        .filter(verdict -> all || !verdict.lasts())
+        .map(verdict -> new Ruling.Verdict(verdict.action(), recall.choice(), input, 0))
+        .map(verdict -> new VerdictLog.Entry(source.id, order, verdict))
+        .toList();
   }
 
-  /** Its rulings, with each page's verdicts after the one that stands for it. */
+  private List<Ruling.Verdict> at(Repair repair, int index) {
+    return at(repair, index, _ -> "").stream().map(VerdictLog.Entry::verdict).toList();
+  }
+
+  /** Its rulings, with the verdicts after each that stands for some. Decisions replace theirs. */
   List<Ruling> expand(Repair repair) {
     var all = new ArrayList<Ruling>();
     for (int index = 0; index < repair.rulings.size(); index++) {
-      all.add(repair.rulings.get(index));
-      if (all.getLast() instanceof Ruling.Amend) {
-        all.addAll(at(repair, index));
+      Ruling ruling = repair.rulings.get(index);
+      if (!(ruling instanceof Ruling.Verdict || ruling instanceof Ruling.Decide)) {
+        all.add(ruling);
       }
+      all.addAll(at(repair, index));
+    }
+    return all;
+  }
+
+  /** Its rulings, with the first decisions in place of those that stand for them. */
+  List<Ruling> show(Repair repair) {
+    var all = new ArrayList<Ruling>();
+    long chars = 0;
+    int unshown = 0;
+    int lasting = 0;
+    for (int index = 0; index < repair.rulings.size(); index++) {
+      Ruling ruling = repair.rulings.get(index);
+      if (ruling instanceof Ruling.Verdict || ruling instanceof Ruling.Decide) {
+        if (all.size() + ruling.verdicts() <= MOST_SHOWN
+            && chars < MOST_SHOWN_CHARS
+            && unshown == 0) {
+          List<Ruling.Verdict> page = at(repair, index);
+          all.addAll(page);
+          chars += page.stream().mapToLong(verdict -> verdict.input().length()).sum();
+        } else {
+          unshown += ruling.verdicts();
+          lasting +=
+              ruling instanceof Ruling.Decide page
+                  ? page.lasting()
+                  : marker(at(repair, index)).lasting();
+        }
+      } else if (!(ruling instanceof Ruling.Recall)) {
+        all.add(ruling);
+      }
+    }
+    if (unshown > 0) {
+      all.add(new Ruling.Decide(unshown, lasting));
     }
     return all;
   }

@@ -50,18 +50,13 @@ public final class Code {
    * The patches that name an action, oldest first. Its recorded runs may then be of other code than
    * a replay's.
    */
-  public List<Patches.Entry> patchesOf(Action action, Ruling.@Nullable Verdict verdict) {
+  public List<Patches.Entry> patchesOf(Action action, long decided) {
     if (patches.entries().isEmpty()) {
       return List.of();
     }
-    long decided = codeClock(verdict);
+
     return patches.naming(
         action, decided == 0 ? 0 : releases.from(decided).getFirst().versionOf(action.handler()));
-  }
-
-  /** The clock value whose code a decision lets an action run, or 0. */
-  private static long codeClock(Ruling.@Nullable Verdict verdict) {
-    return verdict != null && verdict.choice() == Ruling.Choice.REPLACE ? verdict.seen() : 0;
   }
 
   /** A call that exists only in a replay, with the version that was active at its position. */
@@ -94,14 +89,11 @@ public final class Code {
   /**
    * What replays an action.
    *
-   * @param verdict the decision in force, which may have let it run on later code
+   * @param decided the clock value whose code a decision lets it run, or 0
    * @param reproduces tests a release that has to stand in for one that was never kept
    */
   public Program forReplay(
-      Action action,
-      Ruling.@Nullable Verdict verdict,
-      String input,
-      Predicate<Catalog> reproduces) {
+      Action action, long decided, String input, Predicate<Catalog> reproduces) {
     String handler = action.handler();
     if (handler.equals(Action.EDIT)) {
       Program edit = executor.load(catalog, handler, action.version(), input);
@@ -109,8 +101,8 @@ public final class Code {
           ? new Program.Missing("The loaded code lacks what it edits. " + broken.reason())
           : edit;
     }
-    long decided = codeClock(verdict);
-    for (Patches.Entry entry : patchesOf(action, verdict).reversed()) {
+
+    for (Patches.Entry entry : patchesOf(action, decided).reversed()) {
       if (entry.endedBy() == 0 && decided <= entry.patch().lastClock()) {
         return mended(entry.patch(), input);
       }

@@ -34,7 +34,7 @@ public record Patches(List<Entry> entries) {
 
   /**
    * Those that name an action, ended ones too: by the version on its record, by one that a decision
-   * has let it run, or by one that an earlier patch gave it.
+   * has let it run, or by one that an earlier patch still gives it.
    */
   List<Entry> naming(Action action, int decidedVersion) {
     var found = new ArrayList<Entry>();
@@ -43,7 +43,8 @@ public record Patches(List<Entry> entries) {
       if (entry.patch.spans(action)
           && (from == action.version()
               || from == decidedVersion
-              || found.stream().anyMatch(earlier -> earlier.patch.to() == from))) {
+              || found.stream()
+                  .anyMatch(earlier -> earlier.endedBy == 0 && earlier.patch.to() == from))) {
         found.add(entry);
       }
     }

@@ -13,6 +13,7 @@ import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Decided;
@@ -21,6 +22,7 @@ import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Paging;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -47,6 +49,12 @@ final class Deciding {
   private final Control.Author author;
   private final boolean outside;
 
+  /** The plan, as it was before its questions were read. */
+  private @Nullable RepairView plan;
+
+  /** The members of the group that the order leaves out. */
+  private List<String> spared = List.of();
+
   Deciding(Partitions partitions, DecisionInbox inbox, DecisionOrder order) {
     this.partitions = partitions;
     this.inbox = inbox;
@@ -61,6 +69,7 @@ final class Deciding {
 
   Decided carryOut() {
     validate();
+    plan = order.plan() == null ? null : partitions.repair(order.plan());
     Query.Selection selection = inbox.select(new DecisionFilter(order.plan(), order.group(), null));
     List<String> ids = order.ids();
     if (outside && ids != null && order.seen() == null) {
@@ -163,7 +172,21 @@ final class Deciding {
     if (order.seen() == null) {
       return members.values().stream().flatMap(List::stream).toList();
     }
-    return Objects.requireNonNullElse(Shown.parse(order.seen()).among(members), List.of());
+    List<Query.Open> shown =
+        Objects.requireNonNullElse(Shown.parse(order.seen()).among(members), List.of());
+    if (cascades() && !shown.isEmpty()) {
+      var known = new HashSet<>(shown);
+      spared =
+          members.values().stream()
+              .flatMap(List::stream)
+              .filter(open -> !known.contains(open))
+              .map(Query.Open::id)
+              .toList();
+      if (spared.size() > MOST_VERDICTS) {
+        return List.of();
+      }
+    }
+    return shown;
   }
 
   /** All of them or none: an order is never carried out for only some of the ids that it names. */
@@ -208,39 +231,51 @@ final class Deciding {
   }
 
   private Decided rule(Query.Selection selection, List<Query.Open> chosen) {
-    List<Query.Open> taken = chosen.subList(0, Math.min(chosen.size(), MOST_VERDICTS));
     ObjectNode patch =
         order.choice().equals("run") ? Json.MAPPER.createObjectNode() : order.input();
+    int most = Math.clamp(MOST_INPUT_CHARS / Math.max(1, changes().length()), 1, MOST_VERDICTS);
+    List<Query.Open> taken = chosen.subList(0, Math.min(chosen.size(), most));
     if (patch != null) {
       taken = find(selection, taken.stream().map(Query.Open::id).toList(), patch);
     }
-    var verdicts = new ArrayList<Ruling.Verdict>();
-    long chars = 0;
-    for (Query.Open open : taken) {
-      chars += open.input().length();
-      if (chars <= MOST_INPUT_CHARS) {
-        verdicts.add(verdict(open));
-      }
-    }
-    return submit(verdicts, chosen.size() - verdicts.size(), this::notOpen);
+    return submit(taken, chosen.size() - taken.size(), this::notOpen);
   }
 
-  private Ruling.Verdict verdict(Query.Open open) {
+  private String changes() {
+    return order.input() == null ? "" : Json.write(order.input());
+  }
+
+  private Control.Basis basis(List<Query.Open> answered) {
+    return new Control.Basis(
+        answered.stream().map(Query.Open::askedBy).toList(),
+        plan == null ? 0 : plan.orders().size(),
+        plan == null ? Long.MAX_VALUE : plan.frontierMicros(),
+        spared);
+  }
+
+  private Ruling.Verdict verdict(Query.Open open, String changes) {
     ActionId action = ActionId.parse(open.id());
     return switch (order.choice()) {
       case "keep" -> new Ruling.Verdict(action, Ruling.Choice.KEEP, "", open.seen());
       case "undo" -> new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0);
       case "run" -> Ruling.Verdict.run(action, open.seen());
-      default -> new Ruling.Verdict(action, Ruling.Choice.REPLACE, open.input(), 0);
+      default -> new Ruling.Verdict(action, Ruling.Choice.EDIT, changes, 0);
     };
   }
 
   /** With no verdicts, this asks which repair took an earlier try of the same order. */
-  private Decided submit(List<Ruling.Verdict> verdicts, long remaining, Supplier<Refusal> ifNew) {
+  private Decided submit(List<Query.Open> answered, long remaining, Supplier<Refusal> ifNew) {
+    String changes = changes();
+    List<Ruling.Verdict> verdicts = answered.stream().map(open -> verdict(open, changes)).toList();
     var decide =
         new Leaders.Ask(
             Catalog.COORDINATOR,
-            new Control.Decide(author, order.plan(), verdicts, cascades() ? order.group() : null));
+            new Control.Decide(
+                author,
+                order.plan(),
+                verdicts,
+                cascades() ? order.group() : null,
+                basis(answered)));
     return switch (partitions.tryAll(List.of(decide)).getFirst()) {
       case Reply.Refused refused when verdicts.isEmpty() && !refused.problem().retryable() ->
           throw ifNew.get();

@@ -182,13 +182,8 @@ public final class Inspection implements Inspector {
     var order = new Control.Reopen(author, repair);
     RepairView followUp =
         partitions.ask(Catalog.COORDINATOR, order, Reply.Repairs.class).repairs().getFirst();
-    long decided =
-        Page.all(paging -> partitions.verdicts(repair, null, paging)).stream()
-            .map(given -> given.verdict().action())
-            .distinct()
-            .count();
-    int reopened = followUp.rulings().size();
-    return new Decided(reopened, followUp.id(), decided - reopened, false);
+    var takeBack = (Ruling.TakeBack) followUp.rulings().getFirst();
+    return new Decided(Math.toIntExact(takeBack.taken()), followUp.id(), takeBack.left(), false);
   }
 
   /** The caller checks that the author is an operator. */

@@ -73,11 +73,9 @@ final class Summaries {
       sent.remove(service);
       sent.forEach((to, count) -> flows.add(new RepairSummary.Flow(service, to, count)));
     }
-    List<Ruling> rulings =
-        repair.rulings().stream().filter(ruling -> !(ruling instanceof Ruling.Verdict)).toList();
     return new RepairSummary(
-        repair.withRulings(rulings),
-        repair.rulings().size() - rulings.size() + repair.amendedActions(),
+        repair.withRulings(RepairView.withoutDecisions(repair.rulings())),
+        repair.rulings().stream().mapToInt(Ruling::verdicts).sum(),
         services.stream().map(RepairSummary.Impact::actions).reduce(NO_ACTIONS, Summaries::plus),
         services.stream().mapToLong(RepairSummary.Impact::published).sum(),
         repair.partitions().stream().mapToLong(share -> share.tally().outsideCount()).sum(),

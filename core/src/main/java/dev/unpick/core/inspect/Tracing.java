@@ -114,7 +114,13 @@ final class Tracing {
                                 .formatted(patch.from(), patch.service(), patch.handler()));
                     case Ruling.Unpatch stop -> sink.accept("stopped repair " + stop.repair());
                     case Ruling.Retract stop -> sink.accept("stopped repair " + stop.repair());
-                    case Ruling.Unblock _, Ruling.Amend _, Ruling.Verdict _ -> {}
+                    case Ruling.Restore stop -> sink.accept("stopped repair " + stop.repair());
+                    case Ruling.Unblock _,
+                        Ruling.Amend _,
+                        Ruling.Verdict _,
+                        Ruling.Decide _,
+                        Ruling.Recall _,
+                        Ruling.TakeBack _ -> {}
                   }
                 })
             .distinct()

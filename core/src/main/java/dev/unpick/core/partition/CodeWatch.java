@@ -64,7 +64,13 @@ public final class CodeWatch {
     // A copy can come and go without an activation, so look again until the question has gone.
     due = true;
     Program program =
-        parts.code().forReplay(stored.action(), asked.verdict(), asked.run().input(), _ -> true);
+        parts
+            .code()
+            .forReplay(
+                stored.action(),
+                asked.verdicts().sum().codeClock(),
+                asked.run().input(),
+                _ -> true);
     if (program instanceof Program.Missing) {
       retried.remove(position);
     } else if (!Long.valueOf(asked.repair()).equals(retried.put(position, asked.repair()))) {

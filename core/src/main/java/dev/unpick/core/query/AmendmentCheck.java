@@ -2,17 +2,17 @@ package dev.unpick.core.query;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.history.Run;
 import dev.unpick.model.view.Amendment;
 import java.util.ArrayList;
 
@@ -56,22 +56,24 @@ final class AmendmentCheck {
       throw new IllegalArgumentException(
           id + " was refused, and its client was told so. Send a new request instead");
     }
-    Run current = stored.current();
-    String input =
-        new Replacements(parts, true)
-            .changed(
-                action,
-                current.isCancelled() ? offered : current.input(),
-                members -> change(members, amendment));
+    String input = stored.verdicts().sum().input(offered);
     evidence.budget.spendOn(input);
-    return new Ruling.Verdict(id, Ruling.Choice.REPLACE, input, 0);
+    ObjectNode changes = Json.MAPPER.createObjectNode();
+    new Replacements(parts, true)
+        .check(stored, input, members -> change(members, amendment, changes));
+    return Ruling.Verdict.amend(id, Json.write(changes));
   }
 
-  /** An action that the plan asks about is taken as the plan shows it. */
+  /**
+   * An action that the plan asks about, or has given another input, is taken as the plan shows it.
+   */
   private Revised find(Query.Repair plan, ActionId id) {
     Touch drafted = plan.drafts() ? evidence.touch(plan, id.position()) : null;
     Revised stored = parts.history().get(id.position());
-    if (drafted != null && (stored == null || drafted.revision().awaitsDecision())) {
+    if (drafted != null
+        && (stored == null
+            || drafted.revision().awaitsDecision()
+            || drafted.revision().verdicts().sum().isReplaced())) {
       return drafted.revised();
     }
     if (stored == null) {
@@ -80,16 +82,24 @@ final class AmendmentCheck {
     return stored;
   }
 
-  private static void change(ObjectNode input, Amendment amendment) {
+  /** Changes an input, and notes what was changed. */
+  private static void change(ObjectNode input, Amendment amendment, ObjectNode changes) {
+    var steps = new ArrayList<JsonNode>();
     if (amendment.input() != null) {
-      Replacements.merge(input, amendment.input());
+      steps.add(amendment.input());
+      Changes.merge(input, amendment.input());
     }
     if (amendment.values() != null) {
-      amendment.values().forEach((path, text) -> set(input, path, text));
+      for (var value : amendment.values().entrySet()) {
+        steps.add(toSet(input, value.getKey(), value.getValue()));
+        Changes.merge(input, steps.getLast());
+      }
     }
+    steps.forEach(step -> Changes.merge(changes, step));
   }
 
-  private static void set(ObjectNode input, String path, String text) {
+  /** The changes that set the value at a path. */
+  private static JsonNode toSet(ObjectNode input, String path, String text) {
     var pointer = JsonPointer.compile("/" + path.replace('.', '/'));
     JsonNode old = input.at(pointer);
     if (old.isMissingNode() || old.isNull()) {
@@ -102,10 +112,14 @@ final class AmendmentCheck {
       throw new IllegalArgumentException(
           "%s is now %.40s, and \"%.40s\" is not written like that".formatted(path, old, text), e);
     }
-    if (input.at(pointer.head()) instanceof ArrayNode list) {
-      list.set(pointer.last().getMatchingIndex(), value);
-    } else {
-      ((ObjectNode) input.at(pointer.head())).set(pointer.last().getMatchingProperty(), value);
+    if (!Changes.merge(old.deepCopy(), value).equals(value)) {
+      throw new IllegalArgumentException(
+          "%s is now %.40s. Give all of its members, or a column for each to change"
+              .formatted(path, old));
     }
+    for (JsonPointer at = pointer; !at.matches(); at = at.head()) {
+      value = Json.MAPPER.createObjectNode().set(at.last().getMatchingProperty(), value);
+    }
+    return value;
   }
 }

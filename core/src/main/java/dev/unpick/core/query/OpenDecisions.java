@@ -9,6 +9,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.PastRuns;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
@@ -78,7 +79,7 @@ final class OpenDecisions {
               at -> {
                 Touch touch = open(at);
                 if (touch != null) {
-                  members.add(new Member(groupOf(touch), brief(touch, "")));
+                  members.add(new Member(groupOf(touch), brief(touch)));
                 }
               });
       if (next != null) {
@@ -115,18 +116,18 @@ final class OpenDecisions {
     return new Query.Opens(
         each(
             ids,
-            touch ->
-                patch == null ? brief(touch, "") : toRun(touch, replacements.patched(touch, patch)),
+            touch -> patch == null ? brief(touch) : toRun(touch, replacements, patch),
             OpenDecisions::brief),
         null);
   }
 
   /** With no new input, only other code can make a failure go away. */
-  private Query.Open toRun(Touch touch, String input) {
-    Query.Open open = brief(touch, input);
-    boolean onActiveCode = input.isEmpty() && doubt(touch).cause() != Doubt.Cause.TOO_DEEP;
+  private Query.Open toRun(Touch touch, Replacements replacements, ObjectNode patch) {
+    replacements.check(touch, patch);
+    Query.Open open = brief(touch);
+    boolean onActiveCode = patch.isEmpty() && doubt(touch).cause() != Doubt.Cause.TOO_DEEP;
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
-    return new Query.Open(open.id(), open.clock(), codeClock, open.onlyAskedBy(), input);
+    return new Query.Open(open.id(), open.clock(), codeClock, open.onlyAskedBy(), open.askedBy());
   }
 
   Query.Decisions show(List<String> ids) {
@@ -189,7 +190,7 @@ final class OpenDecisions {
         DecisionCause.of(Objects.requireNonNull(view.cause())), service, view.kind(), "");
   }
 
-  private Query.Open brief(Touch touch, String input) {
+  private Query.Open brief(Touch touch) {
     var id = new ActionId(evidence.parts.id(), touch.position());
     long seen = doubt(touch).seen();
     boolean only =
@@ -199,19 +200,22 @@ final class OpenDecisions {
                     touch.revised().revisions().stream())
                 .allMatch(revision -> revision.doubt() == null || revision.doubt().seen() == seen);
     long asker = touch.revision().repair() == 0 ? Query.Open.ASKED_LIVE : touch.revision().repair();
-    return new Query.Open(id.toString(), touch.position().clock(), seen, only ? asker : 0, input);
+    return new Query.Open(
+        id.toString(), touch.position().clock(), seen, only ? asker : 0, touch.revision().repair());
   }
 
   private static Query.Open brief(EffectView view) {
     return new Query.Open(
-        view.id().toString(), view.id().action().position().clock(), view.seen(), 0, "");
+        view.id().toString(), view.id().action().position().clock(), view.seen(), 0, 0);
   }
 
   private Decision describe(Touch touch) {
     var comparison = new Comparison(evidence);
-    Run saw = touch.revised().lastExecuted();
+    var past = PastRuns.of(touch.revised());
+    Run saw =
+        doubt(touch).cause() == Doubt.Cause.FIXED_BY_HAND ? past.lastUnsuspected() : past.last();
     Run now = touch.after();
-    Query.Open open = brief(touch, "");
+    Query.Open open = brief(touch);
     return new Decision(
         open.id(),
         groupOf(touch).toString(),

@@ -19,7 +19,6 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
@@ -196,12 +195,12 @@ final class Provenance {
         };
     var repairs = new ArrayList<ActionRecord.Repaired>();
     for (Revision revision : revised.revisions()) {
-      Ruling.Verdict verdict = revision.verdict();
+
       repairs.add(
           new ActionRecord.Repaired(
               revision.repair(),
               revision.status(),
-              verdict == null ? null : verdict.word(),
+              revision.verdicts().word(),
               execution(revision.run())));
     }
     return new ActionRecord(

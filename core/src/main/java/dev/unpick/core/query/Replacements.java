@@ -5,14 +5,18 @@ import dev.unpick.core.exec.Edits;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Changes;
+import dev.unpick.model.history.Revised;
+import dev.unpick.sdk.Handler;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Makes the inputs of decisions to replace. A bad one is refused here, before any is on record. */
+/** Checks changes to inputs. A bad one is refused here, before any is on record. */
 final class Replacements {
   private static final List<String> EDITABLE = List.of("fields", "clear");
 
@@ -25,7 +29,7 @@ final class Replacements {
   }
 
   /** Throws an {@link IllegalArgumentException} unless the action could run with the result. */
-  String patched(Touch touch, ObjectNode patch) {
+  void check(Touch touch, ObjectNode patch) {
     Action action = touch.action();
     if (patch.isEmpty()) {
       if (DecisionCause.of(OpenDecisions.doubt(touch).cause()).options().stream()
@@ -34,12 +38,15 @@ final class Replacements {
             "run is only for an action that fails or a call that is too deep, and %s is neither"
                 .formatted(new ActionId(parts.id(), action.position())));
       }
-      return "";
+      requireOpenToDecider(action);
+    } else {
+      check(touch.revised(), touch.after().input(), input -> Changes.merge(input, patch));
     }
-    return changed(action, touch.after().input(), input -> merge(input, patch));
   }
 
-  String changed(Action action, String original, Consumer<ObjectNode> change) {
+  void check(Revised revised, String original, Consumer<ObjectNode> change) {
+    Action action = revised.action();
+    requireOpenToDecider(action);
     if (original.isEmpty() || !(Words.parse(original) instanceof ObjectNode input)) {
       throw refusal(action, "It has no input");
     }
@@ -54,7 +61,9 @@ final class Replacements {
     if (patched.length() > Limits.INPUT_CHARS) {
       throw refusal(action, "An input has at most " + Limits.INPUT_CHARS + " characters");
     }
-    switch (parts.code().forReplay(action, null, patched, _ -> true)) {
+    switch (parts
+        .code()
+        .forReplay(action, revised.verdicts().sum().codeClock(), patched, _ -> true)) {
       case Program.Missing missing -> throw refusal(action, missing.reason());
       case Program.Broken broken -> throw refusal(action, broken.reason());
       case Program.Edit edit -> {
@@ -76,19 +85,19 @@ final class Replacements {
         }
       }
     }
-    return patched;
   }
 
-  static ObjectNode merge(ObjectNode target, ObjectNode patch) {
-    for (var member : patch.properties()) {
-      if (member.getValue() instanceof ObjectNode inner
-          && target.get(member.getKey()) instanceof ObjectNode old) {
-        merge(old, inner);
-      } else {
-        target.set(member.getKey(), member.getValue());
-      }
+  /** An agent runs by a decision only what it could call today. */
+  private void requireOpenToDecider(Action action) {
+    if (byOperator || action.handler().equals(Action.EDIT)) {
+      return;
     }
-    return target;
+    Catalog active = parts.code().active();
+    Handler<?> handler =
+        active == null ? null : active.ofPartition(parts.id()).latest(action.handler());
+    if (handler == null || handler.isInternal()) {
+      throw refusal(action, "Clients can no longer call " + action.handler() + ". Ask an operator");
+    }
   }
 
   private IllegalArgumentException refusal(Action action, String reason) {

@@ -17,16 +17,18 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.VerdictLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The rulings under which one epoch replays, and the queueing of the actions that they name. */
 final class Rulings {
   private final Register<Directive.Brief> brief;
-  private final Shelf<Position, Ruling.Verdict> verdicts;
+  private final Shelf<Position, VerdictLog> verdicts;
 
   private final Register<Long> verdictCount;
   private final RevocationLog log;
@@ -45,8 +47,8 @@ final class Rulings {
             space,
             'b',
             Codec.json(Directive.Brief.class),
-            new Directive.Brief(0, 0, 0, List.of(), List.of(), List.of(), List.of(), null));
-    verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICT);
+            new Directive.Brief(0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null));
+    verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
     verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
     index();
   }
@@ -72,10 +74,14 @@ final class Rulings {
           new Sweep(
               Terms.principal(revocation.principal()), Terms.PRESENT, after, Long.MAX_VALUE, null));
     }
-    for (Ruling.Verdict verdict : next.verdicts()) {
-      Position position = verdict.action().position();
+    for (VerdictLog.Entry entry : next.verdicts()) {
+      Position position = entry.verdict().action().position();
       if (position.clock() >= horizon) {
-        verdicts.put(position, RulingSet.after(verdicts.get(position), verdict));
+        var given =
+            new ArrayList<>(
+                Objects.requireNonNullElse(verdicts.get(position), VerdictLog.NONE).entries());
+        given.add(entry);
+        verdicts.put(position, new VerdictLog(given));
         sweeps.indexed(); // Jobs read the verdict from the store.
         sweeps.add(Sweep.at(position));
       }
@@ -91,7 +97,8 @@ final class Rulings {
             next.inForce(),
             List.of(),
             List.of(),
-            next.patches()));
+            next.patches(),
+            next.takenBack()));
     index();
   }
 
@@ -114,7 +121,8 @@ final class Rulings {
                 .map(each -> others.of(each.getKey()).with(each.getValue()))
                 .toList());
     patches = deployments.code().patches().after(repair(), onHandlers());
-    snapshot = new RulingSet(repair(), service, revocations, verdictCount.get() > 0);
+    Set<Long> takenBack = Set.copyOf(Objects.requireNonNullElse(given.takenBack(), List.of()));
+    snapshot = new RulingSet(repair(), service, revocations, verdictCount.get() > 0, takenBack);
   }
 
   /** The repair's own, as far as they are about this service. */

@@ -11,17 +11,22 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.PastRuns;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
+import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +42,12 @@ final class Judge {
   private final @Nullable String offered;
 
   /** By this repair. */
-  private final Ruling.@Nullable Verdict given;
+  private final List<VerdictLog.Entry> given;
 
-  private final Ruling.@Nullable Verdict verdict;
+  private final VerdictLog publishedLog;
+  private final VerdictLog log;
+  private final Ruled ruled;
+  private final PastRuns past;
   private final DraftSource source;
   private final List<Patches.Entry> patches;
   private Trigger trigger = new Trigger.Ruled();
@@ -55,11 +63,24 @@ final class Judge {
     action = stored.action();
     published = stored.standing();
     given = setting.rulings().given(bench.store, setting.epoch(), action.position());
-    verdict =
-        given == null || given.isRetry()
-            ? published.verdict()
-            : RulingSet.after(published.verdict(), given);
-    patches = setting.code().patchesOf(action, verdict);
+    publishedLog = stored.verdicts();
+    log = publishedLog.plus(given, setting.rulings().service(), action);
+    ruled = log.sum();
+    patches = setting.code().patchesOf(action, ruled.codeClock());
+    past = PastRuns.without(stored, offered, setting.rulings().takenBack(), endedReruns());
+  }
+
+  /** The repairs whose verdict to run it again this one ends. */
+  private Set<Long> endedReruns() {
+    return given.isEmpty()
+        ? Set.of()
+        : publishedLog
+            .beyond(log)
+            .filter(
+                entry ->
+                    entry.verdict().lasts() && entry.verdict().choice() != Ruling.Choice.ANSWERED)
+            .map(VerdictLog.Entry::repair)
+            .collect(Collectors.toSet());
   }
 
   /** Whether this very repair gives it other code. */
@@ -82,8 +103,15 @@ final class Judge {
     Revision judged =
         takenBack != null || isHandFix(published) ? unlessFixedByHand(replayed) : replayed;
     Revision outcome =
-        judged == null ? null : RestoredRows.questioned(judged, stored, setting, source);
-    return outcome != null && isRecoded() && Outcomes.areSame(outcome, published) ? null : outcome;
+        judged == null
+            ? null
+            : RestoredRows.questioned(judged, stored, isRuledAnew(), setting, source);
+    return outcome != null
+            && isRecoded()
+            && log.equals(publishedLog)
+            && Outcomes.areSame(outcome, published)
+        ? null
+        : outcome;
   }
 
   private static boolean isHandFix(@Nullable Revision revision) {
@@ -132,27 +160,49 @@ final class Judge {
     return add.read(Cells.EMPTY.with(add.cell(), source.cell(add.row(), add.cell())));
   }
 
-  /** Whether this very repair replaces its input. */
+  /** Whether this very repair undoes it, or has it run again. */
+  private boolean isRuledAnew() {
+    return !given.isEmpty()
+        && log.beyond(publishedLog)
+            .anyMatch(entry -> entry.verdict().choice() != Ruling.Choice.KEEP);
+  }
+
+  /** Whether it has an input from this very repair, or from one whose run is now void. */
   private boolean isGivenInput() {
-    return given != null && !given.input().isEmpty();
+    return log.entries().stream()
+        .filter(
+            entry -> entry.holds() && entry.verdict().lasts() && !entry.verdict().input().isEmpty())
+        .anyMatch(
+            entry ->
+                !publishedLog.entries().contains(entry) || past.voids().contains(entry.repair()));
+  }
+
+  /** A fact is run again for a patch. When that ends, it is as it was before, or else in doubt. */
+  private boolean isGivenCode(Run last, String input) {
+    if (past.voids().isEmpty()) {
+      return isRecoded();
+    }
+    return patches.stream()
+            .anyMatch(each -> each.endedBy() == 0 && past.voids().contains(each.madeBy()))
+        || (!patches.isEmpty()
+            && last.input().equals(input)
+            && source.firstChange(last.reads()) == null);
   }
 
   private boolean isReplaced() {
-    return verdict != null && !verdict.input().isEmpty();
+    return ruled.isReplaced();
   }
 
   private @Nullable Revision reconsider(@Nullable Revision drafted) {
     if (!Objects.equals(offered, published.offered())) {
       trigger = new Trigger.Amended();
     }
-    if (offered == null
-        || setting.rulings().revokes(action)
-        || (verdict != null && verdict.choice() == Ruling.Choice.UNDO)) {
-      return hasSameOrders(published) && published.run().isCancelled()
+    if (offered == null || setting.rulings().revokes(action) || ruled.isCancelled()) {
+      return hasPublishedOrders() && published.run().isCancelled()
           ? null
           : revision(Run.CANCELLED, null, false);
     }
-    if (hasSameOrders(published) && !published.run().isCancelled()) {
+    if (hasPublishedOrders() && !published.run().isCancelled()) {
       Trigger change = source.firstChange(published.run().reads());
       if (change == null && !hasItsCodeBack() && !isRecoded()) {
         return null;
@@ -171,7 +221,7 @@ final class Judge {
           : drafted;
     }
     boolean replaced = isReplaced();
-    String input = verdict != null && replaced ? verdict.input() : offered;
+    String input = ruled.input(offered);
     Revision kept = isRecoded() ? null : keptAsShown(input);
     return kept != null ? kept : replay(input, replaced);
   }
@@ -184,13 +234,12 @@ final class Judge {
 
   /** Its last run may have come to hold again, which the reads of other code cannot tell. */
   private boolean runsLaterCode() {
-    return verdict != null && isLetRun() && verdict.seen() != 0;
+    return ruled.codeClock() != 0;
   }
 
   private boolean hasItsCodeBack() {
     return published.awaitsCode()
-        && given != null
-        && given.isRetry()
+        && given.stream().anyMatch(entry -> entry.verdict().isRetry())
         && !(load(published.run().input()) instanceof Program.Missing);
   }
 
@@ -198,9 +247,7 @@ final class Judge {
   private @Nullable Revision keptAsShown(String input) {
     Doubt shown = published.doubt();
     if (shown == null
-        || verdict == null
-        || verdict.choice() != Ruling.Choice.KEEP
-        || verdict.seen() != shown.seen()
+        || !ruled.keeps(shown.seen())
         || !published.run().input().equals(input)
         || published.run().reads().citations().size() != citations().size()
         || source.firstChange(published.run().reads()) != null) {
@@ -217,35 +264,35 @@ final class Judge {
     return !isRecoded()
         && published.doubt() == null
         && !published.run().isCancelled()
-        && Objects.equals(published.verdict(), verdict);
+        && publishedLog.equals(log);
   }
 
   private boolean hasSameOrders(Revision revision) {
-    return Objects.equals(revision.offered(), offered)
-        && Objects.equals(revision.verdict(), verdict);
+    return Objects.equals(revision.offered(), offered) && revision.verdicts().equals(log);
   }
 
-  private boolean isLetRun() {
-    return verdict != null && verdict.choice() == Ruling.Choice.REPLACE;
+  private boolean hasPublishedOrders() {
+    return Objects.equals(published.offered(), offered) && publishedLog.equals(log);
   }
 
   private Revision replay(String input, boolean replaced) {
     if (!replaced && action.origin() instanceof Origin.Request && !action.run().isDone()) {
       return stayRefused();
     }
-    Run last = stored.lastExecuted();
+    Run last = past.last();
+    Run plain = past.lastUnsuspected();
     List<Reads.Remote> citations = citations();
     boolean knownChanged = trigger instanceof Trigger.Read && stored.revisions().isEmpty();
     // A request that only stayed refused has the reads under which it would succeed.
     // Under a patch, the last run may be of other code.
     if (!knownChanged
         && (patches.isEmpty() || standsOnItsCode())
-        && !action.failsUnseen(last)
-        && (replaced ? last.isDone() : !last.isCancelled())
-        && last.input().equals(input)) {
-      Reads reads = withCitations(last.reads(), citations);
+        && !action.failsUnseen(plain)
+        && (replaced ? plain.isDone() : !plain.isCancelled())
+        && plain.input().equals(input)) {
+      Reads reads = withCitations(plain.reads(), citations);
       if (source.firstChange(reads) == null) {
-        return revision(last.withReads(input, reads), null, false);
+        return revision(plain.withReads(input, reads), null, false);
       }
     }
     if (!replaced && action.origin() instanceof Origin.Called call && isTooDeep(call)) {
@@ -271,8 +318,7 @@ final class Judge {
     if (program instanceof Program.Missing(String reason)) {
       return doubt(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
     }
-    boolean ordered = isGivenInput() || isRecoded();
-    if (program.isFact() && last.isDone() && !ordered) {
+    if (program.isFact() && last.isDone() && !isGivenInput() && !isGivenCode(plain, input)) {
       return doubt(
           Doubt.Cause.FACT_CHANGED,
           "It records a fact, and what it saw has changed",
@@ -292,7 +338,9 @@ final class Judge {
     if (action.failsUnseen(run)) {
       return doubt(Doubt.Cause.CALL_FAILED, run.answer(), input, run.reads());
     }
-    if (patches.isEmpty() && Reproduction.strays(setting.executor(), program, stored, source)) {
+    if (patches.isEmpty()
+        && !runsLaterCode()
+        && Reproduction.strays(setting.executor(), program, stored, source)) {
       return doubt(Doubt.Cause.NOW_THROWS, Reproduction.STRAYS, input, run.reads());
     }
     if (run.status() == Run.Status.REJECTED && last.isDone()) {
@@ -312,7 +360,7 @@ final class Judge {
         .code()
         .forReplay(
             action,
-            verdict,
+            ruled.codeClock(),
             input,
             release -> !Reproduction.fails(setting.executor(), release, stored, source));
   }
@@ -322,7 +370,7 @@ final class Judge {
     int above = call.depth() - 1;
     return above >= Limits.REPLAY_DEPTH
         && (Integer.bitCount(above) == 1 || above > Limits.REPLAY_DEPTH_DOUBLED)
-        && !isLetRun();
+        && ruled.run() == null;
   }
 
   /** Its client was told no, and has acted on that. */
@@ -349,7 +397,7 @@ final class Judge {
    * saw, what the failed attempt saw, and whether the rows that it writes exist.
    */
   private Revision doubt(Doubt.Cause cause, String detail, String input, Reads attempted) {
-    Run last = stored.lastExecuted();
+    Run last = past.last();
     var writes = new ArrayList<Write>();
     var existence = new ArrayList<Reads.Local>();
     var ranges = new ArrayList<Reads.Guard>();
@@ -375,7 +423,7 @@ final class Judge {
 
   private Revision question(Doubt.Cause cause, String detail, Run results) {
     long seen = Doubt.seenOf(results);
-    boolean kept = keeps(seen);
+    boolean kept = ruled.keeps(seen);
     Reads reads = results.reads();
     Reads answered = kept ? null : answeredEarlier(cause, results);
     if (answered != null) {
@@ -390,17 +438,13 @@ final class Judge {
         kept ? KeptWrites.kept(run) : run, new Doubt(cause, subject(), detail, seen, kept), false);
   }
 
-  private boolean keeps(long seen) {
-    return verdict != null && verdict.choice() == Ruling.Choice.KEEP && verdict.seen() == seen;
-  }
-
   /** The reads of a doubt that was kept and has come back, after a run that read other cells. */
   private @Nullable Reads answeredEarlier(Doubt.Cause cause, Run results) {
     for (Revision shown : stored.revisions()) {
       Reads reads = shown.run().reads();
       if (shown.doubt() != null
           && shown.doubt().cause() == cause
-          && keeps(shown.doubt().seen())
+          && ruled.keeps(shown.doubt().seen())
           && isAsShown(results.withReads(results.input(), reads), shown.run())
           && reads.citations().size() == citations().size()
           && source.firstChange(reads) == null) {
@@ -412,7 +456,7 @@ final class Judge {
 
   /** A write that waited for its row, and one that creates the row, are the same once kept. */
   private boolean isAsShown(Run results, Run shown) {
-    return keeps(Doubt.seenOf(results)) || seenOnceKept(results) == seenOnceKept(shown);
+    return ruled.keeps(Doubt.seenOf(results)) || seenOnceKept(results) == seenOnceKept(shown);
   }
 
   private static long seenOnceKept(Run run) {
@@ -448,6 +492,6 @@ final class Judge {
 
   private Revision revision(Run run, @Nullable Doubt doubt, boolean wouldSucceed) {
     return new Revision(
-        setting.rulings().repair(), offered, verdict, run, doubt, wouldSucceed, trigger);
+        setting.rulings().repair(), offered, log, run, doubt, wouldSucceed, trigger, past.voids());
   }
 }

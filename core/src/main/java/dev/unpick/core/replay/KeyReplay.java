@@ -11,7 +11,6 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.RevisionEntry;
@@ -223,9 +222,7 @@ public final class KeyReplay {
   private static boolean takesBack(@Nullable Revision revision) {
     return revision != null
         && revision.run().isCancelled()
-        && (revision.verdict() == null
-            || revision.verdict().choice() != Ruling.Choice.UNDO
-            || revision.verdict().seen() != 0);
+        && !revision.verdicts().sum().isCancelledKnowingly();
   }
 
   /** An earlier release has published it, so a change that is told again cannot move it. */

@@ -17,7 +17,6 @@ final class Outcomes {
   /** It has if it only read other cells, since later repairs go by those. */
   static boolean areSame(Revision one, Revision other) {
     return Objects.equals(one.offered(), other.offered())
-        && Objects.equals(one.verdict(), other.verdict())
         && Objects.equals(one.doubt(), other.doubt())
         && one.wouldSucceed() == other.wouldSucceed()
         && parts(one.run()).equals(parts(other.run()));

@@ -10,7 +10,6 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.ArrayList;
@@ -34,15 +33,12 @@ final class RestoredRows {
         : revision;
   }
 
-  /** A revision, with the question if it is due. */
-  static Revision questioned(Revision revision, Revised stored, Setting setting, Source source) {
+  /** A revision, with the question if it is due. It is not if the repair was told what to do. */
+  static Revision questioned(
+      Revision revision, Revised stored, boolean ordered, Setting setting, Source source) {
     AddedFields added = setting.schema().addedFields();
     Position position = stored.action().position();
-    Ruling.Verdict verdict = revision.verdict();
-    // The answer is a verdict too, and would take the place of any but a keep.
-    if (!added.anyAfter(position)
-        || revision.doubt() != null
-        || (verdict != null && verdict.choice() != Ruling.Choice.KEEP)) {
+    if (!added.anyAfter(position) || revision.doubt() != null || ordered) {
       return revision;
     }
     List<RowRef> rows = restored(beforeQuestion(stored), revision.run(), source);
@@ -66,7 +62,7 @@ final class RestoredRows {
             rows.stream()
                 .map(row -> row.table() + " " + row.key())
                 .collect(Collectors.joining("\n")));
-    boolean kept = verdict != null && verdict.seen() == seen;
+    boolean kept = revision.verdicts().sum().keeps(seen);
     return revision.withDoubt(new Doubt(Doubt.Cause.ROW_INCOMPLETE, field, detail, seen, kept));
   }
 

@@ -6,13 +6,23 @@ import dev.unpick.model.Position;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.StoreReader;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Set;
 
-/** The rulings under which an epoch replays, at one moment. */
-public record RulingSet(long repair, String service, Revocations revocations, boolean hasVerdicts) {
+/**
+ * The rulings under which an epoch replays, at one moment.
+ *
+ * @param takenBack the repairs whose runs no longer count. It is only asked, and has no order
+ */
+public record RulingSet(
+    long repair,
+    String service,
+    Revocations revocations,
+    boolean hasVerdicts,
+    Set<Long> takenBack) {
   /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
   public static final char VERDICTS = 'v';
 
@@ -24,21 +34,21 @@ public record RulingSet(long repair, String service, Revocations revocations, bo
    * What this repair has ruled about an action, as far as the store has it. Each verdict is
    * followed by a visit that finds it.
    */
-  Ruling.@Nullable Verdict given(StoreReader store, long epoch, Position position) {
+  List<VerdictLog.Entry> given(StoreReader store, long epoch, Position position) {
     byte[] stored =
         hasVerdicts
             ? store.get(Spaces.ofEpoch(epoch), Staging.tagged(VERDICTS, Keys.of(position)))
             : null;
-    return stored == null ? null : HistoryCodec.VERDICT.decode(stored);
-  }
-
-  /** What holds once a verdict has been given on top of another. */
-  public static Ruling.Verdict after(Ruling.@Nullable Verdict earlier, Ruling.Verdict given) {
-    if (earlier != null && given.isRetry()) {
-      return earlier;
+    if (stored == null) {
+      return List.of();
     }
-    return earlier != null && given.choice() == Ruling.Choice.KEEP && given.input().isEmpty()
-        ? new Ruling.Verdict(given.action(), given.choice(), earlier.input(), given.seen())
-        : given;
+    // Value format 2 stored a verdict without its repair.
+    return HistoryCodec.VERDICTS.decode(stored).entries().stream()
+        .map(
+            each ->
+                each.repair() == 0
+                    ? new VerdictLog.Entry(repair, each.order(), each.verdict())
+                    : each)
+        .toList();
   }
 }

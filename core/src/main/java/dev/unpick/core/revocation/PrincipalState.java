@@ -22,7 +22,11 @@ public record PrincipalState(
       new Codec<>(PrincipalState::write, PrincipalState::read);
 
   /** A revocation, and the repair that made it. */
-  public record InForce(long repair, Ruling.Revoke revocation) {}
+  public record InForce(long repair, Ruling.Revoke revocation) {
+    public InForce endedAt(long clock) {
+      return new InForce(repair, revocation.endedAt(clock));
+    }
+  }
 
   public boolean isBlocked() {
     return blockedBy != 0;

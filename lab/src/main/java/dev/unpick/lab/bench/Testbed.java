@@ -12,7 +12,6 @@ import dev.unpick.lab.load.ClientGateway;
 import dev.unpick.lab.standin.DirectStandIns;
 import dev.unpick.lab.standin.Quirks;
 import dev.unpick.lab.standin.StandIns;
-import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
@@ -43,7 +42,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -283,25 +282,24 @@ public final class Testbed implements AutoCloseable {
     }
   }
 
-  /** A repair only counts its amendments. They are the decisions that it does not show. */
+  /** A repair only counts its amendments. They are in its listing of decisions, in order. */
   private RepairView withAmendments(RepairView repair) {
     if (repair.amendedActions() == 0) {
       return repair;
     }
-    var shown = new HashSet<ActionId>();
-    var rulings = new ArrayList<>(repair.rulings());
-    for (Ruling ruling : rulings) {
-      if (ruling instanceof Ruling.Verdict verdict) {
-        shown.add(verdict.action());
-      }
-    }
-    for (DecisionRecord one : Page.all(paging -> inspector().decided(repair.id(), paging))) {
-      if (!shown.contains(one.action())) {
-        rulings.add(
-            one.input() == null
-                ? Ruling.Verdict.cancel(one.action())
-                : new Ruling.Verdict(
-                    one.action(), Ruling.Choice.REPLACE, Json.write(one.input()), 0));
+    Iterator<DecisionRecord> listed =
+        Page.all(paging -> inspector().decided(repair.id(), paging)).iterator();
+    var rulings = new ArrayList<Ruling>();
+    for (Ruling ruling : repair.rulings()) {
+      rulings.add(ruling);
+      for (int left = ruling.verdicts(); left > 0; left--) {
+        DecisionRecord one = listed.next();
+        if (ruling instanceof Ruling.Amend) {
+          rulings.add(
+              one.input() == null
+                  ? Ruling.Verdict.cancel(one.action())
+                  : Ruling.Verdict.amend(one.action(), Json.write(one.input())));
+        }
       }
     }
     return repair.withRulings(rulings);

@@ -13,6 +13,7 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.List;
@@ -92,7 +93,7 @@ final class Audit {
   private boolean needsNoListing(Subject subject, Judgement right) {
     return (right.cause() == null || subject.action().run().status() == Run.Status.FAILED)
         && !Boolean.TRUE.equals(right.wouldSucceed())
-        && rulings.verdict(subject.id()) == null;
+        && !rulings.verdicts.names(subject.id());
   }
 
   private boolean readsAreRight(Subject subject, Run held, Judgement right) {
@@ -118,9 +119,20 @@ final class Audit {
         (doubt == null ? null : doubt.cause()) == right.cause()
             && latest.run().isCancelled() == right.run().isCancelled()
             && Objects.equals(latest.offered(), subject.offered())
-            && Objects.equals(latest.verdict(), rulings.verdict(subject.id()))
+            && recordsOrders(subject, latest.verdicts().sum())
             && (right.wouldSucceed() == null || right.wouldSucceed() == latest.wouldSucceed());
     checkTrue(statusRight, WRONG_STATUS, "its latest revision", subject, right);
+  }
+
+  /** Later repairs go by the record, so it must be right even about an action that is cancelled. */
+  private boolean recordsOrders(Subject subject, Ruled recorded) {
+    Orders.Standing orders = rulings.verdicts.about(subject.id());
+    String offered = subject.offered();
+    return recorded.isCancelled() == orders.isCancelled()
+        && recorded.codeClock() == orders.codeClock()
+        && (offered == null
+            || orders.isCancelled()
+            || recorded.input(offered).equals(orders.input(offered)));
   }
 
   /** Each repair revises an action at most once, in order, and only if something differs. */
@@ -147,7 +159,7 @@ final class Audit {
     Run run = revision.run();
     Run old = before.current();
     return !Objects.equals(revision.offered(), before.offered())
-        || !Objects.equals(revision.verdict(), previous == null ? null : previous.verdict())
+        || !before.plus(revision).verdicts().equals(before.verdicts())
         || !Objects.equals(revision.doubt(), previous == null ? null : previous.doubt())
         || revision.wouldSucceed() != (previous != null && previous.wouldSucceed())
         || !Runs.sameResults(run, old)

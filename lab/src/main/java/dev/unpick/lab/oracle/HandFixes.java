@@ -8,7 +8,6 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revision;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.ArrayList;
@@ -72,8 +71,7 @@ final class HandFixes {
     if (!rulings.isLast(latest.repair())) {
       return paired || asks(latest);
     }
-    boolean undone =
-        new Ruling.Verdict(subject.id(), Ruling.Choice.UNDO, "", 0).equals(latest.verdict());
+    boolean undone = rulings.verdicts.about(subject.id()).isUndoneByDecision();
     if (latest.run().isCancelled() && !undone && !deployed.wasRevisedBeforeUpgrade(subject)) {
       amounts(subject, subject.earlier().current()).forEach(amount -> takeBack(subject, amount));
     }

@@ -14,11 +14,12 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.history.Ruling.Choice;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -42,20 +43,17 @@ final class Judge {
   Judgement judge(Subject subject) {
     boolean suspected = handFixes.isSuspected(subject);
     Judgement replayed = replay(isRecodedSince(subject) ? withoutChange(subject) : subject);
-    Ruling.Verdict verdict = rulings.verdict(subject.id());
+    Orders.Standing orders = orders(subject);
     if (suspected
         && replayed.cause() == null
-        && (verdict == null || verdict.input().isEmpty())
+        && !orders.isReplaced()
         && handFixes.addsToChangedCounter(subject, replayed.run())) {
       boolean kept = isKeptAgain(subject, Cause.FIXED_BY_HAND, replayed.run());
       return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, kept, false, false);
     }
     Revision shown = subject.earlier().standing();
     boolean amendedToo =
-        verdict != null
-            && !verdict.input().isEmpty()
-            && replayed.cause() == null
-            && !replayed.run().isCancelled();
+        orders.isReplaced() && replayed.cause() == null && !replayed.run().isCancelled();
     if ((replayed.cause() == Cause.HANDLER_MISSING
             || replayed.cause() == Cause.FACT_CHANGED
             || amendedToo)
@@ -71,7 +69,7 @@ final class Judge {
   }
 
   private Patches.Naming patches(Subject subject) {
-    return rulings.patches.naming(subject, deployed, codeClock(rulings.verdict(subject.id())));
+    return rulings.patches.naming(subject, deployed, orders(subject).codeClock());
   }
 
   /**
@@ -104,9 +102,8 @@ final class Judge {
     if (claimed == null || !bringsRowBack(subject, replayed.run())) {
       return replayed;
     }
-    Ruling.Verdict verdict = rulings.verdict(subject.id());
-    boolean kept =
-        verdict != null && chose(verdict, Choice.KEEP) && verdict.seen() == claimed.seen();
+    Orders.Standing orders = orders(subject);
+    boolean kept = orders.keeps(claimed.seen());
     return new Judgement(
         replayed.run(), claimed.cause(), kept, replayed.wouldSucceed(), replayed.executed());
   }
@@ -120,17 +117,19 @@ final class Judge {
 
   private Judgement replay(Subject subject) {
     Action action = subject.action();
-    Ruling.Verdict verdict = rulings.verdict(subject.id());
-    if (subject.offered() == null || rulings.isRevoked(action) || chose(verdict, Choice.UNDO)) {
+    Orders.Standing orders = orders(subject);
+    if (subject.offered() == null || rulings.isRevoked(action) || orders.isCancelled()) {
       return Judgement.CANCELLED;
     }
-    boolean replaced = verdict != null && !verdict.input().isEmpty();
-    String input = verdict != null && replaced ? verdict.input() : subject.offered();
+    boolean replaced = orders.isReplaced();
+    String input = orders.input(subject.offered());
     Run first = action.run();
     if (!replaced && !first.isDone() && action.origin() instanceof Origin.Request) {
       return stayRefused(subject);
     }
-    Run last = subject.earlier().lastExecuted();
+    var fallback = new Fallback(subject, rulings.verdicts);
+    Run last = fallback.run(true);
+    Run plain = fallback.run(false);
     Revision previous = subject.earlier().standing();
     if (previous.doubt() != null
         && !previous.restoresIncompleteRow()
@@ -142,20 +141,20 @@ final class Judge {
     }
     boolean citationsHold = replaced || world.stillShows(first.reads().citations());
     // A refusal may have been upheld only because the input had not been replaced.
-    boolean failedCall = isCall(subject) && last.status() == Run.Status.FAILED;
+    boolean failedCall = isCall(subject) && plain.status() == Run.Status.FAILED;
     if (patches(subject).lastOrder() == 0
         && citationsHold
-        && (last.isDone() || !replaced)
+        && (plain.isDone() || !replaced)
         && (!failedCall || subject.recorded().revisions().isEmpty())
-        && stands(subject, last, input)) {
+        && stands(subject, plain, input)) {
       // What it replaces is no read, so the limit's verdict stands too, whatever is there now.
       boolean again =
           thorough
-              && !last.wasTooLarge()
+              && !plain.wasTooLarge()
               && code(subject, input).presence() == Presence.LOADED
               && subject.recorded().revisions().stream()
-                  .allMatch(one -> codeClock(one.verdict()) == 0);
-      Run run = again ? execute(subject, input, last) : last;
+                  .allMatch(one -> one.verdicts().sum().codeClock() == 0);
+      Run run = again ? execute(subject, input, plain) : plain;
       Cause failure = action.version() == 0 ? Cause.HANDLER_MISSING : Cause.CALL_FAILED;
       return new Judgement(run, failedCall ? failure : null, false, false, true);
     }
@@ -171,13 +170,13 @@ final class Judge {
   }
 
   private Judgement doubt(Subject subject, Cause cause, String input) {
-    Run results = keep(subject, subject.earlier().lastExecuted(), input);
+    Run results = keep(subject, new Fallback(subject, rulings.verdicts).run(true), input);
     boolean kept = isKeptAgain(subject, cause, results);
     return new Judgement(kept ? withRows(results) : results, cause, kept, false, false);
   }
 
-  private static boolean chose(Ruling.@Nullable Verdict verdict, Choice choice) {
-    return verdict != null && verdict.choice() == choice;
+  private Orders.Standing orders(Subject subject) {
+    return rulings.verdicts.about(subject.id());
   }
 
   private boolean stands(Subject subject, Run run, String input) {
@@ -203,7 +202,7 @@ final class Judge {
     if (!replaced
         && subject.action().origin() instanceof Origin.Called called
         && needsLeave(called.depth())
-        && !chose(rulings.verdict(subject.id()), Choice.REPLACE)) {
+        && !orders(subject).isLetRun()) {
       return Cause.TOO_DEEP;
     }
     if (!citationsHold) {
@@ -227,7 +226,7 @@ final class Judge {
     return isFact
             && last.isDone()
             && !isNewlyReplaced(subject)
-            && !isRecoded(subject)
+            && !isGivenCode(subject, input)
             && !isUndisturbed(subject, input)
         ? Cause.FACT_CHANGED
         : null;
@@ -235,10 +234,13 @@ final class Judge {
 
   /** A patched action is run even if nothing has changed since its last revision, to check that. */
   private boolean isUndisturbed(Subject subject, String input) {
+    Revision latest = subject.recorded().latest();
     Revision previous = subject.earlier().standing();
     return patches(subject).lastOrder() != 0
         && previous.doubt() == null
-        && Objects.equals(previous.verdict(), rulings.verdict(subject.id()))
+        && (isRecodedSince(subject)
+            || latest == null
+            || !rulings.verdicts.isChangedBy(latest.repair(), subject.id()))
         && stands(subject, previous.run(), input);
   }
 
@@ -254,7 +256,28 @@ final class Judge {
   /** Whoever replaces a fact's input vouches for it as the world then is, but not for ever. */
   private boolean isNewlyReplaced(Subject subject) {
     Revision latest = subject.recorded().latest();
-    return latest != null && rulings.replaces(latest.repair(), subject.id());
+    if (latest == null) {
+      return false;
+    }
+    var repairs = new HashSet<>(new Fallback(subject, rulings.verdicts).newlyVoid);
+    repairs.add(latest.repair());
+    // To stop a reopening is to give the amendments again.
+    long again = rulings.verdicts.takenBackBy(rulings.verdicts.takenBackBy(latest.repair()));
+    if (rulings.verdicts.amends(again, subject.id())) {
+      repairs.add(again);
+    }
+    return orders(subject).hasInputFrom(repairs);
+  }
+
+  /** A patch runs a fact again. Its end gives it back the run that it had, if that still holds. */
+  private boolean isGivenCode(Subject subject, String input) {
+    var fallback = new Fallback(subject, rulings.verdicts);
+    if (fallback.newlyVoid.isEmpty() || isRecodedSince(subject)) {
+      return isRecoded(subject);
+    }
+    Patches.Naming patches = patches(subject);
+    return !Collections.disjoint(patches.makers(), fallback.newlyVoid)
+        || (patches.lastOrder() != 0 && stands(subject, fallback.run(false), input));
   }
 
   private @Nullable Cause causeAfterRunning(Subject subject, Run last, Run run, String input) {
@@ -276,11 +299,6 @@ final class Judge {
 
   private static boolean isCall(Subject subject) {
     return !(subject.action().origin() instanceof Origin.Request);
-  }
-
-  /** The clock value whose code a decision lets an action run, or 0. */
-  private static long codeClock(Ruling.@Nullable Verdict verdict) {
-    return verdict != null && verdict.choice() == Choice.REPLACE ? verdict.seen() : 0;
   }
 
   /**
@@ -330,15 +348,13 @@ final class Judge {
 
   /** The hash only finds what the decider was shown. Whether that is still so is checked here. */
   private boolean isKept(Subject subject, Revision shown, String input) {
-    Ruling.Verdict verdict = rulings.verdict(subject.id());
+    Orders.Standing orders = orders(subject);
     Doubt doubt = shown.doubt();
-    return verdict != null
-        && chose(verdict, Choice.KEEP)
-        && doubt != null
-        && doubt.seen() == verdict.seen()
+    return doubt != null
+        && orders.keeps(doubt.seen())
         && shown.run().input().equals(input)
         && shown.run().reads().citations().size()
-            == (verdict.input().isEmpty() ? subject.action().run().reads().citations().size() : 0)
+            == (orders.isReplaced() ? 0 : subject.action().run().reads().citations().size())
         && world.stillShows(subject.partition(), shown.run().reads())
         && world.stillShows(shown.run().reads().citations());
   }
@@ -363,7 +379,7 @@ final class Judge {
     Deployed.Choice choice =
         patch != null
             ? deployed.mended(subject, patch)
-            : deployed.choose(subject, codeClock(rulings.verdict(subject.id())), input);
+            : deployed.choose(subject, orders(subject).codeClock(), input);
     // Which copies there were is known only for a repair that left a revision.
     return isRecodedSince(subject) && choice.handler() != null
         ? new Deployed.Choice(choice.handler(), Presence.EITHER)
@@ -377,7 +393,7 @@ final class Judge {
   private Run execute(Subject subject, String input, @Nullable Run standing) {
     boolean byNumber =
         patches(subject).inForce() == null
-            && deployed.goesByNumber(subject, codeClock(rulings.verdict(subject.id())));
+            && deployed.goesByNumber(subject, orders(subject).codeClock());
     return new Execution(world, subject, byNumber)
         .run(code(subject, input).handler(), input, standing);
   }

@@ -1,6 +1,5 @@
 package dev.unpick.lab.oracle;
 
-import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Action;
@@ -24,18 +23,28 @@ final class Rulings {
   private record Revocation(
       long repair, Ruling.Revoke revoke, long fromClock, long untilClock, long unblockedAfter) {}
 
-  private record Replacement(long repair, ActionId action) {}
-
-  private final Set<Replacement> replacements = new HashSet<>();
   private final List<Revocation> revocations = new ArrayList<>();
-  private final Map<ActionId, Ruling.Verdict> verdicts = new HashMap<>();
+
   private final Map<Long, Long> orders = new HashMap<>();
   final Patches patches = new Patches();
+  final Orders verdicts = new Orders();
+
+  /** The repairs that are stopped and taken back. They count as never ordered. */
+  private final Set<Long> stopped = new HashSet<>();
+
   private long last;
   private final Catalog catalog;
 
   Rulings(Catalog catalog, List<RepairView> repairs) {
     this.catalog = catalog;
+    for (RepairView repair : repairs) {
+      if (repair.doneMicros() != 0
+          && !repair.rulings().isEmpty()
+          && repair.rulings().getFirst() instanceof Ruling.TakeBack back
+          && back.stopped()) {
+        stopped.add(back.repair());
+      }
+    }
     repairs.stream()
         .filter(repair -> repair.doneMicros() != 0)
         .sorted(Comparator.comparingLong(RepairView::order))
@@ -47,12 +56,12 @@ final class Rulings {
             });
   }
 
-  /** A verdict that another overrules within one plan never took effect, so it leaves no trace. */
   private void add(RepairView repair) {
-    var given = new HashMap<ActionId, Ruling.Verdict>();
+    verdicts.add(repair);
     long horizon = repair.expiredBeforeMicros();
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
+        case Ruling.Revoke _, Ruling.Reinstate _ when stopped.contains(repair.id()) -> {}
         case Ruling.Revoke revoke ->
             revocations.add(
                 new Revocation(
@@ -61,20 +70,13 @@ final class Rulings {
                     horizon,
                     Long.MAX_VALUE,
                     Objects.requireNonNullElse(revoke.lastClock(), Long.MAX_VALUE)));
-        case Ruling.Amend _ -> {} // Its verdicts follow.
+
         case Ruling.OnHandler patch -> patches.add(repair, patch);
         case Ruling.Unblock unblock -> unblock(unblock);
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
         case Ruling.Retract(String principal, long made) ->
             end(principal, id -> id == made, horizon);
-        case Ruling.Verdict verdict when verdict.choice() == Ruling.Choice.RETRY -> {}
-        case Ruling.Verdict verdict -> given.merge(verdict.action(), verdict, Rulings::supersede);
-      }
-    }
-    for (Ruling.Verdict verdict : given.values()) {
-      verdicts.merge(verdict.action(), verdict, Rulings::supersede);
-      if (!verdict.input().isEmpty()) {
-        replacements.add(new Replacement(repair.id(), verdict.action()));
+        default -> {}
       }
     }
   }
@@ -100,13 +102,6 @@ final class Rulings {
                     && madeBy.test(old.repair)
                 ? new Revocation(old.repair, old.revoke, old.fromClock, horizon, old.unblockedAfter)
                 : old);
-  }
-
-  /** To keep an action whose input was replaced is to keep it with that input. */
-  private static Ruling.Verdict supersede(Ruling.Verdict old, Ruling.Verdict next) {
-    return next.choice() == Ruling.Choice.KEEP && next.input().isEmpty()
-        ? new Ruling.Verdict(next.action(), next.choice(), old.input(), next.seen())
-        : next;
   }
 
   boolean isRevoked(Action action) {
@@ -144,15 +139,6 @@ final class Rulings {
     return Objects.requireNonNullElse(only.service(), service).equals(service)
         && Objects.requireNonNullElse(only.handler(), request.handler()).equals(request.handler())
         && request.key().startsWith(Objects.requireNonNullElse(only.keyPrefix(), ""));
-  }
-
-  Ruling.@Nullable Verdict verdict(ActionId action) {
-    return verdicts.isEmpty() ? null : verdicts.get(action);
-  }
-
-  /** Whether this very repair gave the action a new input. */
-  boolean replaces(long repair, ActionId action) {
-    return replacements.contains(new Replacement(repair, action));
   }
 
   /** Whether a repair is the last that is done. */

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -46,6 +47,7 @@ final class Operator {
   private final Set<String> revoked = new LinkedHashSet<>();
   private final Set<Long> triedToApply = new HashSet<>();
 
+  private final Set<ActionId> amended = new HashSet<>();
   private int orders;
   private int waiting;
 
@@ -96,7 +98,13 @@ final class Operator {
       return;
     }
     if (features.contains(Feature.AMENDMENTS) && dice.percent(50)) {
-      amend(null, dice.between(0, 3), plan -> follow(plan, false));
+      amend(
+          null,
+          dice.between(0, 3),
+          plan -> {
+            follow(plan, false);
+            perhapsReopen(plan);
+          });
       return;
     }
     if (features.contains(Feature.SELECTORS) && !revoked.isEmpty() && dice.percent(35)) {
@@ -220,7 +228,7 @@ final class Operator {
     if (!groups.isEmpty() && features.contains(Feature.PLANS) && dice.percent(25)) {
       String group = dice.pick(groups).toString();
       order(
-          new Control.Decide(author(), plan, List.copyOf(verdicts.values()), group),
+          new Control.Decide(author(), plan, List.copyOf(verdicts.values()), group, null),
           repair -> follow(repair, plan != null));
     } else if (!verdicts.isEmpty()) {
       order(
@@ -233,13 +241,11 @@ final class Operator {
     var page = new ArrayList<Ruling.Verdict>();
     for (Group partition : cluster.partitions()) {
       for (Action action : new Archive(partition.store()).actions(0, Integer.MAX_VALUE)) {
-        if (dice.percent(2)) {
-          var id = new ActionId(partition.number(), action.position());
+        var id = new ActionId(partition.number(), action.position());
+        if (dice.percent(amended.contains(id) ? 40 : 2)) {
+          amended.add(id);
           String input = action.run().isDone() && dice.percent(60) ? replacement(action) : null;
-          page.add(
-              input == null
-                  ? Ruling.Verdict.cancel(id)
-                  : new Ruling.Verdict(id, Ruling.Choice.REPLACE, input, 0));
+          page.add(input == null ? Ruling.Verdict.cancel(id) : Ruling.Verdict.amend(id, input));
         }
       }
     }
@@ -302,9 +308,13 @@ final class Operator {
 
   private void perhapsRegret(RepairView repair) {
     perhapsStop(repair);
+    perhapsReopen(repair);
+  }
+
+  private void perhapsReopen(RepairView repair) {
     for (int i = features.contains(Feature.STOPS) ? dice.oneOf(0, 0, 1, 2) : 0; i > 0; i--) {
       var reopen = new Control.Reopen(author(), repair.id());
-      later(dice.around(200_000), () -> order(reopen, _ -> {}));
+      later(dice.around(200_000), () -> order(reopen, this::perhapsStop));
     }
   }
 
@@ -329,18 +339,26 @@ final class Operator {
     String input = replacement(action);
     return input == null || dice.percent(40)
         ? new Ruling.Verdict(id, Ruling.Choice.UNDO, "", 0)
-        : new Ruling.Verdict(id, Ruling.Choice.REPLACE, input, 0);
+        : new Ruling.Verdict(id, Ruling.Choice.EDIT, input, 0);
   }
 
+  /** Changes to one or two members of an action's input. */
   private @Nullable String replacement(Action action) {
+    ObjectNode changes = Json.MAPPER.createObjectNode();
     int value = dice.below(Blueprint.VALUES);
     if (action.handler().equals(Action.EDIT)) {
-      EditInput edit = Json.read(action.run().input(), EditInput.class);
-      ObjectNode fields = Json.MAPPER.createObjectNode().put("a", value);
-      return Json.write(new EditInput(EditInput.Kind.SET, edit.table(), edit.key(), fields, null));
+      if (Json.read(action.run().input(), EditInput.class).kind() == EditInput.Kind.DELETE) {
+        return "{}";
+      }
+      changes.putObject("fields").put("a", value);
+      return Json.write(changes);
     }
-    boolean takesJob = !action.handler().equals("booked") && !action.handler().equals("post");
-    return takesJob ? Json.write(new Job(action.key(), value, dice.below(3))) : null;
+    if (action.handler().equals("booked") || action.handler().equals("post")) {
+      return null;
+    }
+    changes = Json.MAPPER.valueToTree(new Job(action.key(), value, dice.below(3)));
+    changes.remove(dice.pick(changes.properties().stream().map(Map.Entry::getKey).toList()));
+    return Json.write(changes);
   }
 
   private Control.Author author() {

@@ -17,6 +17,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
+import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
@@ -143,7 +144,16 @@ final class OracleTest {
     Run run = spoiler.recorded(bystander).run();
     long repair = repairs.getFirst().id();
     spoiler.revise(
-        bystander, new Revision(repair, run.input(), null, run, null, false, new Trigger.Ruled()));
+        bystander,
+        new Revision(
+            repair,
+            run.input(),
+            VerdictLog.NONE,
+            run,
+            null,
+            false,
+            new Trigger.Ruled(),
+            List.of()));
 
     assertThat(check().changedOutsideClosure()).isEqualTo(1);
   }

@@ -34,6 +34,7 @@ record Spoiler(Store store) {
   }
 
   static Revision withDoubt(Revision r, @Nullable Doubt doubt) {
-    return new Revision(r.repair(), r.offered(), r.verdict(), r.run(), doubt, false, r.trigger());
+    return new Revision(
+        r.repair(), r.offered(), r.verdicts(), r.run(), doubt, false, r.trigger(), r.voids());
   }
 }

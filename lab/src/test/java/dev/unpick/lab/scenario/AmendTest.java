@@ -120,7 +120,7 @@ class AmendTest extends Scenario {
   }
 
   @Test
-  void aRepairTooLargeToTakeBackSaysSoAndStillOverrulesEarlierDecisions() {
+  void aRepairOfAnySizeIsTakenBack_andLeavesEarlierDecisions() {
     ActionId take = a.call(Shop.TAKE, new Amount("tea", 30)).action();
     RepairView small = unpick.amend(Amendment.undo(take));
     RepairView large = send(null, true, amount(take, "3"));
@@ -136,10 +136,10 @@ class AmendTest extends Scenario {
     unpick.apply(large);
 
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(97);
-    assertThatThrownBy(() -> unpick.order(new Control.Reopen(unpick.author(), large.id())))
-        .hasMessageContaining("cannot be taken back");
-    assertThatThrownBy(() -> unpick.order(new Control.Reopen(unpick.author(), small.id())))
-        .hasMessageContaining("overruled");
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), large.id())));
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(100);
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), small.id())));
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(70);
   }
 
   @Test

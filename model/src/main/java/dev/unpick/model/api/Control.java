@@ -64,7 +64,7 @@ public sealed interface Control extends Command {
    */
   record Stop(Author author, long repair) implements Control {}
 
-  /** Takes back a finished repair's keeps and undos, but for those that have been overruled. */
+  /** Takes back a finished repair's keeps, undos and amendments. */
   record Reopen(Author author, long repair) implements Control {}
 
   /**
@@ -73,14 +73,29 @@ public sealed interface Control extends Command {
    * @param plan the unapplied plan to add the verdicts to; null to apply them in a follow-up repair
    * @param cascade a group of decisions, of which the plan goes on undoing every member that it
    *     raises. Without a plan, the order then makes one
+   * @param basis what was read before the order was given; null if it need answer no question
    */
   record Decide(
-      Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts, @Nullable String cascade)
+      Author author,
+      @Nullable Long plan,
+      List<Ruling.Verdict> verdicts,
+      @Nullable String cascade,
+      @Nullable Basis basis)
       implements Control {
     public Decide(Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts) {
-      this(author, plan, verdicts, null);
+      this(author, plan, verdicts, null, null);
     }
   }
+
+  /**
+   * The questions that an order answers.
+   *
+   * @param askedBy for each verdict, the repair that raised its question, if any did
+   * @param planOrders how many orders the plan had
+   * @param lastClock a cascade leaves alone the actions after this
+   * @param spared and these, which were open but not shown
+   */
+  record Basis(List<Long> askedBy, int planOrders, long lastClock, List<String> spared) {}
 
   /**
    * Adds verdicts about any actions to a plan.
@@ -92,7 +107,8 @@ public sealed interface Control extends Command {
       implements Control {}
 
   /**
-   * If {@code whole}, each {@link Ruling.Amend} is followed by its verdicts, however many they are.
+   * If {@code whole}, each ruling that stands for verdicts is followed by them, however many they
+   * are.
    */
   record Show(long repair, boolean whole) implements Control {
     public Show(long repair) {

@@ -98,8 +98,8 @@ public sealed interface Query extends Command {
   /**
    * Those of the ids that are open. Answered with {@link Opens}.
    *
-   * @param patch if set, each comes with its input so patched and checked. An empty one asks to run
-   *     each as it is, which only a call that is too deep can
+   * @param patch if set, each is checked to take these changes to its input. An empty one asks to
+   *     run each as it is, which only a call that is too deep can
    */
   record FindOpen(Selection selection, List<String> ids, @Nullable ObjectNode patch)
       implements Query {}
@@ -239,9 +239,9 @@ public sealed interface Query extends Command {
    *     as that
    * @param onlyAskedBy the repair that raised it, if the action has never raised another question;
    *     otherwise 0, as for a draft or an outside effect
-   * @param input the replacement, if one was asked for; otherwise empty
+   * @param askedBy the repair that raised it, or 0
    */
-  record Open(String id, long clock, long seen, long onlyAskedBy, String input) {
+  record Open(String id, long clock, long seen, long onlyAskedBy, long askedBy) {
     /** In place of a repair, for a live call that failed. */
     public static final long ASKED_LIVE = -1;
 

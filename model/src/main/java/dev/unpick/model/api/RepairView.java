@@ -44,6 +44,17 @@ public record RepairView(
         .sum();
   }
 
+  /** What is left of some rulings without the decisions, and those that stand for them. */
+  public static List<Ruling> withoutDecisions(List<Ruling> rulings) {
+    return rulings.stream()
+        .filter(
+            each ->
+                !(each instanceof Ruling.Verdict
+                    || each instanceof Ruling.Decide
+                    || each instanceof Ruling.Recall))
+        .toList();
+  }
+
   public RepairView withRulings(List<Ruling> others) {
     return new RepairView(
         id,

@@ -10,12 +10,17 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
+import dev.unpick.model.history.VerdictLog;
 import java.util.List;
 import java.util.function.Function;
 
 /** The stored forms of actions and their revisions. */
 public final class HistoryCodec {
   private static final int FORMAT = 1;
+
+  /** A log begins with this, where the single verdict of value format 2 has its partition. */
+  private static final int LOG = 0;
+
   private static final List<Doubt.Cause> CAUSES = List.of(Doubt.Cause.values());
   private static final List<Ruling.Choice> CHOICES = List.of(Ruling.Choice.values());
 
@@ -25,6 +30,8 @@ public final class HistoryCodec {
       new Codec<>(HistoryCodec::writeRevision, HistoryCodec::readRevision);
   public static final Codec<Ruling.Verdict> VERDICT =
       new Codec<>(HistoryCodec::writeVerdict, HistoryCodec::readVerdict);
+  public static final Codec<VerdictLog> VERDICTS =
+      new Codec<>(HistoryCodec::writeLog, HistoryCodec::readLog);
   public static final Codec<Origin> ORIGIN =
       new Codec<>(HistoryCodec::writeOrigin, HistoryCodec::readOrigin);
 
@@ -114,9 +121,12 @@ public final class HistoryCodec {
   }
 
   private static void writeRevision(Encoder out, Revision revision) {
-    out.number(revision.repair())
-        .optional(revision.offered(), Encoder::text)
-        .optional(revision.verdict(), HistoryCodec::writeVerdict);
+    boolean ruled = !revision.verdicts().entries().isEmpty() || !revision.voids().isEmpty();
+    out.number(revision.repair()).optional(revision.offered(), Encoder::text).flag(ruled);
+    if (ruled) {
+      writeLog(out, revision.verdicts());
+      out.list(revision.voids(), Encoder::number);
+    }
     RunCodec.write(out, revision.run());
     out.optional(
             revision.doubt(),
@@ -136,14 +146,24 @@ public final class HistoryCodec {
   }
 
   private static Revision readRevision(Decoder in) {
+    long repair = in.number();
+    String offered = in.optional(Decoder::text);
+    VerdictLog verdicts = VerdictLog.NONE;
+    List<Long> voids = List.of();
+    if (in.flag()) {
+      int head = in.count();
+      verdicts = readLog(in, head);
+      voids = head == LOG ? in.list(Decoder::number) : voids;
+    }
     return new Revision(
-        in.number(),
-        in.optional(Decoder::text),
-        in.optional(HistoryCodec::readVerdict),
+        repair,
+        offered,
+        verdicts,
         RunCodec.read(in),
         in.optional(i -> new Doubt(i.constant(CAUSES), i.text(), i.text(), i.fixed(), i.flag())),
         in.flag(),
-        readTrigger(in));
+        readTrigger(in),
+        voids);
   }
 
   private static Trigger readTrigger(Decoder in) {
@@ -164,8 +184,37 @@ public final class HistoryCodec {
         .fixed(verdict.seen());
   }
 
+  private static void writeLog(Encoder out, VerdictLog log) {
+    out.number(LOG)
+        .list(
+            log.entries(),
+            (o, entry) -> {
+              o.number(entry.repair()).signed(entry.order());
+              writeVerdict(o, entry.verdict());
+              o.flag(entry.takenBack()).flag(entry.revoked());
+            });
+  }
+
+  private static VerdictLog readLog(Decoder in) {
+    return readLog(in, in.count());
+  }
+
+  private static VerdictLog readLog(Decoder in, int head) {
+    return new VerdictLog(
+        head == LOG
+            ? in.list(
+                i ->
+                    new VerdictLog.Entry(
+                        i.number(), (int) i.signed(), readVerdict(i), i.flag(), i.flag()))
+            : List.of(new VerdictLog.Entry(0, VerdictLog.Entry.WHOLE, readVerdict(in, head))));
+  }
+
   private static Ruling.Verdict readVerdict(Decoder in) {
+    return readVerdict(in, in.count());
+  }
+
+  private static Ruling.Verdict readVerdict(Decoder in, int partition) {
     return new Ruling.Verdict(
-        new ActionId(in.count(), in.position()), in.constant(CHOICES), in.text(), in.fixed());
+        new ActionId(partition, in.position()), in.constant(CHOICES), in.text(), in.fixed());
   }
 }

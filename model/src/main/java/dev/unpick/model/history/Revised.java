@@ -32,7 +32,15 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
   public Revision standing() {
     Revision last =
         revisions.isEmpty()
-            ? new Revision(0, offered(), null, action.run(), null, false, new Trigger.Ruled())
+            ? new Revision(
+                0,
+                offered(),
+                VerdictLog.NONE,
+                action.run(),
+                null,
+                false,
+                new Trigger.Ruled(),
+                List.of())
             : revisions.getLast();
     if (!last.failsUnasked(action)) {
       return last;
@@ -40,7 +48,8 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
     Run run = last.run();
     var cause = action.version() == 0 ? Doubt.Cause.HANDLER_MISSING : Doubt.Cause.CALL_FAILED;
     var doubt = new Doubt(cause, "", run.answer(), Doubt.seenOf(run), false);
-    return new Revision(0, last.offered(), last.verdict(), run, doubt, false, new Trigger.Ruled());
+    return new Revision(
+        0, last.offered(), last.verdicts(), run, doubt, false, new Trigger.Ruled(), List.of());
   }
 
   /** The run that now counts. */
@@ -49,15 +58,19 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
     return writes == null ? run : run.withWrites(writes);
   }
 
-  /** The last run that really executed: what a doubt keeps. Cancelled if there is none. */
-  public Run lastExecuted() {
-    for (Revision revision : revisions.reversed()) {
-      if ((revision.doubt() == null || revision.restoresIncompleteRow())
-          && !revision.run().isCancelled()) {
-        return revision.run();
+  /** All that has been ordered about it, each with the repair that did. */
+  public VerdictLog verdicts() {
+    VerdictLog last = revisions.isEmpty() ? VerdictLog.NONE : revisions.getLast().verdicts();
+    if (!last.isUnattributed()) {
+      return last;
+    }
+    VerdictLog log = VerdictLog.NONE;
+    for (Revision revision : revisions) {
+      if (revision.verdicts().isUnattributed()) {
+        log = log.following(revision.repair(), revision.verdicts().entries().getFirst().verdict());
       }
     }
-    return action.run();
+    return log;
   }
 
   /** The input that its client or parent now gives it, or null if it is withdrawn. */

@@ -1,25 +1,29 @@
 package dev.unpick.model.history;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one repair made of an action.
  *
  * @param offered the input that its client or parent gives it; null if its parent withdrew it
- * @param verdict the decision about it that is in force
+ * @param verdicts all that has been ordered about it. {@link Revised#verdicts} says by which
+ *     repairs
  * @param run what now counts. Under a doubt, that is the last real run's results, with the input
  *     and the reads of the replay
  * @param wouldSucceed whether a request that stays refused would have succeeded
  * @param trigger the first difference that brought it into the repair
+ * @param voids the earlier repairs whose runs of it no longer count, since they are taken back
  */
 public record Revision(
     long repair,
     @Nullable String offered,
-    Ruling.@Nullable Verdict verdict,
+    VerdictLog verdicts,
     Run run,
     @Nullable Doubt doubt,
     boolean wouldSucceed,
-    Trigger trigger) {
+    Trigger trigger,
+    List<Long> voids) {
 
   public boolean awaitsDecision() {
     return doubt != null && !doubt.kept();
@@ -48,14 +52,21 @@ public record Revision(
 
   /** The same for a call that another repair has moved, and otherwise left as it was. */
   public Revision repeatedBy(long other) {
-    return new Revision(other, offered, verdict, run, doubt, wouldSucceed, new Trigger.Amended());
+    return new Revision(
+        other, offered, verdicts, run, doubt, wouldSucceed, new Trigger.Amended(), List.of());
+  }
+
+  /** Whether its handler really ran, so that its results are not those of an earlier run. */
+  public boolean isExecuted() {
+    return !run.isCancelled()
+        && (doubt == null || restoresIncompleteRow() || doubt.cause() == Doubt.Cause.FIXED_BY_HAND);
   }
 
   public Revision withDoubt(@Nullable Doubt other) {
-    return new Revision(repair, offered, verdict, run, other, wouldSucceed, trigger);
+    return new Revision(repair, offered, verdicts, run, other, wouldSucceed, trigger, voids);
   }
 
   public Revision with(Run other) {
-    return new Revision(repair, offered, verdict, other, doubt, wouldSucceed, trigger);
+    return new Revision(repair, offered, verdicts, other, doubt, wouldSucceed, trigger, voids);
   }
 }

@@ -4,13 +4,22 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An order about recorded actions. A repair applies a list of them on top of all earlier ones. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Ruling {
+  /** How many decisions and amendments it is, or stands for. */
+  default int verdicts() {
+    return switch (this) {
+      case Verdict _ -> 1;
+      case Amend page -> page.actions();
+      case Decide page -> page.actions();
+      default -> 0;
+    };
+  }
+
   /** A ruling about all that one principal or grant did. */
   sealed interface OnPrincipal extends Ruling {
     String principal();
@@ -62,14 +71,17 @@ public sealed interface Ruling {
       return orderedMicros == null ? sinceMicros : Math.min(sinceMicros, orderedMicros);
     }
 
+    /** Whether a time is in its range. */
+    public boolean spans(long micros) {
+      return sinceMicros <= micros && micros < untilMicros;
+    }
+
     public boolean covers(String service, Action action) {
       long time = action.wallMicros();
       return action.origin() instanceof Origin.Request request
           && request.isBy(principal)
           && (lastClock == null || action.position().clock() <= lastClock)
-          && ((sinceMicros <= time
-                  && time < untilMicros
-                  && (only == null || only.matches(service, action)))
+          && ((spans(time) && (only == null || only.matches(service, action)))
               || (orderedMicros != null && orderedMicros <= time && !isPrior(action.position())));
     }
 
@@ -92,6 +104,9 @@ public sealed interface Ruling {
 
   /** Ends the revocations of a principal that one repair made. It stays blocked. */
   record Retract(String principal, long repair) implements OnPrincipal {}
+
+  /** Brings back the revocations of a principal that one reinstatement ended. */
+  record Restore(String principal, long repair) implements OnPrincipal {}
 
   /** A ruling about the code that a handler's actions are replayed with. */
   sealed interface OnHandler extends Ruling {
@@ -138,13 +153,32 @@ public sealed interface Ruling {
   record Amend(int actions) implements Ruling {}
 
   /**
-   * A decision about one action, replacing any earlier one. It does not bring back an action that
-   * is revoked or withdrawn.
+   * Stands for a page of decisions.
    *
-   * @param input the replacement, or empty; keeping an action keeps its earlier replacement too
+   * @param lasting how many of them {@linkplain Verdict#lasts outlast} a stop
+   */
+  record Decide(int actions, int lasting) implements Ruling {}
+
+  /**
+   * Says which repair is taken back. The rulings after it carry that out.
+   *
+   * @param stopped all of it is taken back, and not only its decisions and amendments
+   * @param taken how many of its verdicts are taken back
+   * @param left how many of them stand
+   */
+  record TakeBack(long repair, boolean stopped, long taken, long left) implements Ruling {}
+
+  /** Stands for a verdict about each that an earlier repair's rulings in a range gave. */
+  record Recall(long repair, int from, int to, Choice choice) implements Ruling {}
+
+  /**
+   * An order about one action. It joins the action's {@link VerdictLog}, and does not bring back an
+   * action that is revoked or withdrawn.
+   *
+   * @param input as its choice says, or empty
    * @param seen for {@link Choice#KEEP}, the {@link Doubt#seen} that was shown. For a run, the
-   *     clock value whose code it runs, if not its own. For an undo, 1 if it answers no question.
-   *     Otherwise 0
+   *     clock value whose code it runs, if not its own. For an undo or an edit, 1 if it answers no
+   *     question. Otherwise 0
    */
   record Verdict(ActionId action, Choice choice, String input, long seen) implements Ruling {
     /** Lets a call run that is too deep. It replaces nothing, so the input stays its parent's. */
@@ -162,6 +196,11 @@ public sealed interface Ruling {
       return new Verdict(action, Choice.UNDO, "", 1);
     }
 
+    /** Changes some members of an input, and runs the action again even if it was undone. */
+    public static Verdict amend(ActionId action, String changes) {
+      return new Verdict(action, Choice.EDIT, changes, 1);
+    }
+
     public static Verdict retry(ActionId action) {
       return new Verdict(action, Choice.RETRY, "", 0);
     }
@@ -171,21 +210,46 @@ public sealed interface Ruling {
       return choice == Choice.RETRY;
     }
 
+    /** Whether it lets the action run at all, or on later code. */
+    public boolean runs() {
+      return choice == Choice.REPLACE && input.isEmpty();
+    }
+
+    /** Whether, as a decision, it stands when its repair is stopped or reopened. */
+    public boolean lasts() {
+      return choice != Choice.KEEP && choice != Choice.UNDO;
+    }
+
     /** The choice as its decider gave it. */
     public String word() {
-      if (choice == Choice.KEEP && seen == 0) {
-        return "reconsider";
-      }
-      return equals(run(action, seen)) ? "run" : choice.name().toLowerCase(Locale.ROOT);
+      return switch (choice) {
+        case KEEP -> seen == 0 ? "reconsider" : "keep";
+        case UNDO -> "undo";
+        case REPLACE, EDIT -> runs() ? "run" : "replace";
+        case RETRY -> "retry";
+        case ANSWERED -> input.isEmpty() ? "undo" : "replace";
+        case TAKE_BACK, RESTORE, REVIEW -> "reconsider";
+      };
     }
   }
 
-  /** What a decision does. Replacing the input also drops the citations: the decider vouches. */
+  /** What a verdict does. A new input also drops the citations: the decider vouches. */
   enum Choice {
     KEEP,
     UNDO,
+    /** Gives a whole input. With none, it is a {@linkplain Verdict#run run}. */
     REPLACE,
-    /** Tries again an action whose code was missing. Any earlier decision stays in force. */
-    RETRY
+    /** Tries again an action whose code was missing. It leaves no entry in the log. */
+    RETRY,
+    /** Its input is {@linkplain Changes changes}, to whatever the action is offered. */
+    EDIT,
+    /** The receiver's answer that a result's action takes is now this one, or there is none. */
+    ANSWERED,
+    /** Ends an earlier order's verdict. */
+    TAKE_BACK,
+    /** Undoes a take-back. */
+    RESTORE,
+    /** Its input lists the {@link Selector}s of the revocations that cover an earlier order. */
+    REVIEW
   }
 }

@@ -97,10 +97,11 @@ public record RevisionEntry(
     return new Revision(
         revision.repair(),
         offered,
-        revision.verdict(),
+        revision.verdicts(),
         run.withReads(input, run.reads()),
         revision.doubt(),
         revision.wouldSucceed(),
-        revision.trigger());
+        revision.trigger(),
+        revision.voids());
   }
 }

@@ -1,0 +1,54 @@
+package dev.unpick.core.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** By principal, the repairs in which it has given decisions or amendments. */
+public final class Deciders {
+  private static final char TAG = 'd';
+
+  /** By the principal, a NUL and the repair. */
+  private final Shelf<String, Long> repairs;
+
+  Deciders(Staging staging) {
+    repairs = staging.shelf(Spaces.CONTROL, TAG, key -> key.getBytes(UTF_8), Codec.NUMBER);
+  }
+
+  /** For a store from before this index. It holds one repair at a time. */
+  public static void indexStored(Staging staging) {
+    var index = new Deciders(staging);
+    byte[] stored;
+    for (long id = 1; (stored = staging.store().get(Spaces.REPAIRS, Keys.of(id))) != null; id++) {
+      Repair repair = Repair.CODEC.decode(stored);
+      repair.orders.stream()
+          .filter(order -> order.command().equals("decide") || order.command().equals("amend"))
+          .forEach(order -> index.add(order.principal(), repair.id));
+    }
+  }
+
+  void add(String principal, long repair) {
+    repairs.put(principal + "\0" + repair, repair);
+  }
+
+  /** Those of a principal and of its delegates. */
+  SortedSet<Long> of(String principal) {
+    var found = new TreeSet<Long>();
+    for (char next : new char[] {0, '~'}) {
+      repairs
+          .scan(key(principal + next), key(principal + (char) (next + 1)), Integer.MAX_VALUE)
+          .forEach(each -> found.add(each.value()));
+    }
+    return found;
+  }
+
+  private static byte[] key(String start) {
+    return Staging.tagged(TAG, start.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,211 @@
+package dev.unpick.lab.oracle;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Ruling.Choice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * What people have ordered about single actions. Of a stop or a reopening it takes only which
+ * repair was named, and none of the verdicts that the engine derives from that.
+ */
+final class Orders {
+  private record Order(long repair, Ruling.Verdict verdict, boolean amendment) {
+    boolean is(Choice choice) {
+      return verdict.choice() == choice;
+    }
+
+    boolean givesInput() {
+      return !verdict.input().isEmpty();
+    }
+
+    boolean reruns() {
+      return !is(Choice.KEEP) && !is(Choice.UNDO);
+    }
+  }
+
+  /** The orders that stand about one action, oldest first. */
+  static final class Standing {
+    private final List<Order> orders;
+
+    private Standing(List<Order> orders) {
+      this.orders = orders;
+    }
+
+    private int last(Predicate<Order> test) {
+      int index = orders.size() - 1;
+      while (index >= 0 && !test.test(orders.get(index))) {
+        index--;
+      }
+      return index;
+    }
+
+    private int undo() {
+      int undo = last(order -> order.is(Choice.UNDO));
+      int back =
+          last(
+              order ->
+                  (order.is(Choice.EDIT) && order.amendment)
+                      || (order.is(Choice.REPLACE) && order.givesInput())
+                      || (order.is(Choice.KEEP) && order.verdict.seen() == 0));
+      return undo > back ? undo : -1;
+    }
+
+    boolean isCancelled() {
+      int answer = last(order -> order.is(Choice.ANSWERED));
+      return undo() >= 0 || (answer >= 0 && !orders.get(answer).givesInput());
+    }
+
+    /** Whether it is cancelled, and not out of the blue. */
+    boolean isUndoneByDecision() {
+      return isCancelled() && (undo() < 0 || orders.get(undo()).verdict.seen() == 0);
+    }
+
+    boolean isReplaced() {
+      return last(Order::givesInput) >= 0;
+    }
+
+    String input(String offered) {
+      int answer = last(order -> order.is(Choice.ANSWERED));
+      String input = answer < 0 ? offered : orders.get(answer).verdict.input();
+      for (Order order : orders) {
+        if (order.is(Choice.EDIT)) {
+          JsonNode changes = Json.read(order.verdict.input(), JsonNode.class);
+          input = Json.write(changed(Json.read(input, JsonNode.class), changes));
+        } else if (order.is(Choice.REPLACE) && order.givesInput()) {
+          input = order.verdict.input();
+        }
+      }
+      return input;
+    }
+
+    boolean isLetRun() {
+      return last(order -> order.is(Choice.REPLACE) && !order.givesInput()) >= 0;
+    }
+
+    /** The clock value whose code a decision lets it run, or 0. */
+    long codeClock() {
+      int run = last(order -> order.is(Choice.REPLACE) && order.verdict.seen() != 0);
+      return run < 0 ? 0 : orders.get(run).verdict.seen();
+    }
+
+    boolean keeps(long seen) {
+      return last(order -> order.is(Choice.KEEP) && order.verdict.seen() == seen)
+          > last(order -> order.reruns() || (order.is(Choice.KEEP) && order.verdict.seen() == 0));
+    }
+
+    /** Whether one of some repairs gave it an input. */
+    boolean hasInputFrom(Set<Long> repairs) {
+      return last(order -> order.givesInput() && repairs.contains(order.repair)) >= 0;
+    }
+  }
+
+  private static final Standing NONE = new Standing(List.of());
+
+  private final Map<ActionId, List<Order>> given = new HashMap<>();
+
+  /** By repair, those that are taking its decisions back. */
+  private final Map<Long, Set<Long>> takers = new HashMap<>();
+
+  private final Map<Long, Ruling.TakeBack> takeBacks = new HashMap<>();
+  private final Set<Long> withOtherRulings = new HashSet<>();
+
+  /** Call it for each repair that is done, in the order of publishing. */
+  void add(RepairView repair) {
+    long amendments = 0;
+    for (Ruling ruling : repair.rulings()) {
+      switch (ruling) {
+        case Ruling.Amend page -> amendments = page.actions();
+        case Ruling.TakeBack back -> takeBack(repair.id(), back);
+        case Ruling.OnPrincipal _, Ruling.OnHandler _ -> withOtherRulings.add(repair.id());
+        case Ruling.Verdict verdict -> {
+          var order = new Order(repair.id(), verdict, amendments-- > 0);
+          if (!Set.of(Choice.RETRY, Choice.TAKE_BACK, Choice.RESTORE, Choice.REVIEW)
+              .contains(verdict.choice())) {
+            given.computeIfAbsent(verdict.action(), _ -> new ArrayList<>()).add(order);
+          }
+        }
+        default -> {}
+      }
+    }
+  }
+
+  private void takeBack(long repair, Ruling.TakeBack back) {
+    takeBacks.put(repair, back);
+    takers.computeIfAbsent(back.repair(), _ -> new HashSet<>()).add(repair);
+  }
+
+  private boolean stands(Order order) {
+    return (order.reruns() && !order.amendment)
+        || takers.getOrDefault(order.repair, Set.of()).stream().allMatch(takers::containsKey);
+  }
+
+  Standing about(ActionId action) {
+    List<Order> all = given.isEmpty() ? null : given.get(action);
+    return all == null ? NONE : new Standing(all.stream().filter(this::stands).toList());
+  }
+
+  boolean names(ActionId action) {
+    return !given.isEmpty() && given.containsKey(action);
+  }
+
+  /** Whether a repair gave an order about an action, or took one back, or brought one back. */
+  boolean isChangedBy(long repair, ActionId action) {
+    Set<Long> repairs = new HashSet<>(Set.of(repair));
+    for (var back = takeBacks.get(repair); back != null; back = takeBacks.get(back.repair())) {
+      repairs.add(back.repair());
+    }
+    return given.getOrDefault(action, List.of()).stream()
+        .anyMatch(
+            order ->
+                order.repair == repair
+                    || (repairs.contains(order.repair) && (order.amendment || !order.reruns())));
+  }
+
+  /** The repair that one stops or reopens, or 0. */
+  long takenBackBy(long repair) {
+    Ruling.TakeBack back = takeBacks.get(repair);
+    return back == null ? 0 : back.repair();
+  }
+
+  /** Whether none of the runs of the repair that this one takes back count any longer. */
+  boolean voidsAll(long repair) {
+    Ruling.TakeBack back = takeBacks.get(repair);
+    return back != null && (back.stopped() || !withOtherRulings.contains(back.repair()));
+  }
+
+  /** Whether a repair gave an action other input by an amendment. */
+  boolean amends(long repair, ActionId action) {
+    return given.getOrDefault(action, List.of()).stream()
+        .anyMatch(order -> order.repair == repair && order.amendment && order.reruns());
+  }
+
+  private static JsonNode changed(JsonNode old, JsonNode changes) {
+    if (!changes.isObject() || !old.isContainerNode() || (old.isArray() && changes.isEmpty())) {
+      return changes;
+    }
+    for (var change : changes.properties()) {
+      if (old instanceof ObjectNode members) {
+        members.set(change.getKey(), changed(old.path(change.getKey()), change.getValue()));
+      } else if (change.getKey().matches("[0-9]{1,9}")
+          && old.has(Integer.parseInt(change.getKey()))) {
+        int place = Integer.parseInt(change.getKey());
+        ((ArrayNode) old).set(place, changed(old.get(place), change.getValue()));
+      } else {
+        return changes;
+      }
+    }
+    return old;
+  }
+}

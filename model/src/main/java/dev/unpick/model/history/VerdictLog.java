@@ -1,0 +1,127 @@
+package dev.unpick.model.history;
+
+import dev.unpick.model.Json;
+import dev.unpick.model.history.Ruling.Choice;
+import dev.unpick.model.history.Ruling.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that has been ordered about one action, in the order of publishing. No entry overwrites
+ * another, so one that is taken back leaves what there would have been without it.
+ */
+public record VerdictLog(List<Entry> entries) {
+  public static final VerdictLog NONE = new VerdictLog(List.of());
+
+  /**
+   * A verdict, and where it came from. One that is about an earlier order names that instead.
+   *
+   * @param order its place among the repair's orders, or {@link #WHOLE}
+   * @param revoked a revocation of its author covers it
+   */
+  public record Entry(long repair, int order, Verdict verdict, boolean takenBack, boolean revoked) {
+    /** Up to value format 2, an action had one verdict, which replaced all before it. */
+    public static final int WHOLE = -1;
+
+    public Entry(long repair, int order, Verdict verdict) {
+      this(repair, order, verdict, false, false);
+    }
+
+    public boolean holds() {
+      return !takenBack && !revoked;
+    }
+
+    private boolean isNamedBy(Entry recall) {
+      return repair == recall.repair && (order == recall.order || order == WHOLE);
+    }
+  }
+
+  /** Those of format 2 were read without the repair that gave them. See {@link #following}. */
+  boolean isUnattributed() {
+    return entries.size() == 1
+        && entries.getFirst().order == Entry.WHOLE
+        && entries.getFirst().repair == 0;
+  }
+
+  /** This log, with the whole verdict that a repair left if that is news. */
+  VerdictLog following(long repair, Verdict whole) {
+    Verdict last = entries.isEmpty() ? null : entries.getLast().verdict;
+    if (whole.equals(last)) {
+      return this;
+    }
+    var all = new ArrayList<>(entries);
+    if (whole.choice() == Choice.KEEP
+        && !whole.input().isEmpty()
+        && (last == null || !last.input().equals(whole.input()))) {
+      // The same plan had replaced the input, which outlasts the keep.
+      all.add(
+          new Entry(0, Entry.WHOLE, new Verdict(whole.action(), Choice.REPLACE, whole.input(), 0)));
+    }
+    all.add(new Entry(repair, Entry.WHOLE, whole));
+    return new VerdictLog(List.copyOf(all));
+  }
+
+  /** With what one repair has ruled about an action of a service. */
+  public VerdictLog plus(List<Entry> given, String service, Action action) {
+    if (given.isEmpty()) {
+      return this;
+    }
+    var all = new ArrayList<>(entries);
+    for (Entry next : given) {
+      switch (next.verdict.choice()) {
+        case RETRY -> {}
+        case KEEP, UNDO, REPLACE, EDIT -> all.add(next);
+        case ANSWERED -> {
+          all.removeIf(old -> old.verdict.choice() == Choice.ANSWERED || old.order == Entry.WHOLE);
+          all.add(next);
+        }
+        case TAKE_BACK, RESTORE -> {
+          boolean ends = next.verdict.choice() == Choice.TAKE_BACK;
+          mark(all, next, old -> new Entry(old.repair, old.order, old.verdict, ends, old.revoked));
+        }
+        case REVIEW -> {
+          boolean covered =
+              Stream.of(Json.read(next.verdict.input(), Selector[].class))
+                  .anyMatch(only -> only.matches(service, action));
+          mark(
+              all,
+              next,
+              old -> new Entry(old.repair, old.order, old.verdict, old.takenBack, covered));
+        }
+      }
+    }
+    return new VerdictLog(List.copyOf(all));
+  }
+
+  private static void mark(List<Entry> all, Entry recall, UnaryOperator<Entry> change) {
+    all.replaceAll(old -> old.isNamedBy(recall) ? change.apply(old) : old);
+  }
+
+  /** The entries in force that are not so in another log. */
+  public Stream<Entry> beyond(VerdictLog other) {
+    return entries.stream().filter(entry -> entry.holds() && !other.entries.contains(entry));
+  }
+
+  /** What the entries in force add up to. */
+  public Ruled sum() {
+    Ruled sum = Ruled.NOTHING;
+    for (Entry entry : entries) {
+      if (entry.holds()) {
+        sum = entry.order == Entry.WHOLE ? sum.replacedBy(entry.verdict) : sum.plus(entry.verdict);
+      }
+    }
+    return sum;
+  }
+
+  /** The last choice in force, as its decider gave it. Null if nothing was ever ordered. */
+  public @Nullable String word() {
+    return entries.reversed().stream()
+        .filter(Entry::holds)
+        .map(entry -> entry.verdict.word())
+        .findFirst()
+        .orElse(entries.isEmpty() ? null : "reconsider");
+  }
+}

@@ -1,0 +1,5 @@
+/** Orders on top of orders. */
+@NullMarked
+package dev.unpick.testkit.orders;
+
+import org.jspecify.annotations.NullMarked;
