@@ -42,6 +42,7 @@ final class Mirror {
   private final Terminal terminal;
   private final ExecutorService threads;
   private boolean begun;
+  private boolean recopy;
   private long changes;
   private String status = "";
 
@@ -62,8 +63,9 @@ final class Mirror {
 
   /** Returns how many changes it wrote, once PostgreSQL has all that was saved before the call. */
   long catchUp(boolean recopy) throws InterruptedException {
+    this.recopy = recopy;
     try {
-      run(recopy, true);
+      run(true);
     } catch (SQLException e) {
       throw failure(e);
     }
@@ -72,17 +74,20 @@ final class Mirror {
   }
 
   /** Ends only in an exception. Once it has begun, it waits out an outage of either side. */
-  long follow(boolean recopy) throws InterruptedException {
+  long follow(boolean recopy, boolean othersHaveBegun) throws InterruptedException {
+    this.recopy = recopy;
+    begun = othersHaveBegun;
     while (true) {
       try {
-        run(recopy && !begun, false);
+        run(false);
       } catch (SQLException e) {
         if (!begun || !Postgres.mayPass(e)) {
           throw failure(e);
         }
         report("waiting for PostgreSQL: " + e.getMessage());
       } catch (Refusal refusal) {
-        if (!refusal.problem().retryable()) {
+        // During a deployment, some nodes do not know a new service yet.
+        if (!refusal.problem().retryable() && refusal.problem() != Problem.NOT_FOUND) {
           throw refusal;
         }
         report("waiting for Unpick: " + refusal.getMessage());
@@ -96,7 +101,7 @@ final class Mirror {
   }
 
   /** Goes on from PostgreSQL's own cursor, since a commit whose answer was lost may stand. */
-  private void run(boolean recopy, boolean once) throws SQLException, InterruptedException {
+  private void run(boolean once) throws SQLException, InterruptedException {
     try (var target = new Target(postgres.connect(), service)) {
       while (!target.tryLock()) {
         if (once) {
@@ -106,17 +111,18 @@ final class Mirror {
         begun = true;
         Thread.sleep(RETRY);
       }
-      Future<Fetched> next = fetch(prepare(target, recopy), Duration.ZERO);
+      Future<Fetched> next = fetch(prepare(target), Duration.ZERO);
       begun = true;
       for (int silentPages = 0; ; ) {
         Fetched fetched = take(next);
         FeedPage page = fetched.page;
         List<FeedPage.Row> rows =
             page.changes().stream()
-                .filter(row -> selection.includes(service, row.table()))
+                .filter(
+                    row -> target.keeps(row.table()) || selection.includes(service, row.table()))
                 .toList();
         if (!target.hasColumnsFor(rows)) {
-          next = fetch(prepare(target, false), POLL);
+          next = fetch(prepare(target), POLL);
           continue;
         }
         silentPages = page.unavailable().isEmpty() ? 0 : silentPages + 1;
@@ -124,26 +130,34 @@ final class Mirror {
         if (!last) {
           next = fetch(page.cursor(), page.more() ? Duration.ZERO : POLL);
         }
-        target.write(page, rows, fetched.asked);
+        String refusal = target.write(page, rows, fetched.asked);
         changes += rows.size();
         if (last && !page.caughtUp()) {
           throw new Refusal(Problem.UNAVAILABLE, page.unavailable().getFirst());
+        } else if (last && refusal != null) {
+          throw new CommandFailure(refusal);
         } else if (last) {
           return;
+        } else if (refusal != null) {
+          report("following, but not current: " + refusal);
+        } else {
+          report(page);
         }
-        report(page);
       }
     }
   }
 
-  private @Nullable String prepare(Target target, boolean recopy) throws SQLException {
+  private @Nullable String prepare(Target target) throws SQLException {
     Schema schema = source.schema();
     Schema.Service found =
         schema.services().stream()
             .filter(each -> each.name().equals(service))
             .findFirst()
-            .orElseThrow(() -> new CommandFailure("The token no longer reaches " + service));
-    return target.prepare(schema.cluster(), selection.tables(found), recopy);
+            .orElseThrow(
+                () -> new Refusal(Problem.NOT_FOUND, "The token reaches no service " + service));
+    String cursor = target.prepare(schema.cluster(), found, selection, recopy);
+    recopy = false;
+    return cursor;
   }
 
   private Future<Fetched> fetch(@Nullable String cursor, Duration delay) {

@@ -13,10 +13,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,27 +49,9 @@ public final class MirrorCommand extends ConnectedCommand {
 
   @Override
   protected Mirrored run(Terminal terminal, Connection connection) throws Exception {
-    var selection = new Selection(names, await(connection.client().schema()));
     var postgres = new Postgres(url, System.getenv("PGPASSWORD"));
-    var source = new Renewing(connection);
-    try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      var finished = new ExecutorCompletionService<Long>(threads);
-      try {
-        for (String service : selection.services()) {
-          var mirror = new Mirror(source, postgres, selection, service, terminal, threads);
-          Callable<Long> work = () -> once ? mirror.catchUp(recopy) : mirror.follow(recopy);
-          var _ = finished.submit(work);
-        }
-        long changes = 0;
-        for (int left = selection.services().size(); left > 0; left--) {
-          changes += finished.take().get();
-        }
-        return new Mirrored(changes);
-      } finally {
-        threads.shutdownNow();
-        postgres.close();
-      }
-    }
+    return new Mirrored(
+        new Mirrors(new Renewing(connection), postgres, terminal).run(names, once, recopy));
   }
 
   /** A mirror outlives any token, so it makes another, or reads the token's file again. */

@@ -29,16 +29,16 @@ final class MirroredTable {
 
   /** Every value travels as text. The conversion has a place for that text's name. */
   private record Column(String name, String type, String conversion) {
-    static Column of(Schema.Field field) {
-      String name = (SYSTEM_COLUMNS.contains(field.name()) ? "_" : "") + field.name();
-      return switch (field.type()) {
+    static Column of(String field, String type) {
+      String name = (SYSTEM_COLUMNS.contains(field) ? "_" : "") + field;
+      return switch (type) {
         case "text" -> new Column(name, "text", "%s");
         case "integer" -> new Column(name, "bigint", "%s::bigint");
         case "counter" -> new Column(name, "bigint not null default 0", "coalesce(%s::bigint, 0)");
         case "decimal" -> new Column(name, "numeric", "%s::numeric");
         case "flag" -> new Column(name, "boolean", "%s::boolean");
         case "bytes" -> new Column(name, "bytea", "decode(%s, 'base64')");
-        default -> throw new CommandFailure("This release cannot mirror the type " + field.type());
+        default -> throw new CommandFailure("This release cannot mirror the type " + type);
       };
     }
 
@@ -51,28 +51,36 @@ final class MirroredTable {
   private final String table;
   private final String qualified;
   private final Map<String, Column> columns = new LinkedHashMap<>();
-  private final String upsert;
 
   MirroredTable(Sql sql, String service, Schema.Table schema) {
     this.sql = sql;
     table = schema.name();
     qualified = Sql.quote(service) + "." + Sql.quote(table);
-    schema.fields().forEach(field -> columns.put(field.name(), Column.of(field)));
+    schema
+        .fields()
+        .forEach(field -> columns.put(field.name(), Column.of(field.name(), field.type())));
+  }
+
+  String qualified() {
+    return qualified;
+  }
+
+  /** Without the alias, a table named "excluded" would be mistaken for the rows that come. */
+  private String upsert() {
     String names = each(", %s");
-    upsert =
-        """
-        insert into %s (_copy, _key%s) select ?, _key%s from unnest(?::text[]%s) as page (_key%s)
-        on conflict (_key) do update set _copy = excluded._copy%s
-        """
-            .formatted(
-                qualified,
-                names,
-                columns.values().stream()
-                    .map(column -> ", " + column.conversion.formatted(column.quoted()))
-                    .collect(joining()),
-                each(", ?::text[]"),
-                names,
-                each(", %1$s = excluded.%1$s"));
+    return """
+    insert into %s as mirrored (_copy, _key%s) select ?, _key%s from unnest(?::text[]%s) as page (_key%s)
+    on conflict (_key) do update set _copy = excluded._copy%s
+    """
+        .formatted(
+            qualified,
+            names,
+            columns.values().stream()
+                .map(column -> ", " + column.conversion.formatted(column.quoted()))
+                .collect(joining()),
+            each(", ?::text[]"),
+            names,
+            each(", %1$s = excluded.%1$s"));
   }
 
   private String each(String format) {
@@ -85,26 +93,46 @@ final class MirroredTable {
         .toList();
   }
 
+  /** Of a name in a layout. */
+  static boolean isTableName(String name) {
+    return !name.contains(".") && !name.startsWith("#");
+  }
+
   private String layoutName(Column column) {
     return table + "." + column.name;
   }
 
+  boolean wasMirrored(Set<String> kept) throws SQLException {
+    List<String> comment = comment();
+    return !comment.isEmpty() && (kept.contains(table) || COMMENT.equals(comment.getFirst()));
+  }
+
+  /** Empty if there is no such table. */
+  private List<String> comment() throws SQLException {
+    return sql.texts(
+        "select obj_description(oid, 'pg_class') from pg_class where oid = to_regclass(?)",
+        qualified);
+  }
+
   /** Creates the table and its columns. Returns false if its rows must be copied again. */
   boolean prepare(Set<String> kept) throws SQLException {
-    List<String> comment =
-        sql.texts(
-            "select obj_description(oid, 'pg_class') from pg_class where oid = to_regclass(?)",
-            qualified);
+    List<String> comment = comment();
     if (comment.isEmpty()) {
       sql.run(
           "create table %s (_key text collate \"C\" primary key, _copy integer not null)"
               .formatted(qualified));
       sql.run("comment on table %s is '%s'".formatted(qualified, COMMENT));
-    } else if (!kept.contains(table) && !COMMENT.equals(comment.getFirst())) {
+    } else if (!wasMirrored(kept)) {
       throw new CommandFailure(
           qualified + " exists, and no mirror made it. Rename it, or use another database");
     }
-    boolean whole = !comment.isEmpty() && kept.contains(table);
+    sql.requireKey(qualified);
+    adoptColumns(kept);
+    boolean whole =
+        !comment.isEmpty()
+            && kept.contains(table)
+            && layout()
+                .containsAll(kept.stream().filter(it -> it.startsWith(table + ".")).toList());
     List<String> present =
         sql.texts("select attname from pg_attribute where attrelid = to_regclass(?)", qualified);
     for (Column column : columns.values()) {
@@ -115,6 +143,25 @@ final class MirroredTable {
       }
     }
     return whole;
+  }
+
+  /** During a deployment, the node that gave the schema may lack a field that rows have had. */
+  private void adoptColumns(Set<String> kept) throws SQLException {
+    for (String found :
+        sql.texts(
+            """
+            select attname || ' ' || case format_type(atttypid, null)
+              when 'bigint' then case when attnotnull then 'counter' else 'integer' end
+              when 'numeric' then 'decimal' when 'boolean' then 'flag' when 'bytea' then 'bytes'
+              else 'text' end
+            from pg_attribute where attrelid = to_regclass(?) and ? || attname = any (?::text[])
+            """,
+            qualified,
+            table + ".",
+            kept.toArray(String[]::new))) {
+      String[] nameAndType = found.replaceFirst("^_", "").split(" ", 2);
+      columns.putIfAbsent(nameAndType[0], Column.of(nameAndType[0], nameAndType[1]));
+    }
   }
 
   boolean fits(FeedPage.Row row) {
@@ -138,8 +185,13 @@ final class MirroredTable {
         }
         parameters.add(values);
       }
-      sql.run(upsert, parameters.toArray());
+      sql.run(upsert(), parameters.toArray());
     }
+  }
+
+  int lastCopy() throws SQLException {
+    return Integer.parseInt(
+        sql.texts("select coalesce(max(_copy), 0) from " + qualified).getFirst());
   }
 
   /** Ends a copy. */
@@ -152,7 +204,7 @@ final class MirroredTable {
   }
 
   /** No two texts give the same result, so no two keys meet. */
-  private static String storable(String text) {
+  static String storable(String text) {
     for (int index = 0; index < text.length(); index++) {
       if (text.charAt(index) == 0 || text.charAt(index) >= Character.MIN_SURROGATE) {
         return ESCAPED

@@ -12,12 +12,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The database that a mirror writes to. No message shows the URL, which may hold a password. */
 final class Postgres implements AutoCloseable {
+  static final String NO_KEY = "42P10";
+  static final String NO_TABLE = "42P01";
+
+  /** A value, a constraint, an index's limit or a trigger's exception. */
+  private static final List<String> ROW_STATES = List.of("22", "23", "54", "P0");
+
   /**
    * A lost connection, a rollback, a lack of room, a shutdown or an I/O error, a standby, a lock's
-   * timeout, and a table or column that somebody has dropped.
+   * timeout, and a table, key or column that somebody has dropped.
    */
   private static final List<String> PASSING_STATES =
-      List.of("08", "40", "53", "57", "58", "25006", "55P03", "42P01", "42703", "3F000");
+      List.of("08", "40", "53", "57", "58", "25006", "55P03", NO_TABLE, NO_KEY, "42703", "3F000");
 
   private final Driver driver;
   private final String url;
@@ -62,8 +68,15 @@ final class Postgres implements AutoCloseable {
   }
 
   static boolean mayPass(SQLException failure) {
-    String state = String.valueOf(failure.getSQLState());
-    return PASSING_STATES.stream().anyMatch(state::startsWith);
+    return isAmong(PASSING_STATES, failure);
+  }
+
+  static boolean isAboutARow(SQLException failure) {
+    return isAmong(ROW_STATES, failure);
+  }
+
+  private static boolean isAmong(List<String> states, SQLException failure) {
+    return states.stream().anyMatch(String.valueOf(failure.getSQLState())::startsWith);
   }
 
   /** Ends every statement that waits, which an interrupt does not. */

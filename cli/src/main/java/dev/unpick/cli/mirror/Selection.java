@@ -8,7 +8,6 @@ import java.util.TreeSet;
 /** The tables that were asked for. A whole service includes those that it gains later. */
 final class Selection {
   private final List<String> names;
-  private final List<String> services;
 
   /** No names select everything. */
   Selection(List<String> names, Schema schema) {
@@ -25,25 +24,22 @@ final class Selection {
                 .formatted(name, String.join(", ", known)));
       }
     }
-    services =
-        schema.services().stream()
-            .filter(service -> !tables(service).isEmpty())
-            .map(Schema.Service::name)
-            .toList();
-    if (services.isEmpty()) {
+    if (services(schema).isEmpty()) {
       throw new CommandFailure("There is no table to mirror");
     }
   }
 
-  List<String> services() {
-    return services;
+  /** Those that have a table to mirror. */
+  List<String> services(Schema schema) {
+    return schema.services().stream()
+        .filter(
+            service ->
+                service.tables().stream().anyMatch(table -> includes(service.name(), table.name())))
+        .map(Schema.Service::name)
+        .toList();
   }
 
   boolean includes(String service, String table) {
     return names.isEmpty() || names.contains(service) || names.contains(service + "." + table);
-  }
-
-  List<Schema.Table> tables(Schema.Service service) {
-    return service.tables().stream().filter(each -> includes(service.name(), each.name())).toList();
   }
 }

@@ -47,4 +47,15 @@ record Sql(Connection connection) {
       run("create schema " + quote(name));
     }
   }
+
+  /** A restore adds the keys last, and must find each table as it left it. */
+  void requireKey(String table) throws SQLException {
+    if (texts(
+            "select 1 from pg_constraint where conrelid = to_regclass(?) and contype = 'p'", table)
+        .isEmpty()) {
+      throw new SQLException(
+          table + " has no primary key, as while it is being restored. If it is not, drop it",
+          Postgres.NO_KEY);
+    }
+  }
 }

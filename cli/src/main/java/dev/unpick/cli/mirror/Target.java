@@ -10,17 +10,18 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One service's tables in PostgreSQL. A page and its cursor commit together, so after any crash,
- * failover or restore there, the cursor says exactly what the tables hold.
+ * One service's tables in PostgreSQL. A page and its cursor commit together, so after any crash, or
+ * failover there, the cursor says exactly what the tables hold. It speaks for all that is in its
+ * layout, so a mirror keeps up every table and column that an earlier one made, named or not.
  */
 final class Target implements AutoCloseable {
   private static final String STATE =
@@ -35,20 +36,25 @@ final class Target implements AutoCloseable {
         layout text[] not null default '{}')
       """;
 
+  private static final String STATE_TABLE = "unpick_mirror.services";
+
   private final Connection connection;
   private final Sql sql;
   private final String service;
   private final Map<String, MirroredTable> tables = new LinkedHashMap<>();
+  private final RefusedRows refused;
+  private Shapes shapes = Shapes.NONE;
   private @Nullable String cursor;
   private boolean copying;
 
-  /** Counts the copies. Each row has the number of the last one in which it was written. */
+  /** Numbers the copies. Each row has the number of the last one in which it was written. */
   private int copy;
 
   Target(Connection connection, String service) {
     this.connection = connection;
     this.service = service;
     sql = new Sql(connection);
+    refused = new RefusedRows(sql, service);
   }
 
   /** The lock lasts as long as the connection, which the server ends if this machine vanishes. */
@@ -60,13 +66,16 @@ final class Target implements AutoCloseable {
   }
 
   /** Creates what is missing, and returns the cursor to go on from: null to copy every row. */
-  @Nullable String prepare(String cluster, List<Schema.Table> wanted, boolean recopy)
+  @Nullable String prepare(
+      String cluster, Schema.Service schema, Selection selection, boolean recopy)
       throws SQLException {
     connection.setAutoCommit(false);
     // Two sessions that create the same thing at once would clash, even with "if not exists".
     sql.texts("select pg_advisory_xact_lock(hashtext('unpick_mirror'))");
     sql.createSchema("unpick_mirror");
     sql.run(STATE);
+    sql.requireKey(STATE_TABLE);
+    refused.prepare();
     sql.run(
         "insert into unpick_mirror.services (service, cluster) values (?, ?) on conflict do"
             + " nothing",
@@ -76,13 +85,20 @@ final class Target implements AutoCloseable {
     sql.createSchema(service);
     boolean whole = !recopy;
     var layout = new ArrayList<String>();
+    var names = new ArrayList<>(List.of(RefusedRows.TABLE));
     tables.clear();
-    for (Schema.Table table : wanted) {
+    for (Schema.Table table : withThoseKept(schema, kept)) {
       var mirrored = new MirroredTable(sql, service, table);
-      whole &= mirrored.prepare(kept);
-      layout.addAll(mirrored.layout());
-      tables.put(table.name(), mirrored);
+      if (selection.includes(service, table.name()) || mirrored.wasMirrored(kept)) {
+        whole &= mirrored.prepare(kept);
+        layout.addAll(mirrored.layout());
+        names.add(mirrored.qualified());
+        tables.put(table.name(), mirrored);
+      }
     }
+    shapes = Shapes.of(sql, names);
+    layout.addAll(shapes.identities());
+    whole &= kept.containsAll(shapes.identities());
     cursor = whole ? cursor : null;
     sql.run(
         "update unpick_mirror.services set cursor = ?, layout = ?, copying = ? where service = ?",
@@ -92,6 +108,17 @@ final class Target implements AutoCloseable {
         service);
     connection.commit();
     return cursor;
+  }
+
+  /** During a deployment, the node that gave the schema may lack a table that others have. */
+  private static List<Schema.Table> withThoseKept(Schema.Service schema, Set<String> kept) {
+    var all = new LinkedHashMap<String, Schema.Table>();
+    schema.tables().forEach(table -> all.put(table.name(), table));
+    kept.stream()
+        .filter(MirroredTable::isTableName)
+        .sorted()
+        .forEach(name -> all.putIfAbsent(name, new Schema.Table(name, List.of(), false)));
+    return List.copyOf(all.values());
   }
 
   /** Returns the tables and columns that the cursor speaks for. */
@@ -112,15 +139,45 @@ final class Target implements AutoCloseable {
     }
   }
 
-  /** False once a deployment has added a table or a field. */
-  boolean hasColumnsFor(List<FeedPage.Row> rows) {
-    return rows.stream()
-        .allMatch(row -> tables.containsKey(row.table()) && tables.get(row.table()).fits(row));
+  boolean keeps(String table) {
+    return tables.containsKey(table);
   }
 
-  /** Writes some of a page's rows. After an exception, only a new target knows what stands. */
-  void write(FeedPage page, List<FeedPage.Row> rows, Instant asked) throws SQLException {
-    copy += page.reset() ? 1 : 0;
+  /** False once a deployment has added a table or a field. */
+  boolean hasColumnsFor(List<FeedPage.Row> rows) {
+    return rows.stream().allMatch(row -> keeps(row.table()) && table(row).fits(row));
+  }
+
+  private MirroredTable table(FeedPage.Row row) {
+    return Objects.requireNonNull(tables.get(row.table()));
+  }
+
+  /**
+   * Writes some of a page's rows. After an exception, only a new target knows what stands.
+   *
+   * @return what PostgreSQL still refuses, for which the tables are not current; or null
+   */
+  @Nullable String write(FeedPage page, List<FeedPage.Row> rows, Instant asked)
+      throws SQLException {
+    shapes.requireUnchanged(sql);
+    if (page.reset()) {
+      // The tables may be older or newer than the count, as after a restore of them alone.
+      for (MirroredTable table : tables.values()) {
+        copy = Math.max(copy, table.lastCopy());
+      }
+      copy++;
+      refused.clear();
+    }
+    refused.write(rows, this::writeRows);
+    if (page.caughtUp()) {
+      refused.retry(this::writeRows);
+    }
+    if (copying && !page.copying()) {
+      for (MirroredTable table : tables.values()) {
+        table.deleteUnless(copy);
+      }
+    }
+    String refusal = refused.describe();
     int moved =
         sql.run(
             """
@@ -131,23 +188,24 @@ final class Target implements AutoCloseable {
             page.cursor(),
             copy,
             page.copying(),
-            page.caughtUp() ? asked.atOffset(ZoneOffset.UTC) : null,
+            page.caughtUp() && refusal == null ? asked.atOffset(ZoneOffset.UTC) : null,
             service,
             cursor);
     if (moved == 0) {
       throw new SQLException("Somebody else has moved the mirror's cursor", "40001");
     }
-    var byTable = new HashMap<String, List<FeedPage.Row>>();
-    rows.forEach(row -> byTable.computeIfAbsent(row.table(), _ -> new ArrayList<>()).add(row));
-    for (var table : tables.entrySet()) {
-      table.getValue().write(byTable.getOrDefault(table.getKey(), List.of()), copy);
-      if (copying && !page.copying()) {
-        table.getValue().deleteUnless(copy);
-      }
-    }
     connection.commit();
     cursor = page.cursor();
     copying = page.copying();
+    return refusal;
+  }
+
+  private void writeRows(List<FeedPage.Row> rows) throws SQLException {
+    for (var table : tables.entrySet()) {
+      table
+          .getValue()
+          .write(rows.stream().filter(row -> row.table().equals(table.getKey())).toList(), copy);
+    }
   }
 
   @Override

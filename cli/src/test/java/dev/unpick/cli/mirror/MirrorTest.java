@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +64,12 @@ class MirrorTest {
   }
 
   private static TestPostgres server;
+  private static final Table EXCLUDED = Table.of("later", "excluded");
   private final TestCluster test =
-      TestCluster.of(Service.named("Shop").tables(THING, SECRET).build());
+      TestCluster.of(
+          Service.named("Shop").tables(THING, SECRET).build(),
+          Service.named("later").tables(EXCLUDED).build());
+  private volatile Supplier<List<Schema.Service>> schema = () -> List.of(described("Shop"));
   private String cluster = "test";
   private String database;
 
@@ -85,31 +90,44 @@ class MirrorTest {
     database = server.newDatabase();
   }
 
-  private long mirror(String... names) throws Exception {
-    var source =
-        new Mirror.Source() {
-          @Override
-          public Schema schema() {
-            var shop = test.cluster().catalog().serviceOrThrow("Shop");
-            return new Schema(cluster, List.of(Schemas.describe(shop)));
-          }
+  private Schema.Service described(String service) {
+    return Schemas.describe(test.cluster().catalog().serviceOrThrow(service));
+  }
 
-          @Override
-          public FeedPage feed(String service, @Nullable String cursor) {
-            FeedPage page = test.cluster().inspector(Viewer.operator("olga")).feed(service, cursor);
-            return Json.read(Json.escapeSurrogates(Json.write(page)), FeedPage.class);
-          }
-        };
+  private final Mirror.Source source =
+      new Mirror.Source() {
+        @Override
+        public Schema schema() {
+          return new Schema(cluster, schema.get());
+        }
+
+        @Override
+        public synchronized FeedPage feed(String service, @Nullable String cursor) {
+          FeedPage page = test.cluster().inspector(Viewer.operator("olga")).feed(service, cursor);
+          return Json.read(Json.escapeSurrogates(Json.write(page)), FeedPage.class);
+        }
+      };
+
+  private long mirror(String... names) throws Exception {
+    return mirror(true, names);
+  }
+
+  private long mirror(boolean once, String... names) throws Exception {
     var quiet = new PrintWriter(Writer.nullWriter());
-    var selection = new Selection(List.of(names), source.schema());
     while (!ask(database, "select 1 from pg_locks where locktype = 'advisory'").isEmpty()) {
       Thread.sleep(10); // The server ends the last run's session a moment after it was closed.
     }
-    try (var threads = Executors.newCachedThreadPool();
-        var postgres = new Postgres(database, null)) {
-      var terminal = new Terminal(quiet, quiet, false, false);
-      return new Mirror(source, postgres, selection, "Shop", terminal, threads).catchUp(false);
-    }
+    var terminal = new Terminal(quiet, quiet, false, false);
+    return new Mirrors(source, new Postgres(database, null), terminal)
+        .run(List.of(names), once, false);
+  }
+
+  private List<String> keys(String table) throws SQLException {
+    return ask(database, "select _key from \"Shop\".%s order by 1".formatted(table));
+  }
+
+  private void sql(String statements) throws SQLException {
+    TestPostgres.run(database, statements);
   }
 
   private List<String> things() throws SQLException {
@@ -208,7 +226,9 @@ class MirrorTest {
     mirror("Shop.secret");
     Table wider = Table.of("Shop", "secret");
     wider.counter("uses");
-    test.deploy(Service.named("Shop").tables(THING, wider).build());
+    test.deploy(
+        Service.named("Shop").tables(THING, wider).build(),
+        Service.named("later").tables(EXCLUDED).build());
     test.as("ann").insert(wider, "new", Map.of("uses", 2));
     test.as("ann").insert(THING, "unwanted", Map.of());
 
@@ -217,6 +237,124 @@ class MirrorTest {
         .containsExactly("new2", "old0");
     assertThat(ask(database, "select tablename from pg_tables where schemaname = 'Shop'"))
         .containsExactly("secret");
+  }
+
+  @Test
+  void rowsThatARepairRemovedGo_whenTheMirrorsStateWasLost() throws Exception {
+    test.as("ann").insert(THING, "kept", Map.of());
+    test.as("bot").insert(THING, "ghost", Map.of());
+    mirror();
+    sql("drop schema unpick_mirror cascade");
+    test.revoke("bot");
+
+    mirror();
+
+    assertThat(keys("order")).containsExactly("kept");
+  }
+
+  @Test
+  void itWritesNothingDuringARestore_andTrustsNoRestoredTable() throws Exception {
+    test.as("bot").insert(SECRET, "ghost", Map.of());
+    mirror();
+    sql("create table dump as select * from \"Shop\".secret");
+    test.revoke("bot");
+    test.as("ann").insert(SECRET, "kept", Map.of());
+    mirror();
+
+    sql("drop table \"Shop\".secret; create table \"Shop\".secret as select * from dump");
+    assertThatThrownBy(this::mirror).hasMessageContaining("being restored");
+    sql("alter table \"Shop\".secret add primary key (_key)");
+    mirror();
+
+    assertThat(keys("secret")).containsExactly("kept");
+  }
+
+  @Test
+  void aNodeWithAnOlderSchemaMakesItLetGoOfNothing() throws Exception {
+    test.as("ann").insert(THING, "tea", Map.of());
+    mirror();
+    List<String> right = things();
+    test.as("bot").set(NOTE, "tea", "bogus");
+    test.as("bot").insert(SECRET, "bogus", Map.of());
+    mirror();
+    Schema.Service older =
+        new Schema.Service(
+            "Shop", 1, List.of(new Schema.Table("order", List.of(), false)), List.of());
+    schema = () -> List.of(older);
+    test.revoke("bot");
+
+    assertThat(mirror()).isEqualTo(2);
+
+    assertThat(things()).isEqualTo(right);
+    assertThat(keys("secret")).isEmpty();
+  }
+
+  @Test
+  void aMirrorThatNamesFewerTablesKeepsUpTheOthersUntilTheyAreDropped() throws Exception {
+    test.as("bot").insert(THING, "bogus", Map.of());
+    mirror("Shop.order");
+    test.revoke("bot");
+
+    mirror("Shop.secret");
+    assertThat(keys("order")).isEmpty();
+
+    sql("drop table \"Shop\".order");
+    mirror("Shop.secret");
+    assertThat(ask(database, "select tablename from pg_tables where schemaname = 'Shop'"))
+        .containsExactly("secret");
+  }
+
+  @Test
+  void aRefusedRowIsNamedAndHoldsUpNoOther_untilItOrTheConstraintIsPutRight() throws Exception {
+    test.as("ann").insert(THING, "tea", Map.of("select", "short"));
+    mirror();
+    sql("alter table \"Shop\".order add constraint brief check (length(\"select\") < 10)");
+    String currentAt = "select current_at from unpick_mirror.services";
+    List<String> before = ask(database, currentAt);
+    test.as("bot").set(NOTE, "tea", "far too long");
+    test.as("ann").insert(THING, "other", Map.of());
+
+    assertThatThrownBy(this::mirror).hasMessageContaining("the row Shop.order tea");
+    assertThat(keys("order")).containsExactly("other", "tea");
+    assertThat(ask(database, currentAt)).isEqualTo(before);
+
+    test.revoke("bot");
+    mirror();
+    assertThat(ask(database, currentAt)).isNotEqualTo(before);
+
+    test.as("ann").set(NOTE, "tea", "long, and meant");
+    assertThatThrownBy(this::mirror).hasMessageContaining("brief");
+    sql("alter table \"Shop\".order drop constraint brief");
+    mirror();
+    assertThat(things().getLast()).contains("long, and meant");
+  }
+
+  @Test
+  void aRunningMirrorFindsANewServiceAndADroppedTable() throws Exception {
+    test.as("ann").insert(SECRET, "quiet", Map.of());
+    test.as("ann").insert(EXCLUDED, "new", Map.of());
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      var _ = threads.submit(() -> mirror(false));
+      try {
+        awaitRow("Shop", "secret");
+        sql("drop table \"Shop\".secret");
+        schema = () -> List.of(described("Shop"), described("later"));
+
+        assertThat(awaitRow("Shop", "secret")).isEqualTo("quiet");
+        assertThat(awaitRow("later", "excluded")).isEqualTo("new");
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private String awaitRow(String service, String table) throws Exception {
+    String name = Sql.quote(service) + "." + table;
+    while (ask(database, "select 1 where to_regclass('" + name + "') is not null").isEmpty()
+        || ask(database, "select _key from " + name).isEmpty()) {
+      Thread.sleep(50);
+    }
+    return ask(database, "select _key from " + name).getFirst();
   }
 
   @Test

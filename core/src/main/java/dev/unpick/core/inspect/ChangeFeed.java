@@ -60,7 +60,13 @@ final class ChangeFeed {
 
   ChangeFeed(Partitions partitions, String service) {
     this.partitions = partitions;
-    this.service = partitions.catalog.serviceOrThrow(service);
+    this.service =
+        partitions
+            .catalog
+            .find(service)
+            .orElseThrow(
+                () ->
+                    new Refusal(Problem.NOT_FOUND, "There is no service %.63s".formatted(service)));
   }
 
   FeedPage page(@Nullable String cursor) {

@@ -1,0 +1,140 @@
+package dev.unpick.cli.mirror;
+
+import dev.unpick.model.Json;
+import dev.unpick.model.view.FeedPage;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One service's rows that PostgreSQL has refused, as an index does with a long text. They wait in a
+ * table, so that the cursor can go on to the change that puts them right.
+ */
+final class RefusedRows {
+  static final String TABLE = "unpick_mirror.refused";
+
+  private static final Duration RETRY = Duration.ofSeconds(5);
+  private static final int RETRIED_AT_ONCE = 64;
+
+  interface Writer {
+    void write(List<FeedPage.Row> rows) throws SQLException;
+  }
+
+  private final Sql sql;
+  private final String service;
+  private boolean any;
+  private long nextRetryNanos = System.nanoTime();
+
+  RefusedRows(Sql sql, String service) {
+    this.sql = sql;
+    this.service = service;
+  }
+
+  void prepare() throws SQLException {
+    sql.run(
+        """
+        create table if not exists unpick_mirror.refused (
+          service text,
+          name text,
+          reason text not null,
+          tried_at timestamptz not null default clock_timestamp(),
+          change text not null,
+          primary key (service, name))
+        """);
+    sql.requireKey(TABLE);
+    any = true;
+  }
+
+  void clear() throws SQLException {
+    sql.run("delete from unpick_mirror.refused where service = ?", service);
+  }
+
+  /** Writes the rows that PostgreSQL takes, and keeps the others. Returns how many it took. */
+  int write(List<FeedPage.Row> rows, Writer writer) throws SQLException {
+    if (rows.isEmpty()) {
+      return 0;
+    }
+    if (any) {
+      sql.run(
+          "delete from unpick_mirror.refused where service = ? and name = any (?::text[])",
+          service,
+          rows.stream().map(RefusedRows::name).toArray(String[]::new));
+    }
+    sql.run("set constraints all immediate");
+    return writeOrHalve(rows, writer);
+  }
+
+  private int writeOrHalve(List<FeedPage.Row> rows, Writer writer) throws SQLException {
+    Savepoint before = sql.connection().setSavepoint();
+    try {
+      writer.write(rows);
+      sql.connection().releaseSavepoint(before);
+      return rows.size();
+    } catch (SQLException e) {
+      if (!Postgres.isAboutARow(e)) {
+        throw e;
+      }
+      sql.connection().rollback(before);
+      sql.connection().releaseSavepoint(before);
+      if (rows.size() == 1) {
+        keep(rows.getFirst(), e);
+        return 0;
+      }
+      return writeOrHalve(rows.subList(0, rows.size() / 2), writer)
+          + writeOrHalve(rows.subList(rows.size() / 2, rows.size()), writer);
+    }
+  }
+
+  private void keep(FeedPage.Row row, SQLException refusal) throws SQLException {
+    sql.run(
+        "insert into unpick_mirror.refused (service, name, reason, change) values (?, ?, ?, ?)",
+        service,
+        name(row),
+        String.valueOf(refusal.getMessage()).lines().findFirst().orElse(""),
+        Json.escapeSurrogates(Json.write(row)));
+    any = true;
+  }
+
+  /** Tries some again now and then, since the index or the constraint may have gone. */
+  void retry(Writer writer) throws SQLException {
+    if (any && System.nanoTime() - nextRetryNanos >= 0) {
+      while (write(longestUntried(), writer) > 0) {
+        // So may more.
+      }
+      nextRetryNanos = System.nanoTime() + RETRY.toNanos();
+    }
+  }
+
+  private List<FeedPage.Row> longestUntried() throws SQLException {
+    return sql
+        .texts(
+            "select change from unpick_mirror.refused where service = ? order by tried_at limit ?",
+            service,
+            RETRIED_AT_ONCE)
+        .stream()
+        .map(change -> Json.read(change, FeedPage.Row.class))
+        .toList();
+  }
+
+  /** Names one of them, with the reason. Null if there is none. */
+  @Nullable String describe() throws SQLException {
+    List<String> first =
+        any
+            ? sql.texts(
+                "select name || ': ' || reason from unpick_mirror.refused where service = ? order"
+                    + " by name limit 1",
+                service)
+            : List.of();
+    any = !first.isEmpty();
+    return any
+        ? "PostgreSQL refuses the row %s.%s. All such rows are in %s"
+            .formatted(service, first.getFirst(), TABLE)
+        : null;
+  }
+
+  private static String name(FeedPage.Row row) {
+    return row.table() + " " + MirroredTable.storable(row.key());
+  }
+}

@@ -1,0 +1,39 @@
+package dev.unpick.cli.mirror;
+
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * Which tables some names stood for, and their columns. A table that is dropped and restored has
+ * the same name but another identity, and rows of which no cursor can be sure.
+ */
+record Shapes(List<String> names, List<String> identities, List<String> columns) {
+  static final Shapes NONE = new Shapes(List.of(), List.of(), List.of());
+
+  static Shapes of(Sql sql, List<String> names) throws SQLException {
+    Object array = names.toArray(String[]::new);
+    return new Shapes(
+        names,
+        sql.texts("select '#' || to_regclass(name)::oid from unnest(?::text[]) name", array),
+        columns(sql, names));
+  }
+
+  private static List<String> columns(Sql sql, List<String> names) throws SQLException {
+    Object array = names.toArray(String[]::new);
+    return sql.texts(
+        """
+        select concat_ws(' ', attrelid, attnum, attname)
+        from unnest(?::text[]) name join pg_attribute on attrelid = to_regclass(name)
+        where attnum > 0 and not attisdropped
+        """,
+        array);
+  }
+
+  /** No write would notice the loss of a table whose rows do not change. */
+  void requireUnchanged(Sql sql) throws SQLException {
+    if (!new HashSet<>(columns(sql, names)).containsAll(columns)) {
+      throw new SQLException("A table or a column has been dropped or replaced", Postgres.NO_TABLE);
+    }
+  }
+}
