@@ -19,7 +19,8 @@ import {
 
 const PAGE = 10;
 const label = (choice, which) =>
-  choice === "happened" ? `Mark ${which} as done` : `${capital(choice)} ${which}`;
+  ({ happened: `Mark ${which} as done`, lost: `Mark ${which} as not done` })[choice] ??
+  `${capital(choice)} ${which}`;
 
 /** One box for each member of an input. Only the boxes that were changed go into the patch. */
 function inputEditor({ action, input }) {

@@ -33,6 +33,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
@@ -287,6 +288,11 @@ final class Partition implements Machine, Outbox.Host {
   @Override
   public long holder(Position action, long earlier) {
     return repairs.holder(action, earlier);
+  }
+
+  @Override
+  public Releases releases() {
+    return parts.code().releases();
   }
 
   @Override

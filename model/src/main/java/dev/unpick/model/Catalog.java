@@ -1,6 +1,7 @@
 package dev.unpick.model;
 
 import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.sdk.Service;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -70,6 +71,13 @@ public final class Catalog {
     }
     List<Service> kept = keptCode.apply(ofCode);
     return kept == null ? null : releases.computeIfAbsent(ofCode, _ -> with(kept, ofCode));
+  }
+
+  /** The release that an activation names, or null if this node has no copy that it can use. */
+  public @Nullable Catalog copyOf(Activation activation) {
+    return activation.namesItsCode() && activation.partitions() <= partitionCount()
+        ? release(activation.fingerprint())
+        : null;
   }
 
   private Catalog with(List<Service> kept, long ofCode) {

@@ -203,8 +203,8 @@ public final class DecisionCommand {
         required = true,
         paramLabel = "CHOICE",
         description =
-            "happened, send or leave, as `decision list` explains; or failed, for a compensation"
-                + " that was confirmed and has since failed.")
+            "happened, send, leave or lost, as `decision list` explains; or failed, for a"
+                + " compensation that was confirmed and has since failed.")
     private String choice;
 
     @Option(

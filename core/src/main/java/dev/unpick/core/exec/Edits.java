@@ -1,6 +1,7 @@
 package dev.unpick.core.exec;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.JsonValues;
@@ -25,7 +26,8 @@ public final class Edits {
   private Edits() {}
 
   /** Throws an {@link IllegalArgumentException} that names an unknown name or a wrong type. */
-  public static Program.Edit compile(Deployment service, EditInput edit) {
+  public static Program.Edit compile(Catalog release, int partition, EditInput edit) {
+    Deployment service = release.ofPartition(partition);
     Table table = service.table(service.tableNumberOrThrow(edit.table()));
     long mask = 0;
     Cells values = Cells.EMPTY;
@@ -47,7 +49,8 @@ public final class Edits {
     if (edit.kind() == EditInput.Kind.DELETE && mask != 0) {
       throw new IllegalArgumentException("A delete takes no fields");
     }
-    return new Program.Edit(edit.kind(), table, KeyReader.checkRowKey(edit.key()), mask, values);
+    return new Program.Edit(
+        release, edit.kind(), table, KeyReader.checkRowKey(edit.key()), mask, values);
   }
 
   /** For new values only: an edit from before its table was closed to them is still replayed. */

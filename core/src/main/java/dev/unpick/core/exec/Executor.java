@@ -29,7 +29,7 @@ public final class Executor {
   public Program load(Catalog release, String handlerName, int version, String input) {
     try {
       if (handlerName.equals(Action.EDIT)) {
-        return Edits.compile(service, Json.read(input, EditInput.class));
+        return Edits.compile(release, service.firstPartition(), Json.read(input, EditInput.class));
       }
       Handler<?> handler =
           release.ofPartition(service.firstPartition()).handler(handlerName, version);
@@ -72,7 +72,12 @@ public final class Executor {
    * @throws Suspended if the source did
    */
   public Run run(Action action, String input, Program program, Source source) {
-    Catalog release = program instanceof Program.Handled<?> it ? it.release() : catalog;
+    Catalog release =
+        switch (program) {
+          case Program.Handled<?> handled -> handled.release();
+          case Program.Edit edit -> edit.release();
+          case Program.Broken _, Program.Missing _ -> catalog;
+        };
     Watched watched =
         program instanceof Program.Handled<?> it && it.handler().body() instanceof Watched body
             ? body

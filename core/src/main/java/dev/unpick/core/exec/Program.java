@@ -47,7 +47,8 @@ public sealed interface Program {
   }
 
   /** The cells of {@code mask} take their {@code values}. */
-  record Edit(EditInput.Kind kind, Table table, String key, long mask, Cells values)
+  record Edit(
+      Catalog release, EditInput.Kind kind, Table table, String key, long mask, Cells values)
       implements Program {}
 
   /** The input does not fit the handler, so running it fails. */

@@ -165,7 +165,9 @@ public final class Inbox {
         || delivery.lane().source() > parts.catalog().partitionCount()) {
       return true; // Another leader has what this one lacks.
     }
+    // A result is of this very service, so other code is not on its way. It is listed at once.
     return !(program instanceof Program.Handled)
+        && !(delivery.origin() instanceof Origin.Result)
         && now - awaitedSince.computeIfAbsent(delivery.handler(), _ -> now)
             < Limits.CODE_PATIENCE.toNanos() / 1000;
   }
@@ -218,6 +220,8 @@ public final class Inbox {
         switch (program) {
           case null -> parts.code().releases().active().versionOf(delivery.handler());
           case Program.Handled<?> handled -> handled.handler().version();
+          case Program.Broken _ when delivery.origin() instanceof Origin.Result ->
+              parts.code().releases().active().versionOf(delivery.handler());
           default -> 0;
         };
     var task =

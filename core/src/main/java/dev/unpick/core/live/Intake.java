@@ -4,6 +4,7 @@ import dev.unpick.core.exec.Edits;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
@@ -50,8 +51,12 @@ final class Intake {
     checkLimits(arrival.write(), arrival.input(), now);
     try {
       return switch (arrival.write()) {
-        case Command.Invoke invoke -> prepare(origin, invoke);
-        case Command.Edit edit -> prepare(origin, edit, arrival.input());
+        case Command.Invoke invoke ->
+            parts.deployments().inActive(release -> prepare(origin, invoke, release));
+        case Command.Edit edit ->
+            parts
+                .deployments()
+                .inActive(release -> prepare(origin, edit, arrival.input(), release));
       };
     } catch (IllegalArgumentException e) {
       throw new Refusal(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
@@ -82,25 +87,6 @@ final class Intake {
     }
   }
 
-  private Runner.Task prepare(Origin origin, Command.Invoke invoke) {
-    Catalog active = parts.code().active();
-    if (active == null) {
-      throw new Refusal(Problem.UNAVAILABLE, "This node lacks the code that is active here");
-    }
-    try {
-      return prepare(origin, invoke, active);
-    } catch (Refusal | IllegalArgumentException e) {
-      if (!parts.deployments().isPending()) {
-        throw e;
-      }
-      var _ = prepare(origin, invoke, parts.catalog());
-      throw new Refusal(
-          Problem.UNAVAILABLE,
-          "This needs new code, which becomes active once every replica of %s runs it"
-              .formatted(parts.catalog().groupName(parts.id())));
-    }
-  }
-
   private Runner.Task prepare(Origin origin, Command.Invoke invoke, Catalog release) {
     Handler<?> handler = release.ofPartition(parts.id()).latest(invoke.handler());
     if (handler == null) {
@@ -115,28 +101,35 @@ final class Intake {
       throw new Refusal(
           Problem.UNAVAILABLE, handler.endpoint() + " is not read-only in the code that is active");
     }
-    Program.Handled<?> program = parts.executor().bind(release, handler, invoke.input());
+    // A posting is saved as its sender wrote it, so like a call it runs the version that it fits.
+    Program.Handled<?> program =
+        invoke.caller().equals(Caller.EFFECTS)
+                && parts.code().forCall(invoke.handler(), invoke.input())
+                    instanceof Program.Handled<?> taker
+            ? taker
+            : parts.executor().bind(release, handler, invoke.input());
     String key = parts.requireOwn(parts.executor().keyOf(program));
     return new Runner.Task(
         origin,
         key,
         invoke.handler(),
-        handler.version(),
+        program.handler().version(),
         invoke.input(),
         program,
         handler.isReadOnly() ? List.of() : invoke.receipts(),
         false);
   }
 
-  private Runner.Task prepare(Origin origin, Command.Edit command, String input) {
-    Program.Edit edit = Edits.compile(parts.service(), command.edit());
+  private Runner.Task prepare(Origin origin, Command.Edit command, String input, Catalog release) {
+    Deployment service = release.ofPartition(parts.id());
+    Program.Edit edit = Edits.compile(release, parts.id(), command.edit());
     Edits.checkAllowed(edit);
     Edits.checkDecimals(edit);
     String key = RowRef.partitionKey(parts.requireOwn(edit.key()));
     if (edit.kind() != EditInput.Kind.SAVE) {
       return new Runner.Task(origin, key, Action.EDIT, 1, input, edit, command.receipts(), false);
     }
-    var row = new RowRef(parts.service().tableNumberOrThrow(edit.table().name()), edit.key());
+    var row = new RowRef(service.tableNumberOrThrow(edit.table().name()), edit.key());
     List<Receipt> reads =
         command.receipts().stream()
             .filter(
@@ -152,7 +145,7 @@ final class Intake {
         Action.EDIT,
         1,
         Json.write(narrowed),
-        Edits.compile(parts.service(), narrowed),
+        Edits.compile(release, parts.id(), narrowed),
         command.receipts(),
         false);
   }

@@ -8,13 +8,16 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Backlog;
 import dev.unpick.core.state.Growth;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.JsonValues;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
 import dev.unpick.sdk.Table;
@@ -30,6 +33,8 @@ public final class Reading {
   private static final long PEEKED_MICROS = 200_000;
 
   private record FetchId(int reader, long id) {}
+
+  private record Selection(int number, Table table, long mask) {}
 
   private final Backlog fetches;
   private final Growth gets = new Growth();
@@ -49,15 +54,15 @@ public final class Reading {
     if (gets.isFull()) {
       return Reply.refuse(Problem.OVERLOADED, "Too much is being read from this partition at once");
     }
-    var row =
-        new RowRef(
-            parts.service().tableNumberOrThrow(get.table()),
-            parts.requireOwn(KeyReader.checkRowKey(get.key())));
-    Table table = parts.service().table(row.table());
-    long mask = get.fields().isEmpty() ? Cells.below(table.fields().size() + 1) : Cells.EXISTENCE;
-    for (String field : get.fields()) {
-      mask |= Cells.bit(Edits.fieldOrThrow(table, field).number());
+    Selection selected;
+    try {
+      selected = parts.deployments().inActive(release -> select(release, get));
+    } catch (Refusal e) {
+      return e.refusal();
     }
+    var row = new RowRef(selected.number, parts.requireOwn(KeyReader.checkRowKey(get.key())));
+    Table table = selected.table;
+    long mask = selected.mask;
     Cells cells = parts.rows().get(row);
     mask = cells.exists() ? mask : Cells.EXISTENCE;
     long clock = parts.clock().advance(now);
@@ -69,6 +74,17 @@ public final class Reading {
             parts.id(), row, clock, mask, cells.only(mask), repairs.standing().lastDone(), suspect);
     gets.add(receipt.values().chars());
     return new Reply.Read(cells.exists() ? JsonValues.fields(table, cells, mask) : null, receipt);
+  }
+
+  private Selection select(Catalog release, Command.Get get) {
+    Deployment service = release.ofPartition(parts.id());
+    int number = service.tableNumberOrThrow(get.table());
+    Table table = service.table(number);
+    long mask = get.fields().isEmpty() ? Cells.below(table.fields().size() + 1) : Cells.EXISTENCE;
+    for (String field : get.fields()) {
+      mask |= Cells.bit(Edits.fieldOrThrow(table, field).number());
+    }
+    return new Selection(number, table, mask);
   }
 
   /** A fetch for which there is no room is dropped, and its sender asks again. */

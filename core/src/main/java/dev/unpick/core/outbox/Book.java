@@ -38,6 +38,7 @@ final class Book {
   private final Shelf<EffectId, Entry> entries;
   private final EffectSets<Queue> queues;
   private final EffectSets<String> recipients;
+  private final EffectSets<String> corrections;
   private final Timelines<Boolean, EffectId> timers;
   private final Register<Long> unanswered;
   private final Register<Long> awaited;
@@ -52,6 +53,7 @@ final class Book {
         new EffectSets<>(
             staging, QUEUES, 'q', partition, (out, q) -> out.constant(q.stage()).number(q.lane()));
     recipients = new EffectSets<>(staging, QUEUES, 'r', partition, Encoder::text);
+    corrections = new EffectSets<>(staging, QUEUES, 'c', partition, Encoder::text);
     timers = new Timelines<>(staging, QUEUES, 't', (_, _) -> {}, EntryCodec.ID);
     unanswered = staging.register(QUEUES, 'u', Codec.NUMBER, 0L);
     awaited = staging.register(QUEUES, 'a', Codec.NUMBER, 0L);
@@ -89,7 +91,8 @@ final class Book {
 
   /** Most effects go out at the first try. Such an entry says nothing that history does not. */
   void save(Entry entry) {
-    boolean needless = entry.implied && entry.operations == 1 && entry.result == null;
+    boolean needless =
+        entry.implied && entry.operations == 1 && entry.result == null && entry.release == null;
     entries.put(entry.id, needless ? null : entry);
   }
 
@@ -133,6 +136,31 @@ final class Book {
       }
       entry.recipient = recipient;
     }
+  }
+
+  /** Notes the correction that an entry has shared with others, or with an empty key, none. */
+  void corrected(Entry entry, String key) {
+    if (!entry.sharedCorrection.isEmpty()) {
+      corrections.remove(entry.sharedCorrection, entry.id);
+    }
+    entry.sharedCorrection = key;
+    if (!key.isEmpty()) {
+      corrections.add(key, entry.id);
+    }
+  }
+
+  /**
+   * The entries that were last compensated by the same message as this one, which is among them.
+   */
+  List<Entry> correctedWith(Entry entry) {
+    return entry.sharedCorrection.isEmpty()
+        ? List.of(entry)
+        : retained(corrections.page(entry.sharedCorrection, null, Integer.MAX_VALUE));
+  }
+
+  /** Without those that have expired. */
+  List<Entry> retained(List<EffectId> ids) {
+    return ids.stream().map(this::find).filter(Objects::nonNull).toList();
   }
 
   void count(Entry entry, boolean isUnanswered, boolean isAwaited) {

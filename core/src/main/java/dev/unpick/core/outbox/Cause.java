@@ -16,6 +16,8 @@ public enum Cause {
   UNREACHABLE,
   /** A compensation that had been confirmed has since failed. */
   FAILED_LATER,
-  /** The service no longer declares its kind. */
-  KIND_MISSING
+  /** No release that this node has declares its kind. */
+  KIND_MISSING,
+  /** It is right, but a person has left the wrong one standing that it was to replace. */
+  REPLACES_LEFT
 }

@@ -6,6 +6,7 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.sdk.EffectKind;
 import java.util.EnumMap;
 import java.util.List;
@@ -21,9 +22,13 @@ final class Dispatcher {
   /** How long to wait before looking at more held effects, if none of the last lot was free. */
   private static final long HELD_PAUSE_MICROS = 50_000;
 
+  /** How often effects that lack their code are looked at again. */
+  private static final long CODE_POLL_MICROS = 1_000_000;
+
   private final Settings settings;
   private final Book book;
   private final Lanes lanes;
+  private final Kinds kinds;
   private final Reconciler reconciler;
   private final Operations operations;
   private final SteadyClock clock;
@@ -34,12 +39,15 @@ final class Dispatcher {
 
   private @Nullable EffectId heldCursor;
   private long heldPausedMicros;
+  private long codePolledMicros;
+  private @Nullable Activation active;
   private final Map<Stage, Sweep> sweeps = new EnumMap<>(Stage.class);
 
   Dispatcher(
       Settings settings,
       Book book,
       Lanes lanes,
+      Kinds kinds,
       Reconciler reconciler,
       SteadyClock clock,
       Outbox.Host host) {
@@ -47,10 +55,12 @@ final class Dispatcher {
     this.settings = settings;
     this.book = book;
     this.lanes = lanes;
+    this.kinds = kinds;
     this.reconciler = reconciler;
-    this.operations = new Operations(settings, book, reconciler, host);
+    this.operations = new Operations(settings, book, kinds, reconciler, host);
     this.host = host;
-    for (Stage stage : List.of(Stage.GATHERING, Stage.AWAITING_TWINS, Stage.WITHHELD)) {
+    for (Stage stage :
+        List.of(Stage.GATHERING, Stage.AWAITING_TWINS, Stage.WITHHELD, Stage.PARKED)) {
       sweeps.put(stage, new Sweep(book, stage));
     }
     for (int lane = 0; lane < lanes.count(); lane++) {
@@ -61,6 +71,7 @@ final class Dispatcher {
   }
 
   void pump(long now) {
+    watchCode(now);
     growth.drained();
     sweeps.values().forEach(sweep -> sweep.advance(MAX_PER_PUMP, id -> reconsider(id, now)));
     growth.drained();
@@ -85,6 +96,17 @@ final class Dispatcher {
           }
         }
       }
+    }
+  }
+
+  /** A question about a missing kind or compensation ends when a release brings that. */
+  private void watchCode(long now) {
+    if (Math.abs(now - codePolledMicros) >= CODE_POLL_MICROS && !isWaking(Stage.PARKED)) {
+      codePolledMicros = now;
+      if (kinds.takeLackedCopy() || (active != null && !active.equals(kinds.active()))) {
+        wake(Stage.PARKED);
+      }
+      active = kinds.active();
     }
   }
 
@@ -135,7 +157,10 @@ final class Dispatcher {
   }
 
   private boolean reconsider(EffectId id, long now) {
-    reconciler.reconcile(take(id), now);
+    Entry entry = take(id);
+    if (entry.stage != Stage.PARKED || reconciler.causeOf(reconciler.carrierOf(entry)) == null) {
+      reconciler.reconcile(entry, now);
+    }
     return !growth.isFull();
   }
 
@@ -151,7 +176,7 @@ final class Dispatcher {
     for (int i = 0; i < MAX_PER_PUMP && !growth.isFull(); i++) {
       EffectId id =
           book.after(stage, lane.number, stage == Stage.FAILING ? lane.lastFailing : null);
-      if (id == null || !lane.hasRoom(stage, now)) {
+      if (id == null || !lanes.tuned(lane).hasRoom(stage, now)) {
         return id == null;
       }
       lane.lastFailing = stage == Stage.FAILING ? id : lane.lastFailing;
@@ -181,11 +206,14 @@ final class Dispatcher {
         return false;
       }
     }
-    EffectKind<?> kind = reconciler.kindOrThrow(entry);
-    if (operation == null) {
-      operation = operations.open(kind, entry, now);
+    Kinds.Declared declared = Objects.requireNonNull(kinds.of(entry));
+    if (entry.held == null && !entry.isUnderWay()) {
+      kinds.stamp(entry, declared);
     }
-    Retries.choose(kind, operation, clock, now);
+    if (operation == null) {
+      operation = operations.open(declared, entry, now);
+    }
+    Retries.choose(declared.kind(), operation, clock, now);
     return operation.cause == null;
   }
 
@@ -227,13 +255,26 @@ final class Dispatcher {
       end(entry, outcome, now);
     } else if (outcome.kind() == Outcome.Kind.DONE) {
       reconciler.complete(entry, outcome.text(), now);
-    } else if (outcome.kind() == Outcome.Kind.NOT_SENT
-        && operation.doubt == report.number()
-        && entry.stage == Stage.PARKED) {
-      // The only attempt that was in doubt has reported after all, so nobody needs to be asked.
-      Retries.restart(operation, now);
-      reconciler.reconcile(entry, now);
+    } else if (operation.doubt == report.number() && outcome.kind() != Outcome.Kind.UNKNOWN) {
+      hearLate(entry, operation, outcome, now);
     }
+  }
+
+  /** The only attempt that was in doubt has reported after all, whatever has been tried since. */
+  private void hearLate(Entry entry, Operation operation, Outcome outcome, long now) {
+    if (entry.stage == Stage.IN_FLIGHT && !operation.lookingUp) {
+      // A repeat is on its way, and its outcome is the one that counts.
+      operation.doubt = Operation.NO_DOUBT;
+      operation.pending = outcome.kind() == Outcome.Kind.PENDING;
+    } else {
+      reconciler.land(entry);
+      Retries.learnLate(operation, outcome, now);
+      if (operation.cause == null && reconciler.isLeft(entry)) {
+        operation.park(
+            operation.pending ? Cause.OUTCOME_UNKNOWN : Cause.UNREACHABLE, operation.note);
+      }
+    }
+    reconciler.reconcile(entry, now);
   }
 
   private void end(Entry entry, Outcome outcome, long now) {
@@ -242,7 +283,9 @@ final class Dispatcher {
       return;
     }
     Operation operation = Objects.requireNonNull(entry.operation);
-    Retries.learn(operation, outcome, lanes.isInside(entry.lane), now);
+    Kinds.Declared declared = kinds.of(entry);
+    boolean isInside = declared != null && declared.kind().route() instanceof EffectKind.Inside;
+    Retries.learn(operation, outcome, isInside, now);
     if (reconciler.causeOf(entry) == null) {
       Retries.choose(reconciler.kindOrThrow(entry), operation, clock, now);
     }

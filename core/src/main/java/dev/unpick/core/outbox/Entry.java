@@ -80,7 +80,19 @@ final class Entry {
   /** The operation that sent what is held. */
   int heldOperation;
 
-  /** The receiver's answer to that, until a child action has it. */
+  /**
+   * The release under which what is held, or is being sent, has left. That names its receiver. Null
+   * stands for the release of its action's time.
+   */
+  @Nullable Long release;
+
+  /** The same for what was last taken back. */
+  @Nullable Long takenBackRelease;
+
+  /** The key of the last correction that it shared with other effects, or empty. */
+  String sharedCorrection = "";
+
+  /** The receiver's answer to what is held, until a child action has it. */
   String answer = "";
 
   int operations;
@@ -90,6 +102,9 @@ final class Entry {
 
   /** What people are told of its last handover, if its latest repair made one. */
   String moved = "";
+
+  /** The repair that made its last handover, or 0. */
+  long movedBy;
 
   @Nullable Operation operation;
 
@@ -103,6 +118,11 @@ final class Entry {
 
   /** Whether a person has chosen to leave the receiver as it is. A later repair asks again. */
   boolean left;
+
+  /**
+   * Whether a person has left what is held standing, and has yet to say if the right one follows.
+   */
+  boolean leftOld;
 
   long holder;
   long epoch;
@@ -225,6 +245,8 @@ final class Entry {
             .map(one -> credited.test(one) ? one.compensating(sent, heldOperation) : one)
             .toList();
     held = now;
+    takenBackRelease = release;
+    leftOld = false;
   }
 
   @Nullable Listing listing(long repair) {

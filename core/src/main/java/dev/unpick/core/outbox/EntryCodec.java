@@ -27,7 +27,10 @@ final class EntryCodec {
           (out, entry) -> new EntryCodec(entry.id).write(out, entry),
           in -> new EntryCodec(ID.reader().apply(in)).read(in));
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+
+  /** It lacks the release that an effect left under, and what came of people's words. */
+  private static final int SECOND_FORMAT = 2;
 
   /** It lacks what comes of handovers, and whom an operation serves. */
   private static final int FIRST_FORMAT = 1;
@@ -54,7 +57,7 @@ final class EntryCodec {
             o.optional(result.position(), Encoder::position)
                 .text(result.handler())
                 .signed(result.operation()));
-    out.flag(entry.implied);
+    out.optional(entry.release, Encoder::fixed).flag(entry.implied);
     if (entry.implied) {
       return;
     }
@@ -74,13 +77,15 @@ final class EntryCodec {
     out.optional(entry.recipient, Encoder::text);
     out.flag(entry.countsAsUnanswered).flag(entry.countsAsAwaited);
     out.map(entry.inherited, Encoder::count, Encoder::text).text(entry.moved);
-    out.count(entry.listingsServed);
+    out.count(entry.listingsServed).text(entry.sharedCorrection).flag(entry.leftOld);
+    out.optional(entry.takenBackRelease, Encoder::fixed).number(entry.movedBy);
+    out.flag(entry.operation != null && entry.operation.mayResend);
   }
 
   private Entry read(Decoder in) {
     var entry = new Entry(id);
     int format = in.count();
-    if (format != FIRST_FORMAT && format != FORMAT) {
+    if (format < FIRST_FORMAT || format > FORMAT) {
       throw Decoder.unknown("format of an outbox entry", format);
     }
     entry.operations = in.count();
@@ -88,6 +93,7 @@ final class EntryCodec {
     entry.result =
         in.optional(
             i -> new Entry.Result(i.optional(Decoder::position), i.text(), (int) i.signed()));
+    entry.release = format > SECOND_FORMAT ? in.optional(Decoder::fixed) : null;
     entry.implied = in.flag();
     if (entry.implied) {
       return entry;
@@ -118,6 +124,15 @@ final class EntryCodec {
       entry.inherited = in.map(Decoder::count, Decoder::text);
       entry.moved = in.text();
       entry.listingsServed = in.count();
+    }
+    if (format > SECOND_FORMAT) {
+      entry.sharedCorrection = in.text();
+      entry.leftOld = in.flag();
+      entry.takenBackRelease = in.optional(Decoder::fixed);
+      entry.movedBy = in.number();
+      if (in.flag()) {
+        Objects.requireNonNull(entry.operation).mayResend = true;
+      }
     }
     return entry;
   }

@@ -15,13 +15,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handovers {
   private final String cluster;
+  private final Kinds kinds;
   private final Book book;
   private final Listings listings;
   private final Reconciler reconciler;
   private final Results results;
 
-  Handovers(String cluster, Book book, Listings listings, Reconciler reconciler, Results results) {
+  Handovers(
+      String cluster,
+      Kinds kinds,
+      Book book,
+      Listings listings,
+      Reconciler reconciler,
+      Results results) {
     this.cluster = cluster;
+    this.kinds = kinds;
     this.book = book;
     this.listings = listings;
     this.reconciler = reconciler;
@@ -93,6 +101,7 @@ final class Handovers {
       giver.result = null;
     }
     giver.moved = "What was sent has passed to " + match.taker();
+    giver.movedBy = round.repair;
     reconciler.reconcile(giver, now);
     return holding;
   }
@@ -118,6 +127,7 @@ final class Handovers {
       results.disown(holding);
     }
     taker.moved = "It has taken over what was sent for " + holding.id;
+    taker.movedBy = round.repair;
     reconciler.reconcile(taker, now);
   }
 
@@ -138,6 +148,10 @@ final class Handovers {
     var holding = new Entry(entry.id);
     holding.answer = results.answer(entry);
     copy(entry, holding);
+    if (entry.held != null || entry.operation != null) {
+      holding.release = kinds.releaseOf(entry, entry.subject());
+    }
+    entry.leftOld = false;
     entry.held = null;
     entry.answer = "";
     entry.operation = null;
@@ -146,6 +160,7 @@ final class Handovers {
 
   private void install(Entry holding, Entry taker) {
     taker.answer = holding.answer;
+    taker.release = holding.release;
     copy(holding, taker);
   }
 
@@ -176,13 +191,28 @@ final class Handovers {
 
   /** What nobody wants becomes an effect of its own, which is listed and taken back. */
   private void setAside(Entry holding, Entry origin, Round round, long now) {
-    var spare =
-        new Entry(new EffectId(origin.id.action(), origin.id.name() + "#replaced-" + round.pass()));
+    Entry spare = spare(holding, origin, "#replaced-" + round.pass(), round.repair);
+    spare.epoch = round.epoch;
+    reconciler.reconcile(spare, now);
+  }
+
+  /**
+   * What a person has left standing becomes an effect of its own, to make way for the right one.
+   */
+  void leaveAside(Entry entry, long now) {
+    String suffix = "#left-" + entry.decisions.size();
+    Entry spare = spare(strip(entry), entry, suffix, entry.listings.getLast().repair());
+    spare.left = true;
+    spare.decisions = entry.decisions;
+    reconciler.reconcile(spare, now);
+  }
+
+  private Entry spare(Entry holding, Entry origin, String suffix, long repair) {
+    var spare = new Entry(new EffectId(origin.id.action(), origin.id.name() + suffix));
     spare.key = origin.key;
     spare.linkedTo = origin.id.name();
-    spare.epoch = round.epoch;
     install(holding, spare);
-    listings.open(spare, round.repair, spare.subject());
-    reconciler.reconcile(spare, now);
+    listings.open(spare, repair, spare.subject());
+    return spare;
   }
 }

@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.state.Growth;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.history.Releases.Activation;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,11 @@ final class Lane {
   /** The failing effect that was tried last. They take turns, so the oldest starve no others. */
   @Nullable EffectId lastFailing;
 
-  private final int window;
-  private final Pace pace;
+  /** The release whose declaration its window and its pace are from. */
+  @Nullable Activation tunedFor;
+
+  int window;
+  final Pace pace;
   private long excessChars;
   private int retries;
   private int failuresInARow;
@@ -37,9 +41,8 @@ final class Lane {
 
   private record Flight(long giveUpMicros, long excessChars, boolean isRetry) {}
 
-  Lane(int number, int window, Pace pace) {
+  Lane(int number, Pace pace) {
     this.number = number;
-    this.window = window;
     this.pace = pace;
   }
 

@@ -1,11 +1,9 @@
 package dev.unpick.core.outbox;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Run;
@@ -28,12 +26,14 @@ final class Lanes {
 
   private final Catalog catalog;
   private final Deployment service;
+  private final Kinds kinds;
   private final Register<List<Name>> names;
   private final List<Lane> byNumber = new ArrayList<>();
   private final Map<Name, Lane> byName = new HashMap<>();
   private final Map<String, Pace> paces = new HashMap<>();
 
-  Lanes(Staging staging, Catalog catalog, Deployment service) {
+  Lanes(Staging staging, Catalog catalog, Deployment service, Kinds kinds) {
+    this.kinds = kinds;
     this.catalog = catalog;
     this.service = service;
     Codec<List<Name>> codec =
@@ -47,14 +47,7 @@ final class Lanes {
   }
 
   private Lane add(Name name) {
-    EffectKind<?> kind = service.effect(name.kind);
-    int window = BLIND_WINDOW;
-    if (kind != null && (kind.isSearchable() || Retries.keyLifetimeMicros(kind) > 0)) {
-      window = name.partition == 0 ? OUTSIDE_WINDOW : INSIDE_WINDOW;
-    }
-    double rate = kind == null ? Double.POSITIVE_INFINITY : kind.ratePerSecond();
-    Pace pace = paces.computeIfAbsent(name.kind, _ -> new Pace(rate / service.partitions()));
-    var lane = new Lane(byNumber.size(), window, pace);
+    var lane = new Lane(byNumber.size(), paces.computeIfAbsent(name.kind, _ -> new Pace()));
     byNumber.add(lane);
     byName.put(name, lane);
     return lane;
@@ -68,9 +61,20 @@ final class Lanes {
     return byNumber.get(number);
   }
 
-  /** Whether a lane leads to a handler. */
-  boolean isInside(int number) {
-    return names.get().get(number).partition != 0;
+  /** Gives a lane the window and the pace that its kind has by now. */
+  Lane tuned(Lane lane) {
+    if (!kinds.active().equals(lane.tunedFor)) {
+      lane.tunedFor = kinds.active();
+      Name name = names.get().get(lane.number);
+      EffectKind<?> kind = kinds.latest(name.kind);
+      lane.window = BLIND_WINDOW;
+      if (kind != null && (kind.isSearchable() || Retries.keyLifetimeMicros(kind) > 0)) {
+        lane.window = name.partition == 0 ? OUTSIDE_WINDOW : INSIDE_WINDOW;
+      }
+      double rate = kind == null ? Double.POSITIVE_INFINITY : kind.ratePerSecond();
+      lane.pace.limitTo(rate / service.partitions());
+    }
+    return lane;
   }
 
   Lane of(EffectKind<?> kind, Run.Effect effect) {
@@ -93,7 +97,7 @@ final class Lanes {
         String key =
             receiver.partitions() == 1
                 ? ""
-                : Json.read(payload, JsonNode.class).path(inside.endpoint().keyField()).asText();
+                : Results.parse(payload).path(inside.endpoint().keyField()).asText();
         yield new Attempt.Inside(receiver.partitionOf(key), inside.endpoint().name());
       }
     };

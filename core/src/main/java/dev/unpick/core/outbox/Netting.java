@@ -12,7 +12,6 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
-import dev.unpick.sdk.EffectKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +29,7 @@ final class Netting {
   private static final int PAGE = 128;
 
   private final Deployment service;
+  private final Kinds kinds;
   private final Book book;
   private final Listings listings;
   private final Rounds rounds;
@@ -41,6 +41,7 @@ final class Netting {
 
   Netting(
       Deployment service,
+      Kinds kinds,
       Book book,
       Listings listings,
       Rounds rounds,
@@ -48,6 +49,7 @@ final class Netting {
       Matcher matcher,
       Handovers handovers) {
     this.service = service;
+    this.kinds = kinds;
     this.book = book;
     this.listings = listings;
     this.rounds = rounds;
@@ -126,7 +128,7 @@ final class Netting {
 
   private void offer(
       Round round, Entry entry, Run.@Nullable Effect effect, boolean isSurplus, boolean byPayload) {
-    if (effect == null || (!byPayload && isCorrected(effect))) {
+    if (effect == null || (!byPayload && isCorrected(entry, effect))) {
       return;
     }
     long digest = Hashes.of(Hashes.of(0, effect.kind()), effect.reference());
@@ -140,9 +142,9 @@ final class Netting {
   }
 
   /** Its reference is only a recipient, so another action's message is no new version of it. */
-  private boolean isCorrected(Run.Effect effect) {
-    EffectKind<?> kind = service.effect(effect.kind());
-    return kind != null && kind.compensation() instanceof Compensation.Correction;
+  private boolean isCorrected(Entry entry, Run.Effect effect) {
+    Kinds.Declared declared = kinds.toSend(entry.position(), effect);
+    return declared != null && declared.kind().compensation() instanceof Compensation.Correction;
   }
 
   /** Reads one peer's messages of the step before. */

@@ -3,10 +3,11 @@ package dev.unpick.core.outbox;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 
 /** The host of an outbox that is only read. */
-final class NoHost implements Outbox.Host {
+record NoHost(Releases releases) implements Outbox.Host {
   @Override
   public long holder(Position action, long earlier) {
     throw readOnly();

@@ -49,6 +49,9 @@ final class Operation {
   /** The one attempt that may have had its effect, or one of the two constants. */
   int doubt = NO_DOUBT;
 
+  /** Whether a person has allowed one more request, though an earlier one may have arrived. */
+  boolean mayResend;
+
   boolean pending;
   int failures;
   long startedMicros;
@@ -73,6 +76,7 @@ final class Operation {
     lookingUp = same.lookingUp;
     doubt = same.doubt == NO_DOUBT ? NO_DOUBT : MANY_DOUBTS;
     pending = same.pending;
+    mayResend = same.mayResend;
     failures = same.failures;
     startedMicros = same.startedMicros;
     firstSeenMicros = same.firstSeenMicros;
@@ -91,6 +95,22 @@ final class Operation {
 
   boolean mayHaveArrived() {
     return doubt != NO_DOUBT || pending;
+  }
+
+  /** Makes a share of a correction stand alone, once the effect that carried it has expired. */
+  void orphan(EffectId owner) {
+    carrier = null;
+    members = List.of(owner);
+    composed = "";
+    if (cause == null) {
+      doubt = MANY_DOUBTS;
+      park(Cause.OUTCOME_UNKNOWN, "What became of its last correction is no longer on record");
+    }
+  }
+
+  /** Whether the request is known well enough to be made again under its key. */
+  boolean isRepeatable() {
+    return step != Step.CORRECT || !composed.isEmpty();
   }
 
   String payload() {

@@ -1,8 +1,10 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.exec.Inputs;
 import dev.unpick.core.outbox.Operation.Step;
 import dev.unpick.core.state.Growth;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.EffectId;
@@ -27,17 +29,24 @@ final class Operations {
 
   private final Settings settings;
   private final Book book;
+  private final Kinds kinds;
   private final Reconciler reconciler;
   private final Outbox.Host host;
 
-  Operations(Settings settings, Book book, Reconciler reconciler, Outbox.Host host) {
+  Operations(Settings settings, Book book, Kinds kinds, Reconciler reconciler, Outbox.Host host) {
+    this.kinds = kinds;
     this.settings = settings;
     this.book = book;
     this.reconciler = reconciler;
     this.host = host;
   }
 
-  <P extends Record> Operation open(EffectKind<P> kind, Entry entry, long now) {
+  Operation open(Kinds.Declared declared, Entry entry, long now) {
+    return open(declared.release(), declared.kind(), entry, now);
+  }
+
+  private <P extends Record> Operation open(
+      Catalog release, EffectKind<P> kind, Entry entry, long now) {
     Run.Effect subject = entry.subject();
     int number = entry.operations++;
     Operation operation =
@@ -47,9 +56,12 @@ final class Operations {
               case Compensation.Voiding<P> _ -> new Operation(Step.VOID, number, subject, null);
               case Compensation.Reversal<P> reversal ->
                   compose(
+                      release,
+                      kind,
                       new Operation(Step.REVERSE, number, subject, null),
                       () -> reversal.opposite().apply(read(kind, subject)));
-              case Compensation.Correction<P> correction -> merge(kind, correction, entry, number);
+              case Compensation.Correction<P> correction ->
+                  merge(release, kind, correction, entry, number);
               case Compensation.None<P> _ ->
                   throw new IllegalStateException(entry.id + " cannot be compensated");
             };
@@ -61,7 +73,11 @@ final class Operations {
 
   /** One correction for all of the recipient's effects that are ready for it, oldest first. */
   private <P extends Record> Operation merge(
-      EffectKind<P> kind, Compensation.Correction<P> correction, Entry carrier, int number) {
+      Catalog release,
+      EffectKind<P> kind,
+      Compensation.Correction<P> correction,
+      Entry carrier,
+      int number) {
     var group = new ArrayList<>(List.of(carrier));
     long chars = 0;
     for (EffectId id : book.gathered(carrier.addressee(), MAX_MERGED)) {
@@ -71,6 +87,7 @@ final class Operations {
         break;
       }
       if (!id.equals(carrier.id)
+          && new Kinds.Declared(release, kind).equals(kinds.of(member))
           && reconciler.mayBeCorrected(member)
           && host.holder(member.position(), member.holder) == 0) {
         Operation share = new Operation(Step.CORRECT, number, member.subject(), member.corrected());
@@ -84,6 +101,8 @@ final class Operations {
     var operation = new Operation(Step.CORRECT, number, carrier.subject(), carrier.corrected());
     operation.members = group.stream().map(member -> member.id).toList();
     return compose(
+        release,
+        kind,
         operation,
         () -> correction.compose().apply(group.stream().map(each -> change(kind, each)).toList()));
   }
@@ -95,14 +114,16 @@ final class Operations {
   }
 
   private static <P extends Record> P read(EffectKind<P> kind, Run.Effect effect) {
-    return Json.read(effect.payload(), kind.payload());
+    return Json.readBack(effect.payload(), kind.payload());
   }
 
   /** Runs the service's own code, which may throw or loop without harming anything else. */
-  private Operation compose(Operation operation, Supplier<Record> code) {
+  private <P extends Record> Operation compose(
+      Catalog release, EffectKind<P> kind, Operation operation, Supplier<P> code) {
     try {
       settings.beforeHandler().run();
-      String payload = Json.write(Objects.requireNonNull(code.get(), "It returned null"));
+      String payload =
+          Inputs.payload(release, kind, Objects.requireNonNull(code.get(), "It returned null"));
       if (payload.length() > Limits.OUTPUT_CHARS) {
         throw new IllegalArgumentException("It is over " + Limits.OUTPUT_CHARS + " characters");
       }

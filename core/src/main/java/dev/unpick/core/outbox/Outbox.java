@@ -13,17 +13,19 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Compensation;
-import dev.unpick.sdk.EffectKind;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -52,6 +54,9 @@ public final class Outbox {
      */
     long holder(Position action, long earlier);
 
+    /** Which releases have been active. */
+    Releases releases();
+
     /** Hands an attempt to its connector once the open batch is committed. */
     void dispatch(Attempt attempt);
 
@@ -70,6 +75,7 @@ public final class Outbox {
 
   private final Deployment service;
   private final int partition;
+  private final Kinds kinds;
   private final Book book;
   private final Listings listings;
   private final Lanes lanes;
@@ -89,26 +95,33 @@ public final class Outbox {
     this.partition = partition;
     book = new Book(staging, partition);
     listings = new Listings(staging, partition);
-    lanes = new Lanes(staging, catalog, service);
+    kinds = new Kinds(catalog, partition, settings, host::releases);
+    lanes = new Lanes(staging, catalog, service, kinds);
     releasedEpoch = staging.register(Book.QUEUES, 'e', Codec.NUMBER, 0L);
     rounds = new Rounds(staging, partition);
-    var results = new Results(service, host);
-    reconciler = new Reconciler(service, book, listings, lanes, results, rounds, releasedEpoch);
+    var results = new Results(kinds, host);
+    reconciler =
+        new Reconciler(
+            settings.cluster(), kinds, book, listings, lanes, results, rounds, releasedEpoch);
     mailboxes = new Mailboxes(staging, post, partition);
-    var handovers = new Handovers(settings.cluster(), book, listings, reconciler, results);
+    var handovers = new Handovers(settings.cluster(), kinds, book, listings, reconciler, results);
     netting =
-        new Netting(service, book, listings, rounds, mailboxes, new Matcher(staging), handovers);
+        new Netting(
+            service, kinds, book, listings, rounds, mailboxes, new Matcher(staging), handovers);
     clock = new SteadyClock(staging);
-    dispatcher = new Dispatcher(settings, book, lanes, reconciler, clock, host);
+    dispatcher = new Dispatcher(settings, book, lanes, kinds, reconciler, clock, host);
     questions = new Questions(book, reconciler);
-    resolver = new Resolver(staging, book, listings, reconciler, questions);
+    resolver = new Resolver(staging, book, listings, reconciler, questions, handovers, kinds);
   }
 
   /** The outbox in a store that nothing else is using, for its listings and counts alone. */
   public static Outbox reading(Store store, Catalog catalog, int partition) {
     var settings = Settings.defaults("");
     var staging = new Staging(store, 0, settings.cacheEntries());
-    return new Outbox(staging, new Post(partition), catalog, partition, settings, new NoHost());
+    var host =
+        new NoHost(
+            staging.register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE).get());
+    return new Outbox(staging, new Post(partition), catalog, partition, settings, host);
   }
 
   /** A live action has requested effects. */
@@ -166,6 +179,7 @@ public final class Outbox {
     entry.epoch = epoch;
     entry.holder = 0;
     entry.left = false;
+    entry.leftOld = false;
     entry.moved = "";
     if (before == null && isLate(action, subject, now)) {
       entry.question = Cause.LATE;
@@ -175,9 +189,9 @@ public final class Outbox {
   }
 
   private boolean isLate(Action action, Run.Effect effect, long now) {
-    EffectKind<?> kind = service.effect(effect.kind());
-    return kind == null
-        || kind.isTooLate(Duration.of(now - action.wallMicros(), ChronoUnit.MICROS));
+    Kinds.Declared declared = kinds.toSend(action.position(), effect);
+    return declared == null
+        || declared.kind().isTooLate(Duration.of(now - action.wallMicros(), ChronoUnit.MICROS));
   }
 
   /** What publishing one changed, new or vanished effect would mean now. Changes nothing. */
@@ -203,8 +217,11 @@ public final class Outbox {
           before == null ? isLate(action, subject, now) : entry != null && entry.question != null;
       return late ? new Tally.Outside(0, 0, 0, 1) : new Tally.Outside(0, 1, 0, 0);
     }
-    EffectKind<?> kind = service.effect(held.kind());
-    return kind == null || kind.compensation() instanceof Compensation.None
+    var holding = new Entry(id(action.position(), subject.name()));
+    holding.held = held;
+    holding.release = entry == null ? null : entry.release;
+    Compensation<?> compensation = kinds.compensationOf(holding);
+    return compensation == null || compensation instanceof Compensation.None
         ? new Tally.Outside(0, 0, 0, 1)
         : new Tally.Outside(0, 0, 1, 0);
   }
@@ -222,6 +239,9 @@ public final class Outbox {
   }
 
   public Reply submit(OutboxCommand command, long now) {
+    if (!kinds.areKnown()) {
+      return Reply.refuse(Problem.UNAVAILABLE, "This node lacks the code that is active here");
+    }
     return switch (command) {
       case OutboxCommand.Attempted report -> {
         dispatcher.attempted(report, clock.read(now));
@@ -277,10 +297,12 @@ public final class Outbox {
 
   /** Starts a bounded number of the attempts that are due. Called before each drain. */
   public void pump(long now) {
-    if (netting.pump(clock.read(now))) {
-      dispatcher.wake(Stage.AWAITING_TWINS);
+    if (kinds.areKnown()) {
+      if (netting.pump(clock.read(now))) {
+        dispatcher.wake(Stage.AWAITING_TWINS);
+      }
+      dispatcher.pump(clock.read(now));
     }
-    dispatcher.pump(clock.read(now));
     mailboxes.links().flush(now);
   }
 

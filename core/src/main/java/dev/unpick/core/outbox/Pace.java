@@ -8,14 +8,14 @@ final class Pace {
   /** One answer stops the kind for this long at most. Its own effect waits as long as it asks. */
   private static final long MAX_PAUSE_MICROS = 60_000_000;
 
-  private final double intervalMicros;
+  private double intervalMicros;
 
   /** The time that must pass before the next request. Below zero, it is time in hand. */
   private double debtMicros;
 
   private long lastMicros;
 
-  Pace(double requestsPerSecond) {
+  void limitTo(double requestsPerSecond) {
     intervalMicros = 1e6 / requestsPerSecond;
   }
 

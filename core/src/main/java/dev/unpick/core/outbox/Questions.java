@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import static dev.unpick.model.api.OutboxCommand.Resolution.FAILED;
 import static dev.unpick.model.api.OutboxCommand.Resolution.HAPPENED;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LEAVE;
+import static dev.unpick.model.api.OutboxCommand.Resolution.LOST;
 import static dev.unpick.model.api.OutboxCommand.Resolution.SEND;
 
 import dev.unpick.model.api.EffectId;
@@ -10,6 +11,7 @@ import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What people are shown of an effect, and which words they may answer with. Changes nothing. */
@@ -35,12 +37,12 @@ final class Questions {
     Run.Effect sent = listing == null ? null : listing.takenBack();
     if (sent == null && (open || entry.left)) {
       sent =
-          entry.operation != null && entry.operation.mayHaveArrived()
+          carrier.operation != null && carrier.operation.mayHaveArrived()
               ? entry.subject()
               : entry.held;
     }
     Run.Effect right = listing == null || listing.isOpen() ? entry.wanted : listing.right();
-    Cause cause = open && entry.stage == Stage.PARKED ? reconciler.causeOf(carrier) : null;
+    Cause cause = open && entry.stage == Stage.PARKED ? asked(carrier) : null;
     return new EffectView(
         entry.id,
         listing == null ? 0 : listing.repair(),
@@ -56,6 +58,13 @@ final class Questions {
         entry.linkedTo == null ? null : new EffectId(entry.id.action(), entry.linkedTo));
   }
 
+  /** A release may have just brought what it lacked, and it has yet to go on. */
+  private Cause asked(Entry parked) {
+    return Objects.requireNonNullElse(
+        reconciler.causeOf(parked),
+        parked.held == null ? Cause.KIND_MISSING : Cause.NO_COMPENSATION);
+  }
+
   private static String closingNote(Entry entry, Entry.@Nullable Listing listing) {
     if (entry.left) {
       return "A person left it as it is";
@@ -64,17 +73,28 @@ final class Questions {
   }
 
   private static String note(Entry entry, Entry carrier, @Nullable Cause cause) {
-    String said = carrier.operation == null ? "" : carrier.operation.note;
+    Operation operation = carrier.leftOld ? null : carrier.operation;
+    String said = operation == null ? "" : operation.note;
+    String step =
+        switch (operation == null ? Operation.Step.SEND : operation.step) {
+          case SEND -> "";
+          case VOID -> " its void";
+          case REVERSE -> " its reversal";
+          case CORRECT -> " its correction";
+        };
     String state =
         switch (cause) {
           case LATE -> "It first appeared in a repair, long after its time";
           case NO_COMPENSATION -> "It was sent, and its kind declares no compensation";
           case COMPENSATION_THREW -> "The service failed to make the compensation";
-          case REFUSED -> "The receiver refused";
-          case OUTCOME_UNKNOWN -> "Delivery unknown";
-          case UNREACHABLE -> "Every attempt failed";
+          case REFUSED -> "The receiver refused" + step;
+          case OUTCOME_UNKNOWN ->
+              step.isEmpty() ? "Delivery unknown" : "It arrived. Delivery of" + step + " unknown";
+          case UNREACHABLE -> "Every attempt" + (step.isEmpty() ? "" : " at" + step) + " failed";
           case FAILED_LATER -> "The compensation failed after it was confirmed";
-          case KIND_MISSING -> "The service no longer declares this kind of effect";
+          case KIND_MISSING -> "No release on this node declares its kind and receiver";
+          case REPLACES_LEFT ->
+              "The right one has not been sent, and the wrong one was left standing";
           case null ->
               switch (carrier.stage) {
                 case HELD -> "Held until its action is final in repair " + carrier.holder;
@@ -92,7 +112,12 @@ final class Questions {
   List<Resolution> resolutions(Entry entry) {
     Entry carrier = reconciler.carrierOf(entry);
     if (entry.stage == Stage.PARKED) {
-      Cause cause = reconciler.causeOf(carrier);
+      Cause cause = asked(carrier);
+      if (cause == Cause.OUTCOME_UNKNOWN) {
+        return Objects.requireNonNull(carrier.operation).isRepeatable()
+            ? List.of(HAPPENED, SEND, LEAVE, LOST)
+            : List.of(HAPPENED, LEAVE, LOST);
+      }
       return cause == Cause.NO_COMPENSATION || cause == Cause.KIND_MISSING
           ? List.of(HAPPENED, LEAVE)
           : List.of(HAPPENED, SEND, LEAVE);

@@ -1,8 +1,6 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.state.Register;
-import dev.unpick.model.Deployment;
-import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.List;
@@ -21,7 +19,8 @@ final class Reconciler {
   /** A lost answer and a look-up that lags are bad luck. More suggests that it will fail again. */
   private static final int MAX_PASSING_FAILURES = 2;
 
-  private final Deployment service;
+  private final String cluster;
+  private final Kinds kinds;
   private final Book book;
   private final Listings listings;
   private final Lanes lanes;
@@ -33,7 +32,8 @@ final class Reconciler {
   List<Long> withheld = List.of();
 
   Reconciler(
-      Deployment service,
+      String cluster,
+      Kinds kinds,
       Book book,
       Listings listings,
       Lanes lanes,
@@ -41,7 +41,8 @@ final class Reconciler {
       Rounds rounds,
       Register<Long> releasedEpoch) {
     this.rounds = rounds;
-    this.service = service;
+    this.cluster = cluster;
+    this.kinds = kinds;
     this.book = book;
     this.listings = listings;
     this.lanes = lanes;
@@ -51,16 +52,28 @@ final class Reconciler {
 
   /** The entry whose operation acts for this one: itself, unless it shares a correction. */
   Entry carrierOf(Entry entry) {
-    return entry.operation == null || entry.operation.carrier == null
-        ? entry
-        : book.get(entry.operation.carrier);
+    Operation operation = entry.operation;
+    if (operation == null || operation.carrier == null) {
+      return entry;
+    }
+    // A correction that a person has left holds no history, so its older effects expire first.
+    Entry carrier = book.find(operation.carrier);
+    if (carrier == null) {
+      operation.orphan(entry.id);
+    }
+    return carrier == null ? entry : carrier;
   }
 
   /** Every entry that a carrier's operation acts for. */
   List<Entry> groupOf(Entry carrier) {
     return carrier.operation == null || carrier.operation.members.size() < 2
         ? List.of(carrier)
-        : carrier.operation.members.stream().map(book::get).toList();
+        : book.retained(carrier.operation.members);
+  }
+
+  /** Whether a person has said that a carrier's operation is not to be tried again. */
+  boolean isLeft(Entry carrier) {
+    return carrier.leftOld || groupOf(carrier).stream().anyMatch(member -> member.left);
   }
 
   /** The entry must have been saved before, if it is part of a group. */
@@ -106,12 +119,16 @@ final class Reconciler {
   /** The receiver has carried the operation out. */
   void complete(Entry carrier, String answer, long now) {
     land(carrier);
-    for (Entry member : groupOf(carrier)) {
+    List<Entry> group = groupOf(carrier);
+    int number = Objects.requireNonNull(carrier.operation).number;
+    String shared = group.size() > 1 ? carrier.key(cluster, number) : "";
+    for (Entry member : group) {
       Operation operation = Objects.requireNonNull(member.operation);
       if (operation.step == Operation.Step.SEND) {
         member.received(operation.subject, operation.number, answer);
       } else {
         member.compensated(operation.target, creditedBy(member));
+        book.corrected(member, shared);
       }
       member.operation = null;
       member.left = false;
@@ -166,8 +183,14 @@ final class Reconciler {
     if (mayWait && mayHaveTwin && rounds.isOpen(entry.epoch)) {
       return Stage.AWAITING_TWINS;
     }
+    if (mayWait && holdsItsResult(entry)) {
+      return Stage.WITHHELD;
+    }
     if (operation == null && entry.isRight()) {
       entry.question = null;
+      return Stage.SETTLED;
+    }
+    if (operation == null && entry.left) {
       return Stage.SETTLED;
     }
     if (causeOf(entry) != null) {
@@ -191,6 +214,11 @@ final class Reconciler {
     return entry.listings.isEmpty() ? Stage.READY : Stage.READY_FOR_REPAIR;
   }
 
+  /** A move sends nothing, but its result's handler may, and no limit would count that. */
+  private boolean holdsItsResult(Entry entry) {
+    return withheld.contains(entry.movedBy) && results.isOutOfStep(entry);
+  }
+
   boolean isWithheld(Entry entry) {
     return !withheld.isEmpty()
         && entry.listings.stream().anyMatch(one -> one.isOpen() && withheld.contains(one.repair()));
@@ -208,11 +236,14 @@ final class Reconciler {
 
   /** Why a carrier with work to do cannot go on without a person, if it cannot. */
   @Nullable Cause causeOf(Entry carrier) {
+    if (carrier.leftOld) {
+      return Cause.REPLACES_LEFT;
+    }
     if (carrier.operation != null && carrier.operation.cause != null) {
       return carrier.operation.cause;
     }
-    EffectKind<?> kind = service.effect(carrier.subject().kind());
-    if (kind == null) {
+    Kinds.Declared declared = kinds.of(carrier);
+    if (declared == null) {
       return Cause.KIND_MISSING;
     }
     if (carrier.operation != null) {
@@ -221,16 +252,18 @@ final class Reconciler {
     if (carrier.held == null || carrier.question == Cause.FAILED_LATER) {
       return carrier.question;
     }
-    return kind.compensation() instanceof Compensation.None ? Cause.NO_COMPENSATION : null;
+    return declared.kind().compensation() instanceof Compensation.None
+        ? Cause.NO_COMPENSATION
+        : null;
   }
 
-  boolean isCorrected(Run.@Nullable Effect effect) {
-    EffectKind<?> kind = effect == null ? null : service.effect(effect.kind());
-    return kind != null && kind.compensation() instanceof Compensation.Correction;
+  /** Whether what an entry holds is taken back by a correction. */
+  boolean isCorrected(Entry entry) {
+    return kinds.compensationOf(entry) instanceof Compensation.Correction;
   }
 
   EffectKind<?> kindOrThrow(Entry entry) {
-    return Objects.requireNonNull(service.effect(entry.subject().kind()));
+    return Objects.requireNonNull(kinds.of(entry)).kind();
   }
 
   /** Saves an entry with all that follows from its stage: queue, statuses, counts and result. */
@@ -238,8 +271,7 @@ final class Reconciler {
     Operation operation = carrier.operation;
     book.file(entry, stage, lane, operation == null ? 0 : operation.dueMicros);
     boolean moving = stage != Stage.SETTLED && stage != Stage.PARKED;
-    boolean needsCorrection =
-        moving && operation == null && !entry.isRight() && isCorrected(entry.held);
+    boolean needsCorrection = moving && operation == null && !entry.isRight() && isCorrected(entry);
     book.gather(entry, needsCorrection ? entry.addressee() : null);
     listings.update(entry);
     boolean unanswered =
@@ -248,7 +280,7 @@ final class Reconciler {
             && !entry.listings.isEmpty()
             && (operation == null || !operation.pending);
     boolean awaited = false;
-    if (results.concerns(entry)) {
+    if (results.concerns(entry) && !holdsItsResult(entry)) {
       // While a rebooking follows a void, the result waits, so that it changes only once.
       boolean imminent =
           unanswered

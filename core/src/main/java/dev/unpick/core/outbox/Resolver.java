@@ -28,12 +28,22 @@ final class Resolver {
   private final Listings listings;
   private final Reconciler reconciler;
   private final Questions questions;
+  private final Handovers handovers;
+  private final Kinds kinds;
 
   /** The authors and keys of the orders that have been carried out here. */
   private final Shelf<String, Boolean> orders;
 
   Resolver(
-      Staging staging, Book book, Listings listings, Reconciler reconciler, Questions questions) {
+      Staging staging,
+      Book book,
+      Listings listings,
+      Reconciler reconciler,
+      Questions questions,
+      Handovers handovers,
+      Kinds kinds) {
+    this.handovers = handovers;
+    this.kinds = kinds;
     orders =
         staging.shelf(
             Book.QUEUES, 'k', key -> new Encoder().text(key).toBytes(), Timelines.NO_VALUE);
@@ -83,8 +93,14 @@ final class Resolver {
                   + id
                   + " is not its first. List the decisions, and pass back its seen");
         }
-        Entry carrier = command.resolution() == FAILED ? entry : reconciler.carrierOf(entry);
-        carriers.put(carrier.id, carrier);
+        if (command.resolution() != FAILED) {
+          Entry carrier = reconciler.carrierOf(entry);
+          carriers.put(carrier.id, carrier);
+        } else if (!carriers.containsKey(id)) {
+          book.correctedWith(entry).stream()
+              .filter(member -> questions.resolutions(member).contains(FAILED))
+              .forEach(member -> carriers.put(member.id, member));
+        }
       }
     }
     carriers.values().forEach(carrier -> settle(carrier, command, wallMicros, now));
@@ -115,17 +131,55 @@ final class Resolver {
             author.reason(),
             author.idempotencyKey(),
             wallMicros);
+    boolean asksNext = command.resolution() == LEAVE && holdsUpAnother(carrier);
     for (Entry member : reconciler.groupOf(carrier)) {
       member.decisions = Entry.plus(member.decisions, decision);
-      member.left = command.resolution() == FAILED ? member.left : command.resolution() == LEAVE;
+      if (command.resolution() != FAILED) {
+        member.left = command.resolution() == LEAVE && !asksNext;
+      }
       book.save(member);
     }
+    if (carrier.leftOld && command.resolution() != LEAVE) {
+      handovers.leaveAside(carrier, now);
+    }
+    carrier.leftOld = asksNext;
     switch (command.resolution()) {
       case HAPPENED -> happened(carrier, command.answer(), now);
       case SEND -> send(carrier, now);
-      case LEAVE -> reconciler.reconcile(carrier, now);
+      case LEAVE -> leave(carrier, now);
+      case LOST -> lost(carrier, now);
       case FAILED -> openLinked(carrier, now);
     }
+  }
+
+  /** Whether the step in question takes one effect back, and another is to be sent after it. */
+  private boolean holdsUpAnother(Entry entry) {
+    if (entry.leftOld || entry.held == null || entry.wanted == null || entry.isRight()) {
+      return false;
+    }
+    return entry.operation != null
+        ? entry.operation.step != Operation.Step.CORRECT
+        : entry.linkedTo == null && entry.inherited.containsKey(entry.heldOperation);
+  }
+
+  private void leave(Entry carrier, long now) {
+    // Each share has to know how the correction ended, since it may outlive its carrier.
+    for (Entry member : reconciler.groupOf(carrier)) {
+      if (carrier.operation != null
+          && member.operation != null
+          && member.operation.carrier != null) {
+        member.operation.carryOn(carrier.operation);
+        member.operation.composed = "";
+      }
+    }
+    reconciler.reconcile(carrier, now);
+  }
+
+  private void lost(Entry carrier, long now) {
+    Operation operation = Objects.requireNonNull(carrier.operation);
+    operation.doubt = Operation.NO_DOUBT;
+    operation.pending = false;
+    send(carrier, now);
   }
 
   private void happened(Entry entry, String answer, long now) {
@@ -134,9 +188,14 @@ final class Resolver {
       return;
     }
     if (entry.held == null) {
+      Kinds.Declared declared = kinds.of(entry);
+      if (declared != null) {
+        kinds.stamp(entry, declared);
+      }
       entry.received(entry.subject(), entry.operations++, answer);
     } else {
-      entry.compensated(reconciler.isCorrected(entry.held) ? entry.corrected() : null, _ -> true);
+      entry.compensated(reconciler.isCorrected(entry) ? entry.corrected() : null, _ -> true);
+      book.corrected(entry, "");
     }
     reconciler.reconcile(entry, now);
   }
@@ -145,11 +204,14 @@ final class Resolver {
     Operation operation = entry.operation;
     if (operation == null) {
       entry.question = null;
-    } else if (operation.cause == Cause.REFUSED || operation.cause == Cause.COMPENSATION_THREW) {
+    } else if (operation.cause == Cause.REFUSED
+        || operation.cause == Cause.COMPENSATION_THREW
+        || !operation.isRepeatable()) {
       // A receiver repeats its refusal for the old key.
       reconciler.abandon(entry, now);
       return;
     } else {
+      operation.mayResend = operation.mayHaveArrived();
       Retries.restart(operation, now);
     }
     reconciler.reconcile(entry, now);
@@ -161,12 +223,13 @@ final class Resolver {
     Run.Effect sent = Objects.requireNonNull(listing.takenBack());
     var linked = new Entry(failed.linkedId());
     linked.key = failed.key;
+    linked.release = failed.takenBackRelease;
     linked.linkedTo = Objects.requireNonNullElse(failed.linkedTo, failed.id.name());
     int number = listing.takenBackOperation();
     String foreignKey = failed.inherited.get(number);
     linked.received(sent, foreignKey == null ? number : linked.inherit(foreignKey), "");
     linked.wanted = listing.right();
-    linked.wanted = reconciler.isCorrected(sent) ? linked.corrected() : null;
+    linked.wanted = reconciler.isCorrected(linked) ? linked.corrected() : null;
     linked.question = Cause.FAILED_LATER;
     listings.open(linked, listing.repair(), sent);
     reconciler.reconcile(linked, now);

@@ -3,13 +3,11 @@ package dev.unpick.core.outbox;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
-import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
@@ -20,29 +18,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the child action that took a receiver's answer in step with what the receiver holds. */
 final class Results {
-  private final Deployment service;
+  private final Kinds kinds;
   private final Outbox.Host host;
   private final Map<Class<?>, List<RecordComponent>> components = new HashMap<>();
 
-  Results(Deployment service, Outbox.Host host) {
-    this.service = service;
+  Results(Kinds kinds, Outbox.Host host) {
+    this.kinds = kinds;
     this.host = host;
   }
 
   /** Whether the effect has a result, or is on its way to one. */
   boolean concerns(Entry entry) {
     return entry.linkedTo == null
-        && (entry.result != null || handler(entry.held) != null || handler(entry.wanted) != null);
+        && (entry.result != null
+            || kinds.resultOfHeld(entry) != null
+            || kinds.resultOfWanted(entry) != null);
   }
 
-  private @Nullable Endpoint<?> handler(Run.@Nullable Effect effect) {
-    EffectKind<?> kind = effect == null ? null : service.effect(effect.kind());
-    return kind == null ? null : kind.resultHandler().orElse(null);
+  /** Whether {@link #align} would change or run a child. */
+  boolean isOutOfStep(Entry entry) {
+    return concerns(entry)
+        && (entry.result == null
+            ? kinds.resultOfHeld(entry) != null
+            : entry.result.operation() != (entry.held == null ? Entry.NONE : entry.heldOperation));
   }
 
   /** Whether an entry keeps the receiver's answer, for the result of a twin that may take over. */
   boolean keepsAnswer(Entry entry) {
-    return !entry.listings.isEmpty() && handler(entry.held) != null;
+    return !entry.listings.isEmpty() && kinds.resultOfHeld(entry) != null;
   }
 
   /** The answer to what an entry holds. Of a live effect's, only the child's input is left. */
@@ -84,7 +87,7 @@ final class Results {
   /** Returns false if the child must change but has not run yet, so that it has no name. */
   boolean align(Entry entry) {
     Run.Effect held = entry.held;
-    Endpoint<?> handler = handler(held);
+    Endpoint<?> handler = kinds.resultOfHeld(entry);
     Entry.Result result = entry.result;
     int operation = held == null ? Entry.NONE : entry.heldOperation;
     if (result != null && result.operation() != operation) {
@@ -93,7 +96,10 @@ final class Results {
       }
       var child = new ActionId(entry.id.action().partition(), result.position());
       if (held != null && handler != null && handler.name().equals(result.handler())) {
-        String input = input(handler, entry, held);
+        // It is replayed by the code of its own time.
+        Endpoint<?> then = kinds.resultAt(result.position(), held.kind());
+        String input =
+            input(then != null && then.name().equals(handler.name()) ? then : handler, entry, held);
         host.requestVerdict(new Ruling.Verdict(child, Ruling.Choice.REPLACE, input, 0));
       } else if (result.operation() != Entry.NONE) {
         undo(entry, result.position());
@@ -131,7 +137,7 @@ final class Results {
   }
 
   /** What is not JSON leaves members missing. The child action then fails, on record. */
-  private static JsonNode parse(String json) {
+  static JsonNode parse(String json) {
     try {
       return Json.read(json, JsonNode.class);
     } catch (IllegalArgumentException _) {

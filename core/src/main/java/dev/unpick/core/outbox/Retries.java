@@ -44,7 +44,7 @@ final class Retries {
    * and a leader that was paused may yet send the first attempt.
    */
   static void choose(EffectKind<?> kind, Operation operation, SteadyClock clock, long now) {
-    if (!operation.mayHaveArrived()) {
+    if (!operation.mayHaveArrived() || operation.mayResend) {
       operation.lookingUp = false;
       return;
     }
@@ -60,7 +60,7 @@ final class Retries {
   static long begin(EffectKind<?> kind, Operation operation, long now) {
     operation.attempts++;
     operation.dueMicros = 0;
-    if (!operation.mayHaveArrived()) {
+    if (!operation.mayHaveArrived() || operation.mayResend) {
       operation.firstSeenMicros = now;
     } else if (!operation.lookingUp) {
       return Math.min(now + START_WITHIN_MICROS, lastSafeRepeat(kind, operation));
@@ -77,6 +77,7 @@ final class Retries {
     boolean wasLookUp = operation.lookingUp;
     operation.note = outcome.text();
     operation.lookingUp = true;
+    operation.mayResend &= outcome.kind() == Outcome.Kind.NOT_SENT;
     switch (outcome.kind()) {
       case REFUSED -> {
         // A receiver may refuse a repeat for the very reason that it has carried out the first.
@@ -127,10 +128,25 @@ final class Retries {
     operation.dueMicros = now + Math.max(delay, retryAfterMicros);
   }
 
-  /** Starts afresh under the same key, on the word that nothing has arrived. */
-  static void restart(Operation operation, long now) {
+  /** Takes the outcome of the only attempt that was in doubt, which has come after all. */
+  static void learnLate(Operation operation, Outcome outcome, long now) {
+    boolean wasParked = operation.cause != null;
     operation.doubt = Operation.NO_DOUBT;
-    operation.pending = false;
+    operation.mayResend = false;
+    operation.note = outcome.text();
+    if (outcome.kind() == Outcome.Kind.REFUSED) {
+      operation.park(Cause.REFUSED, outcome.text());
+      return;
+    }
+    operation.pending = outcome.kind() == Outcome.Kind.PENDING;
+    operation.dueMicros = 0;
+    if (wasParked) {
+      restart(operation, now);
+    }
+  }
+
+  /** Starts afresh under the same key. That ends no doubt about the earlier attempts. */
+  static void restart(Operation operation, long now) {
     operation.cause = null;
     operation.failures = 0;
     operation.startedMicros = now;

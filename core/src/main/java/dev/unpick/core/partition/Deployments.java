@@ -7,10 +7,13 @@ import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.model.store.Spaces;
+import java.util.function.Function;
 
 /**
  * Records which release a partition runs. A leader that was started with other jars goes on running
@@ -59,6 +62,29 @@ public final class Deployments {
   /** Take it after the clock has reached the positions that it will be asked about. */
   public Code code() {
     return code;
+  }
+
+  /**
+   * Checks a client's request against the active release. One that only this leader's own jar would
+   * take is refused as unavailable, so the check must change nothing.
+   */
+  public <T> T inActive(Function<Catalog, T> check) {
+    Catalog active = code.active();
+    if (active == null) {
+      throw new Refusal(Problem.UNAVAILABLE, "This node lacks the code that is active here");
+    }
+    try {
+      return check.apply(active);
+    } catch (Refusal | IllegalArgumentException e) {
+      if (!pending) {
+        throw e;
+      }
+      var _ = check.apply(catalog);
+      throw new Refusal(
+          Problem.UNAVAILABLE,
+          "This needs new code, which becomes active once every replica of %s runs it"
+              .formatted(catalog.groupName(partition)));
+    }
   }
 
   /** A repair under these is done. */

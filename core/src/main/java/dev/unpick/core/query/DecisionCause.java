@@ -24,7 +24,8 @@ public enum DecisionCause {
   OUTCOME_UNKNOWN("May or may not have reached the receiver"),
   UNREACHABLE("Could not be delivered"),
   FAILED_LATER("Was compensated, but the compensation has since failed"),
-  KIND_MISSING("Is of a kind that the service no longer declares");
+  KIND_MISSING("Is of a kind whose code is missing. It goes on by itself if that comes"),
+  REPLACES_LEFT("Is right, but the wrong one that it replaces was left standing");
 
   private static final Option KEEP =
       new Option(
@@ -66,9 +67,18 @@ public enum DecisionCause {
   private static final Option SEND = new Option("send", "It is sent now, or tried again.");
   private static final Option SEND_IN_DOUBT =
       new Option(
-          "send", "It is sent again. If the first one did arrive, the receiver has it twice.");
+          "send",
+          "The same request is made again, even if a repair has since found it wrong. If the first"
+              + " did arrive, a receiver that does not deduplicate has it twice.");
+  private static final Option SEND_BESIDE =
+      new Option("send", "It is sent now. The receiver then has both.");
+  private static final Option LOST =
+      new Option(
+          "lost",
+          "You have checked that it was not carried out, and never will be. Whatever is right by"
+              + " now is sent.");
   private static final Option LEAVE =
-      new Option("leave", "Nothing more is sent. The receiver keeps what it has.");
+      new Option("leave", "This step is not made. The receiver keeps what it has.");
 
   private final String question;
 
@@ -102,7 +112,8 @@ public enum DecisionCause {
       case TOO_DEEP -> List.of(RUN, KEEP_UNRUN, UNDO);
       case ROW_MISSING -> List.of(KEEP_WITHOUT_ROW, UNDO);
       case NO_COMPENSATION, KIND_MISSING -> List.of(HAPPENED, LEAVE);
-      case OUTCOME_UNKNOWN -> List.of(HAPPENED, SEND_IN_DOUBT, LEAVE);
+      case OUTCOME_UNKNOWN -> List.of(HAPPENED, SEND_IN_DOUBT, LEAVE, LOST);
+      case REPLACES_LEFT -> List.of(HAPPENED, SEND_BESIDE, LEAVE);
       case LATE, COMPENSATION_THREW, REFUSED, UNREACHABLE, FAILED_LATER ->
           List.of(HAPPENED, SEND, LEAVE);
     };

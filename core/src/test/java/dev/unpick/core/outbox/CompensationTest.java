@@ -362,4 +362,24 @@ class CompensationTest {
     Run.Effect before = rig.action(id).run().effects().stream().findFirst().orElse(null);
     return rig.outbox.forecast(rig.action(id), before, right, rig.now);
   }
+
+  @Test
+  void theResultOfAnEffectThatMovesWaitsWhileItsRepairIsWithheld() {
+    EffectId giver = rig.delivered(effect(LABEL, "p1", "far"));
+    rig.runResults();
+    EffectId later = rig.request(null);
+    rig.outbox.withhold(List.of(1L));
+    rig.repair(giver, null);
+    rig.revise(later, effect(LABEL, "p1", "far"));
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.verdicts).isEmpty();
+    assertThat(rig.resultsToRun).isEmpty();
+
+    rig.outbox.withhold(List.of());
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.verdicts).hasSize(1);
+    assertThat(rig.resultInputs.getLast()).contains("T0");
+    assertThat(rig.resultsToRun).hasSize(1);
+  }
 }

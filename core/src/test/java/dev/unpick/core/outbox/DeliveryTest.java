@@ -409,4 +409,34 @@ class DeliveryTest {
 
     assertThat(rig.next().payload()).isEqualTo(payload);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldLeadersWordThatItNeverSentCountsWhileTheKeyIsLookedUp(boolean lookUpIsInFlight) {
+    rig.request(effect(FAX, "ann", "hello"));
+    Attempt first = rig.next();
+    rig.restart();
+    rig.soon();
+    Attempt lookUp = rig.next();
+    if (!lookUpIsInFlight) {
+      rig.answer(lookUp, Outcome.notFound());
+    }
+
+    rig.answer(first, Outcome.notSent("The node was stopping", 0));
+    rig.answer(lookUp, Outcome.notFound());
+
+    assertThat(rig.next().verb()).isEqualTo(Verb.SEND);
+  }
+
+  @Test
+  void aRefusalThatComesLateEndsTheDoubt() {
+    rig.request(effect(MAIL, "ann", "hello"));
+    Attempt first = rig.next();
+    rig.restart();
+    rig.soon();
+
+    rig.answer(first, Outcome.refused("550 No such user"));
+
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.REFUSED);
+  }
 }

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Outcome;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
@@ -152,6 +153,11 @@ final class OutboxBenchmark implements Outbox.Host {
   @Override
   public long holder(Position action, long earlier) {
     return 0;
+  }
+
+  @Override
+  public Releases releases() {
+    return Releases.NONE.plus(new Releases.Activation(0, 0, 1, Map.of()));
   }
 
   @Override

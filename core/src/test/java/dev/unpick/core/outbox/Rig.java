@@ -18,6 +18,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
@@ -245,6 +246,11 @@ final class Rig implements Outbox.Host {
   @Override
   public long holder(Position action, long earlier) {
     return underRepair.contains(action) ? 99 : 0;
+  }
+
+  @Override
+  public Releases releases() {
+    return Releases.NONE.plus(new Releases.Activation(0, catalog.fingerprint(), 1, Map.of()));
   }
 
   @Override

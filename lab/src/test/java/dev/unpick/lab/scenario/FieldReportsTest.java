@@ -358,7 +358,7 @@ class FieldReportsTest extends Scenario {
     assertThat(inbox("ann")).containsExactly("Pay 12", "Not Pay 12: Pay 10");
     assertThat(effectsAwaitingDecision())
         .extracting(EffectView::note)
-        .containsExactly("Delivery unknown: The line went dead");
+        .containsExactly("It arrived. Delivery of its correction unknown: The line went dead");
   }
 
   /** The same report. */

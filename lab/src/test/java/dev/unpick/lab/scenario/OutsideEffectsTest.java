@@ -127,7 +127,7 @@ class OutsideEffectsTest extends Scenario {
 
     assertThat(effectsOf(repair))
         .extracting(EffectView::cause, EffectView::note)
-        .containsExactly(tuple(Cause.REFUSED, "The receiver refused: Already scanned"));
+        .containsExactly(tuple(Cause.REFUSED, "The receiver refused its void: Already scanned"));
     assertThat(unpick.receivers().sent(LABEL)).hasSize(1);
     assertThat(unpick.get(TRACKING, "ann")).isEqualTo("T1");
   }

@@ -31,11 +31,13 @@ public sealed interface OutboxCommand extends Command {
   enum Resolution {
     /** It has been carried out, by Unpick or by hand. Go on from there. */
     HAPPENED,
-    /** It has not been carried out. Try it, or try again. */
+    /** Try it, or try again. An earlier attempt that is in doubt stays so. */
     SEND,
     /** Leave the receiver as it is. */
     LEAVE,
     /** A compensation that was confirmed has since failed. This opens a new, linked effect. */
-    FAILED
+    FAILED,
+    /** It has not been carried out, though it might have been. Go on from there. */
+    LOST
   }
 }

@@ -1,0 +1,233 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.history.Releases.Activation;
+import dev.unpick.model.history.Run;
+import dev.unpick.sdk.Compensation;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds which release's declaration of its kind holds for an effect. The jar that a leader was
+ * started with has no say until it is active.
+ *
+ * <p>What has not left goes where the newest release that can read its payload says. What has left
+ * stays with its receiver: only releases that name that receiver say how it is taken back.
+ */
+final class Kinds {
+  /** A kind as one release declares it. */
+  record Declared(Catalog release, EffectKind<?> kind) {}
+
+  private final Catalog catalog;
+  private final int partition;
+  private final Settings settings;
+  private final Supplier<Releases> releases;
+  private boolean lackedCopy;
+
+  Kinds(Catalog catalog, int partition, Settings settings, Supplier<Releases> releases) {
+    this.catalog = catalog;
+    this.partition = partition;
+    this.settings = settings;
+    this.releases = releases;
+  }
+
+  Activation active() {
+    return releases.get().active();
+  }
+
+  /** Without a copy of the active release, a leader can tell nothing about any effect. */
+  boolean areKnown() {
+    return catalog.copyOf(active()) != null;
+  }
+
+  /** Whether some effect's release was not on this node, since this was last asked. */
+  boolean takeLackedCopy() {
+    boolean lacked = lackedCopy;
+    lackedCopy = false;
+    return lacked;
+  }
+
+  /** The declaration that governs an entry's next step, or null if there is none. */
+  @Nullable Declared of(Entry entry) {
+    Run.Effect subject = entry.subject();
+    if (entry.held == null && !entry.isUnderWay()) {
+      return toSend(entry.position(), subject);
+    }
+    Declared sent = asSent(entry, subject);
+    if (sent == null) {
+      return null;
+    }
+    Declared newest = newest(entry.position(), subject, sent, it -> haveOneReceiver(it, sent));
+    // A key is not remembered for longer than its receiver promised when it got it.
+    return entry.held == null
+            && sent.kind.deduplication().compareTo(newest.kind.deduplication()) < 0
+        ? sent
+        : newest;
+  }
+
+  /** For an effect that no receiver has yet. */
+  @Nullable Declared toSend(Position action, Run.Effect effect) {
+    Declared own = firstSince(action, effect.kind());
+    if (own == null) {
+      return null;
+    }
+    Declared newest = newest(action, effect, own, _ -> true);
+    boolean dropsResult =
+        own.kind.resultHandler().isPresent() && newest.kind.resultHandler().isEmpty();
+    return dropsResult && haveOneReceiver(own, newest) ? own : newest;
+  }
+
+  /** Notes in an entry which release its effect is about to leave under. */
+  void stamp(Entry entry, Declared declared) {
+    long release = declared.release.fingerprint();
+    Activation own = since(entry.position()).getFirst();
+    entry.release = own.namesItsCode() && own.fingerprint() == release ? null : release;
+  }
+
+  /** The release that an entry's effect left under, for another entry to know it by. */
+  @Nullable Long releaseOf(Entry entry, Run.Effect effect) {
+    if (entry.release != null) {
+      return entry.release;
+    }
+    Declared sent = asSent(entry, effect);
+    return sent != null
+        ? sent.release.fingerprint()
+        : since(entry.position()).getFirst().fingerprint();
+  }
+
+  /** The handler that the answer to what an entry holds was promised to, if any. */
+  @Nullable Endpoint<?> resultOfHeld(Entry entry) {
+    if (entry.held == null) {
+      return null;
+    }
+    Declared sent = asSent(entry, entry.held);
+    return resultOf(sent != null ? sent : toSend(entry.position(), entry.held));
+  }
+
+  @Nullable Endpoint<?> resultOfWanted(Entry entry) {
+    return entry.wanted == null ? null : resultOf(toSend(entry.position(), entry.wanted));
+  }
+
+  /** The result handler as the release of another action's time declares it. */
+  @Nullable Endpoint<?> resultAt(Position action, String kind) {
+    return resultOf(firstSince(action, kind));
+  }
+
+  private static @Nullable Endpoint<?> resultOf(@Nullable Declared declared) {
+    return declared == null ? null : declared.kind.resultHandler().orElse(null);
+  }
+
+  /** How what an entry holds would be taken back, or null if that is not known. */
+  @Nullable Compensation<?> compensationOf(Entry entry) {
+    Declared declared = entry.held == null ? null : of(entry);
+    return declared == null ? null : declared.kind.compensation();
+  }
+
+  /** The last declaration of a kind that was ever active here. */
+  @Nullable EffectKind<?> latest(String kind) {
+    return declarations(releases.get().activations().reversed(), kind)
+        .findFirst()
+        .map(Declared::kind)
+        .orElse(null);
+  }
+
+  private @Nullable Declared asSent(Entry entry, Run.Effect effect) {
+    Activation own = since(entry.position()).getFirst();
+    if (entry.release == null && !own.namesItsCode()) {
+      return firstSince(entry.position(), effect.kind());
+    }
+    Catalog release = entry.release == null ? catalog.copyOf(own) : catalog.release(entry.release);
+    if (release == null) {
+      lackedCopy = true;
+      return null;
+    }
+    Declared sent = in(release, effect.kind());
+    return sent != null ? sent : firstSince(entry.position(), effect.kind());
+  }
+
+  /** Mended code may have requested a kind that its action's own release lacks. */
+  private @Nullable Declared firstSince(Position action, String kind) {
+    for (Activation activation : since(action)) {
+      Declared declared = in(activation, kind);
+      if (declared != null) {
+        return declared;
+      }
+    }
+    return null;
+  }
+
+  private Declared newest(
+      Position action, Run.Effect effect, Declared oldest, Predicate<Declared> wanted) {
+    List<Activation> since = since(action);
+    if (since.size() == 1 && since.getFirst().fingerprint() == oldest.release.fingerprint()) {
+      return oldest;
+    }
+    Supplier<Stream<Declared>> candidates =
+        () ->
+            Stream.concat(declarations(since.reversed(), effect.kind()), Stream.of(oldest))
+                .filter(wanted);
+    String payload = effect.payload();
+    // A member may be missing because it was null, and not because it had yet to be added.
+    return firstThat(candidates.get(), type -> Json.fits(payload, type))
+        .or(() -> firstThat(candidates.get(), type -> Json.readBack(payload, type) != null))
+        .orElse(oldest);
+  }
+
+  /** Decoding runs the service's constructors, which may throw or loop. */
+  private Optional<Declared> firstThat(Stream<Declared> candidates, Predicate<Class<?>> reads) {
+    return candidates
+        .filter(
+            declared -> {
+              try {
+                settings.beforeHandler().run();
+                return reads.test(declared.kind.payload());
+              } catch (OutOfMemoryError e) {
+                throw e;
+              } catch (RuntimeException | Error _) {
+                return false;
+              }
+            })
+        .findFirst();
+  }
+
+  private Stream<Declared> declarations(List<Activation> activations, String kind) {
+    return activations.stream().map(it -> in(it, kind)).filter(Objects::nonNull);
+  }
+
+  private List<Activation> since(Position action) {
+    return releases.get().from(action.clock());
+  }
+
+  private @Nullable Declared in(Activation activation, String kind) {
+    Catalog release = catalog.copyOf(activation);
+    lackedCopy |= release == null && activation.namesItsCode();
+    return release == null ? null : in(release, kind);
+  }
+
+  private @Nullable Declared in(Catalog release, String name) {
+    EffectKind<?> kind = release.ofPartition(partition).effect(name);
+    return kind == null ? null : new Declared(release, kind);
+  }
+
+  private static boolean haveOneReceiver(Declared one, Declared other) {
+    return receiver(one).equals(receiver(other));
+  }
+
+  private static String receiver(Declared declared) {
+    return switch (declared.kind.route()) {
+      case EffectKind.Outside<?> outside -> "through " + outside.connector();
+      case EffectKind.Inside<?> inside -> "into " + inside.endpoint();
+    };
+  }
+}

@@ -1,0 +1,158 @@
+package dev.unpick.core.outbox;
+
+import static dev.unpick.core.outbox.Rig.CHARGE;
+import static dev.unpick.core.outbox.Rig.LABEL;
+import static dev.unpick.core.outbox.Rig.MAIL;
+import static dev.unpick.core.outbox.Rig.effect;
+import static dev.unpick.core.outbox.Rig.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Status;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each question has a truthful answer, after which the record says what the receiver holds. */
+class PeoplesWordsTest {
+  private static final Outcome DONE = Outcome.done("");
+  private static final Outcome NO_ANSWER = Outcome.unknown("No answer came");
+  private static final Outcome REFUSED = Outcome.refused("HTTP 422");
+
+  private final Rig rig = new Rig();
+
+  private void say(String word) {
+    assertThat(rig.resolve(Resolution.valueOf(word), rig.parked().getFirst()))
+        .isInstanceOf(Reply.Accepted.class);
+    rig.restart();
+  }
+
+  @Test
+  void sendRepeatsAPaymentInDoubtThatARepairHasWithdrawn_andThenReversesIt() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "99"));
+    Attempt first = rig.next();
+    rig.answer(first, NO_ANSWER);
+    rig.answer(rig.next(), REFUSED);
+    rig.repair(id, null);
+    rig.soon();
+
+    say("SEND");
+    Attempt again = rig.next();
+    rig.answer(again, DONE);
+
+    assertThat(again.key()).isEqualTo(first.key());
+    assertThat(text(rig.next().payload())).isEqualTo("-99");
+  }
+
+  @Test
+  void aRefusalOfWhatAPersonSentAgainEndsNoDoubt() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "99"));
+    rig.answer(rig.next(), NO_ANSWER);
+    rig.answer(rig.next(), REFUSED);
+    say("SEND");
+    rig.answer(rig.next(), REFUSED);
+
+    rig.repair(id, null);
+    rig.soon();
+
+    assertThat(rig.view(id).cause()).isEqualTo(Cause.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aMailThatWasLostMakesWayForTheRightOne() {
+    EffectId id = rig.request(effect(MAIL, "ann", "99"));
+    rig.answer(rig.next(), NO_ANSWER);
+    rig.repair(id, effect(MAIL, "ann", "10"));
+    rig.soon();
+
+    say("LOST");
+
+    assertThat(text(rig.next().payload())).isEqualTo("10");
+  }
+
+  @Test
+  void theQuestionNamesTheStepThatIsInDoubt() {
+    EffectId id = rig.delivered(effect(MAIL, "ann", "99"));
+    rig.repair(id, effect(MAIL, "ann", "10"));
+    rig.answer(rig.next(), NO_ANSWER);
+
+    assertThat(rig.view(id).note()).contains("its correction");
+  }
+
+  @Test
+  void theRightEffectIsAskedAboutOnceTheWrongOneIsLeft() {
+    EffectId bots = rig.delivered(effect(LABEL, "p1", "999"));
+    EffectId clerks = rig.request(null);
+    rig.runResults();
+    rig.repair(bots, null);
+    rig.revise(clerks, effect(LABEL, "p1", "10"));
+    rig.answer(rig.next(), REFUSED);
+
+    say("LEAVE");
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).hasSize(1);
+    say("SEND");
+    Attempt right = rig.next();
+    rig.answer(right, DONE);
+
+    assertThat(text(right.payload())).isEqualTo("10");
+    assertThat(rig.outbox.listed(1, null, 9))
+        .filteredOn(view -> view.sent() != null)
+        .singleElement()
+        .satisfies(
+            left -> {
+              assertThat(left.sent()).contains("999");
+              assertThat(left.status()).isEqualTo(Status.RE_EXECUTED);
+            });
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  private List<EffectId> twoMailsInOneCorrection(Outcome outcome) {
+    EffectId older = rig.delivered(effect(MAIL, "ann", "1"));
+    EffectId newer = rig.delivered(effect(MAIL, "ann", "2"));
+    rig.repair(older, null);
+    rig.revise(newer, effect(MAIL, "ann", "3"));
+    rig.answer(rig.next(), outcome);
+    return List.of(older, newer);
+  }
+
+  @Test
+  void aCorrectionThatFailedLaterFailedForAllItsEffects() {
+    List<EffectId> ids = twoMailsInOneCorrection(DONE);
+    rig.restart();
+
+    rig.resolve(Resolution.FAILED, "", ids.getLast());
+
+    assertThat(rig.parked()).extracting(EffectView::linkedTo).isEqualTo(ids);
+  }
+
+  @Test
+  void aCorrectionThatWasLeftOutlivesItsOldestEffect() {
+    EffectId newer = twoMailsInOneCorrection(REFUSED).getLast();
+    say("LEAVE");
+    rig.outbox.expire(newer.action().position().clock());
+    rig.commit();
+    rig.restart();
+
+    assertThat(rig.outbox.listed(1, null, 9)).extracting(EffectView::id).containsExactly(newer);
+    rig.repair(newer, null);
+    assertThat(text(rig.next().payload())).isEqualTo("2>null");
+  }
+
+  @Test
+  void aCorrectionInDoubtThatWasLeftIsAskedAboutAgainAfterItsOldestEffectHasExpired() {
+    EffectId newer = twoMailsInOneCorrection(NO_ANSWER).getLast();
+    say("LEAVE");
+    rig.outbox.expire(newer.action().position().clock());
+    rig.commit();
+    rig.restart();
+
+    rig.repair(newer, null);
+    assertThat(rig.soon()).isEmpty();
+    say("HAPPENED");
+    assertThat(text(rig.next().payload())).isEqualTo("3>null");
+  }
+}

@@ -1,0 +1,296 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Releases change kinds, payloads, connectors and result handlers. The receivers are the judge. */
+final class EffectsThroughDeploymentsTest {
+  record Sale(String key) {}
+
+  record Pay(String key, long amount) {}
+
+  record PayIn(String key, long amount, String currency) {}
+
+  record Paid(String key, String receipt) {}
+
+  private final Table menu = Table.of("shop", "menu");
+  private final Field<Long> price = menu.integer("price");
+  private final Field<String> receipt = menu.text("receipt");
+  private final Table account = Table.of("ledger", "account");
+  private final Field<Long> owed = account.counter("owed");
+  private final Endpoint<Sale> sell = new Endpoint<>("shop", "sell", Sale.class, "key");
+  private final Endpoint<Paid> paid = new Endpoint<>("shop", "paid", Paid.class, "key");
+  private final Endpoint<Pay> post = new Endpoint<>("ledger", "post", Pay.class, "key");
+  private final Handler<Pay> posting =
+      Handler.of(post, 1, (on, in) -> on.row(account, in.key).upsert().add(owed, in.amount));
+  private final Service ledger = Service.named("ledger").tables(account).handler(posting).build();
+
+  private static EffectKind<Pay> pay(String connector, String name) {
+    return reversed(EffectKind.through(connector, name, Pay.class));
+  }
+
+  private static EffectKind<Pay> reversed(EffectKind<Pay> kind) {
+    return kind.deduplicatedFor(Duration.ofDays(1)).reversedBy(it -> new Pay(it.key, -it.amount));
+  }
+
+  private Service shop(EffectKind<Pay> kind) {
+    return shop(kind, (on, amount) -> on.effect("it", kind, on.key(), new Pay(on.key(), amount)));
+  }
+
+  private Service shopInCurrencies(String connector) {
+    var kind =
+        EffectKind.through(connector, "pay", PayIn.class)
+            .deduplicatedFor(Duration.ofDays(1))
+            .reversedBy(it -> new PayIn(it.key, -it.amount, it.currency.strip()));
+    return shop(
+        kind, (on, amount) -> on.effect("it", kind, on.key(), new PayIn(on.key(), amount, "EUR")));
+  }
+
+  private Service shop(EffectKind<?> kind, BiConsumer<Context, Long> charge) {
+    return Service.named("shop")
+        .tables(menu)
+        .effect(kind)
+        .handler(
+            Handler.of(sell, 1, (on, _) -> charge.accept(on, on.lookUp(menu, "tea").get(price))))
+        .handler(
+            Handler.of(paid, 1, (on, in) -> on.row(menu, in.key).upsert().set(receipt, in.receipt)))
+        .build();
+  }
+
+  /** The right price is 10, and a bot has made it 100. */
+  private TestCluster start(Service shop) {
+    var unpick =
+        TestCluster.of(new Catalog().add(shop, 1).add(ledger, 1), Settings.defaults("test"));
+    unpick.as("ann").insert(menu, "tea", Map.of("price", 10));
+    unpick.as("bot").set(price, "tea", 100L);
+    return unpick;
+  }
+
+  private void sell(TestCluster unpick, String key) {
+    unpick.as("till").call(sell, new Sale(key));
+  }
+
+  /** The shop's leader has the new jar, and one of its followers has not. */
+  private Group beginDeploying(TestCluster unpick, Service shop) {
+    Group group = unpick.cluster().group(1);
+    group.lagBehind(unpick.cluster().catalog());
+    unpick.deploy(shop, ledger);
+    group.lagBehind(unpick.cluster().catalog());
+    group.restart();
+    unpick.settle();
+    return group;
+  }
+
+  private static void finishDeploying(TestCluster unpick, Group group) {
+    group.lagBehind(null);
+    group.restart();
+    unpick.settle();
+  }
+
+  private static List<String> heard(TestCluster unpick) {
+    return unpick.receivers().log().stream().map(it -> provider(it) + " " + amount(it)).toList();
+  }
+
+  private static String provider(Attempt attempt) {
+    return ((Attempt.Outside) attempt.target()).connector();
+  }
+
+  private static long amount(Attempt attempt) {
+    return Json.read(attempt.payload(), JsonNode.class).path("amount").asLong();
+  }
+
+  private static List<String> questions(TestCluster unpick) {
+    return unpick
+        .cluster()
+        .inspector(Viewer.operator("olga"))
+        .decisionGroups(new DecisionFilter(null, null, null))
+        .stream()
+        .map(DecisionGroup::id)
+        .toList();
+  }
+
+  @Test
+  void theActiveReleasesEffectsAndResultsGoOnUnderALeaderWhoseJarLacksThem() {
+    var kind = pay("bank", "pay").onResult(paid);
+    var unpick = start(shop(kind));
+    unpick.receivers().behave(kind, _ -> Outcome.done("{\"receipt\":\"R\"}"));
+    beginDeploying(unpick, shop(pay("bank", "renamed")));
+
+    sell(unpick, "ann");
+
+    assertThat(heard(unpick)).containsExactly("bank 100");
+    assertThat(unpick.get(receipt, "ann")).isEqualTo("R");
+  }
+
+  @Test
+  void aReversalGoesToTheProviderThatHasThePayment() {
+    var unpick = start(shop(pay("first", "pay")));
+    sell(unpick, "ann");
+    unpick.deploy(shop(pay("second", "pay")), ledger);
+
+    unpick.revoke("bot");
+    unpick.deploy(shop(pay("third", "pay")), ledger);
+    unpick.revoke("till");
+
+    assertThat(heard(unpick)).containsExactly("first 100", "first -100", "second 10", "second -10");
+  }
+
+  @Test
+  void aPayloadFromBeforeItGainedAMemberIsReversed() {
+    var unpick = start(shop(pay("bank", "pay")));
+    sell(unpick, "ann");
+    unpick.deploy(shopInCurrencies("bank"), ledger);
+
+    unpick.revoke("bot");
+
+    assertThat(heard(unpick)).containsExactly("bank 100", "bank -100", "bank 10");
+  }
+
+  @Test
+  void aCompensationThatALaterReleaseDeclaresAnswersTheQuestion() {
+    var unpick = start(shop(EffectKind.through("bank", "pay", Pay.class)));
+    sell(unpick, "ann");
+    unpick.revoke("bot");
+    assertThat(questions(unpick)).containsExactly("no-compensation:shop:pay");
+
+    unpick.deploy(shop(pay("bank", "pay")), ledger);
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(heard(unpick)).containsExactly("bank 100", "bank -100", "bank 10");
+  }
+
+  @Test
+  void postingsWithTheOldInputReachALedgerThatHasANewVersion() {
+    Service shop = shop(reversed(EffectKind.into(post, "posting")));
+    var unpick = start(shop);
+    sell(unpick, "ann");
+    var postIn = new Endpoint<>("ledger", "post", PayIn.class, "key");
+    unpick.deploy(
+        shop,
+        Service.named("ledger")
+            .tables(account)
+            .handler(posting)
+            .handler(Handler.of(postIn, 2, (_, _) -> {}))
+            .build());
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.get(owed, "ann")).isEqualTo(10);
+  }
+
+  @Test
+  void aNewFieldCanBeWrittenOnlyOnceItsReleaseIsActive() {
+    var unpick = start(shop(pay("bank", "pay")));
+    Table wider = Table.of("shop", "menu");
+    wider.integer("price");
+    wider.text("receipt");
+    Field<String> note = wider.text("note");
+    Group group = beginDeploying(unpick, Service.named("shop").tables(wider).build());
+
+    assertThatThrownBy(() -> unpick.as("ann").set(note, "tea", "green"))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.UNAVAILABLE));
+
+    finishDeploying(unpick, group);
+    unpick.as("ann").set(note, "tea", "green");
+    beginDeploying(unpick, shop(pay("bank", "pay")));
+    unpick.as("ann").upsert(wider, "tea", Map.of("note", "black"));
+    assertThat(unpick.as("ann").readRow(wider, "tea").fields())
+        .hasToString("{\"price\":100,\"note\":\"black\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "not JSON", "{\"receipt\":7}"})
+  void anAnswerThatDoesNotFitItsHandlerIsListedAtOnce(String answer) {
+    var kind = pay("bank", "pay").onResult(paid);
+    var unpick = start(shop(kind));
+    unpick.receivers().behave(kind, _ -> Outcome.done(answer));
+
+    sell(unpick, "ann");
+
+    assertThat(questions(unpick)).singleElement().asString().startsWith("call-failed:shop:paid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void throughRandomDeploymentsWithEffectsInFlight_oneProviderHoldsEachSaleOnce(int seed) {
+    var random = new SplittableRandom(seed);
+    List<Service> releases =
+        List.of(
+            shop(pay("first", "pay")),
+            shop(pay("first", "pay").onResult(paid)),
+            shop(pay("second", "pay")),
+            shop(pay("second", "renamed").onResult(paid)),
+            shopInCurrencies("first"),
+            shopInCurrencies("third"));
+    var unpick = start(releases.getFirst());
+    var held = new HashMap<List<String>, Long>();
+    var keys = new HashMap<List<String>, Long>();
+    unpick
+        .cluster()
+        .setReceiver(
+            attempt -> {
+              int luck = random.nextInt(4);
+              if (luck > 0 && keys.put(List.of(provider(attempt), attempt.key()), 1L) == null) {
+                held.merge(
+                    List.of(attempt.reference(), provider(attempt)), amount(attempt), Long::sum);
+              }
+              return switch (luck) {
+                case 0 -> Outcome.notSent("busy", 3_000_000);
+                case 1 -> new Outcome(Outcome.Kind.UNKNOWN, "lost", 3_000_000);
+                default -> Outcome.done("{\"receipt\":\"R\"}");
+              };
+            });
+    var sales = new ArrayList<String>();
+    for (int step = 0; step < 14; step++) {
+      Service next = releases.get(random.nextInt(releases.size()));
+      if (random.nextBoolean()) {
+        beginDeploying(unpick, next);
+      } else {
+        unpick.cluster().group(1).lagBehind(null);
+        unpick.deploy(next, ledger);
+      }
+      sales.add("k" + step);
+      sell(unpick, sales.getLast());
+      if (step == 9) {
+        unpick.revoke("bot");
+      }
+    }
+    for (int wait = 0; wait < 60; wait++) {
+      unpick.advance(Duration.ofSeconds(20));
+    }
+
+    held.values().removeIf(amount -> amount == 0);
+    assertThat(held.keySet()).map(List::getFirst).containsExactlyInAnyOrderElementsOf(sales);
+    assertThat(held.values()).containsOnly(10L);
+    assertThat(questions(unpick)).isEmpty();
+  }
+}
