@@ -18,6 +18,7 @@ import dev.unpick.node.transport.ReplySink;
 import dev.unpick.node.transport.Router;
 import dev.unpick.replication.disk.Durable;
 import dev.unpick.replication.link.Address;
+import dev.unpick.replication.link.Detours;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.Links;
 import dev.unpick.replication.raft.RaftReplication;
@@ -85,8 +86,9 @@ final class HostedGroups implements Groups {
       throw e;
     }
     leaders = new Leaders(links.self(), this::placedOn, replicas::get);
-    router = new Router(links, leaders, WORKERS);
-    var courier = new Courier(links, leaders);
+    var detours = new Detours(links);
+    router = new Router(detours, leaders, WORKERS);
+    var courier = new Courier(detours, leaders);
     dispatcher = new Dispatcher(connectors, router, clock);
     admin = new Admin(links, replicas, this::mayHold, () -> locator, clock, WORKERS);
     services =

@@ -2,6 +2,7 @@ package dev.unpick.node.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.unpick.replication.link.Detours;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.Links;
 import java.nio.ByteBuffer;
@@ -27,10 +28,10 @@ public final class Courier implements Links.Service {
   private static final byte WITH_RECEIPT = 1;
   private static final byte RELAYED = 2;
 
-  private final Links links;
+  private final Detours links;
   private final Leaders leaders;
 
-  public Courier(Links links, Leaders leaders) {
+  public Courier(Detours links, Leaders leaders) {
     this.links = links;
     this.leaders = leaders;
   }

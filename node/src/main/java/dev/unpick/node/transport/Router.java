@@ -9,6 +9,7 @@ import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import dev.unpick.replication.link.Detours;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.LinkException;
 import dev.unpick.replication.link.Links;
@@ -46,14 +47,14 @@ public final class Router implements Links.Service {
   /** The replies or, if nothing was done, where else to try. */
   record Answer(@Nullable List<Reply> replies, String hint) {}
 
-  private final Links links;
+  private final Detours links;
   private final Leaders leaders;
   private final Executor workers;
   private final Map<Integer, AtomicInteger> travelling = new ConcurrentHashMap<>();
   private final AtomicLong undecodedBytes = new AtomicLong();
   private volatile boolean closed;
 
-  public Router(Links links, Leaders leaders, Executor workers) {
+  public Router(Detours links, Leaders leaders, Executor workers) {
     this.links = links;
     this.leaders = leaders;
     this.workers = workers;

@@ -2,7 +2,7 @@ package dev.unpick.replication.link;
 
 /**
  * A kind of traffic. Each has its own connection to a peer, so that bulk never delays a heartbeat.
- * Lanes go on the wire by name.
+ * Lanes go on the wire by name, but for the inner lane of a detour.
  */
 public enum Lane {
   RAFT,
@@ -13,5 +13,6 @@ public enum Lane {
   CODE,
   CLOCKS,
   REACH,
-  HEARSAY
+  HEARSAY,
+  DETOURS
 }
