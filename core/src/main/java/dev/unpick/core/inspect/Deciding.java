@@ -173,7 +173,7 @@ final class Deciding {
       return members.values().stream().flatMap(List::stream).toList();
     }
     List<Query.Open> shown =
-        Objects.requireNonNullElse(Shown.parse(order.seen()).among(members), List.of());
+        Objects.requireNonNullElse(Shown.parse(order.seen()).among(members, inbox.viewer), List.of());
     if (cascades() && !shown.isEmpty()) {
       var known = new HashSet<>(shown);
       spared =
@@ -197,7 +197,7 @@ final class Deciding {
         order.seen() == null ? null : Set.copyOf(List.of(order.seen().split(",", -1)));
     boolean asShown =
         seen == null
-            || open.stream().allMatch(each -> seen.contains(Long.toHexString(each.fingerprint())));
+            || open.stream().allMatch(each -> seen.contains(inbox.viewer.seen(each.fingerprint())));
     return open.size() == distinct.size() && asShown ? open : List.of();
   }
 

@@ -58,7 +58,7 @@ final class DecisionInbox {
     return groups;
   }
 
-  private static DecisionGroup group(
+  private DecisionGroup group(
       GroupKey key, Map<Integer, Query.GroupCount> parts, List<Decision> example) {
     return new DecisionGroup(
         key.toString(),
@@ -70,7 +70,7 @@ final class DecisionInbox {
         parts.values().stream().mapToLong(Query.GroupCount::count).sum(),
         key.question(),
         key.cause().options(),
-        Shown.of(parts).toString(),
+        Shown.of(parts, viewer).toString(),
         example.isEmpty() ? null : example.getFirst());
   }
 
@@ -97,7 +97,11 @@ final class DecisionInbox {
   private List<Decision> withAnswers(Query.Selection selection, Query.Decisions shown) {
     var finder = new AnswerFinder(partitions, selection.plan(), shown.items());
     var redaction = new Redaction(partitions.catalog, viewer.readable());
-    return shown.items().stream().map(finder::fill).map(redaction::apply).toList();
+    return shown.items().stream().map(finder::fill).map(redaction::apply).map(this::sealed).toList();
+  }
+
+  private Decision sealed(Decision decision) {
+    return decision.withSeen(viewer.seen(Long.parseUnsignedLong(decision.seen(), 16)));
   }
 
   /** The partitions that can hold a group's members, or anything that the viewer may see. */

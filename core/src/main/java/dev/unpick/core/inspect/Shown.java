@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * later are left out of a decision instead of voiding it.
  */
 record Shown(Map<Integer, Share> shares) {
-  /** A partition's members up to a clock value. */
+  /** A partition's members up to a clock value, with their fingerprint sealed. */
   record Share(long lastClock, long fingerprint) {}
 
-  static Shown of(Map<Integer, Query.GroupCount> parts) {
+  static Shown of(Map<Integer, Query.GroupCount> parts, Viewer viewer) {
     var shares = new TreeMap<Integer, Share>();
     parts.forEach(
         (partition, part) ->
-            shares.put(partition, new Share(part.lastClock(), part.fingerprint())));
+            shares.put(partition, new Share(part.lastClock(), viewer.seal().applyAsLong(part.fingerprint()))));
     return new Shown(shares);
   }
 
@@ -39,14 +39,14 @@ record Shown(Map<Integer, Share> shares) {
   }
 
   /** Those of the members that were shown, or null if they are no longer what was shown. */
-  @Nullable List<Query.Open> among(Map<Integer, List<Query.Open>> members) {
+  @Nullable List<Query.Open> among(Map<Integer, List<Query.Open>> members, Viewer viewer) {
     var shown = new ArrayList<Query.Open>();
     for (var entry : shares.entrySet()) {
       List<Query.Open> part =
           members.getOrDefault(entry.getKey(), List.of()).stream()
               .filter(open -> open.clock() <= entry.getValue().lastClock())
               .toList();
-      if (part.stream().mapToLong(Query.Open::fingerprint).sum()
+      if (viewer.seal().applyAsLong(part.stream().mapToLong(Query.Open::fingerprint).sum())
           != entry.getValue().fingerprint()) {
         return null;
       }
