@@ -108,7 +108,7 @@ class ClientTest(unittest.TestCase):
         with socket.socket() as unused:
             unused.bind(("127.0.0.1", 0))
             down = f"http://127.0.0.1:{unused.getsockname()[1]}"
-        for name in ["bad-request", "forbidden", "not-found", "stale-receipt", "too-large"]:
+        for name in ["bad-request", "forbidden", "not-found", "stale-receipt", "too-large", "revoked"]:
             other = self.proxy(refusing(name))
             for first, problem in [(lossy, "unavailable"), (down, name)]:
                 with self.assertRaises(Refused) as caught:

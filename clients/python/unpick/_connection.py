@@ -25,9 +25,10 @@ _MOST_SOCKETS = 16
 _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 # A proxy, or a node with other keys, services or limits, can give these without a look at the
-# idempotency key. They then say nothing of an earlier attempt.
+# idempotency key. They then say nothing of an earlier attempt. Nor does "revoked": a delayed
+# attempt still runs once the block is lifted.
 _MAY_PRECEDE_KEY = frozenset(
-    ["bad-request", "unauthenticated", "forbidden", "not-found", "stale-receipt", "too-large"]
+    ["bad-request", "unauthenticated", "forbidden", "not-found", "stale-receipt", "too-large", "revoked"]
 )
 
 
@@ -126,7 +127,8 @@ class Connection:
                 else:
                     self._turn = turn + 1
             if not refusal.retryable or time.monotonic() + pause > give_up:
-                unknown = key is not None and may_have_run and _is_inconclusive(refusal, path)
+                inconclusive = refusal.retryable or refusal.problem in _MAY_PRECEDE_KEY
+                unknown = key is not None and may_have_run and inconclusive
                 final = Refused("unavailable", refusal.detail, True) if unknown else refusal
                 final.idempotency_key = key
                 raise final from None
@@ -218,12 +220,3 @@ def _is_idle(socket: http.client.HTTPConnection) -> bool:
     with _Selector() as selector:
         selector.register(socket.sock, selectors.EVENT_READ)
         return not selector.select(0)
-
-
-def _is_inconclusive(refusal: Refused, path: str) -> bool:
-    return (
-        refusal.retryable
-        or refusal.problem in _MAY_PRECEDE_KEY
-        # A decision reads first, and a revoked principal may not read.
-        or (refusal.problem == "revoked" and path == "/v1/decisions")
-    )

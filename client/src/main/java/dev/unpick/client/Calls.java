@@ -90,8 +90,7 @@ final class Calls {
   }
 
   private static RefusedException failure(Reply.Refused refusal, boolean mayHaveRun) {
-    // Unlike a write, a decision reads first, and a revoked principal may not read.
-    return mayHaveRun && (refusal.problem().mayPrecedeKey() || refusal.problem() == Problem.REVOKED)
+    return mayHaveRun && refusal.problem().mayPrecedeKey()
         ? new RefusedException(
             Problem.UNAVAILABLE,
             refusal.detail() + ". An earlier attempt may have been carried out")

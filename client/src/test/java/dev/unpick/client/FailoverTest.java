@@ -190,14 +190,29 @@ class FailoverTest {
   @Test
   void retriesWhatIsRetryableAndNothingElse() {
     List<Problem> problems =
-        List.of(Problem.UNDER_REPAIR, Problem.OVERLOADED, Problem.UNAVAILABLE, Problem.REVOKED);
+        List.of(Problem.UNDER_REPAIR, Problem.OVERLOADED, Problem.UNAVAILABLE, Problem.REJECTED);
     var attempts = new AtomicInteger();
     first.answer = _ -> FakeNode.refusal(problems.get(attempts.getAndIncrement()));
 
     assertThatThrownBy(() -> await(write("both", "a")))
         .isInstanceOfSatisfying(
-            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.REVOKED));
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.REJECTED));
     assertThat(first.received).hasSize(4).containsOnly(first.received.element());
+  }
+
+  @Test
+  void aRevocationSaysNothingOfAnEarlierAttemptAtAWrite() {
+    var attempts = new AtomicInteger();
+    first.answer =
+        _ ->
+            FakeNode.refusal(
+                attempts.getAndIncrement() == 0 ? Problem.UNAVAILABLE : Problem.REVOKED);
+
+    assertThatThrownBy(() -> await(write("both", "a"))).hasMessageContaining("may have been saved");
+    assertThatThrownBy(() -> await(write("both", "a")))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.REVOKED));
+    assertThat(first.received).hasSize(3);
   }
 
   @Test

@@ -23,9 +23,21 @@ class SealedSeenTest {
   void seenDependsOnTheClustersKey(@TempDir Path folder) throws Exception {
     try (ShopCluster shop = new ShopCluster(folder, 1, "").start()) {
       String admin = shop.token("admin", Role.OPERATOR);
-      post(shop, shop.token("bot", Role.AGENT), "insert", "{'service':'shop','table':'items','key':'tea','fields':{'price':4}}");
-      post(shop, admin, "invoke", "{'service':'sales','handler':'quote','input':{'id':1,'item':'tea'}}");
-      post(shop, admin, "revocations", "{'targets':[{'principal':'bot'}],'reason':'r','apply':true}");
+      post(
+          shop,
+          shop.token("bot", Role.AGENT),
+          "insert",
+          "{'service':'shop','table':'items','key':'tea','fields':{'price':4}}");
+      post(
+          shop,
+          admin,
+          "invoke",
+          "{'service':'sales','handler':'quote','input':{'id':1,'item':'tea'}}");
+      post(
+          shop,
+          admin,
+          "revocations",
+          "{'targets':[{'principal':'bot'}],'reason':'r','apply':true}");
       while (!shop.send(admin, "GET", "/v1/repairs/1", "").body().contains("\"state\":\"done\"")) {
         Thread.sleep(20);
       }
@@ -40,8 +52,10 @@ class SealedSeenTest {
       assertThat(after).hasSize(2).doesNotContainAnyElementsOf(before);
       String id = get(shop, next, "/v1/decisions").findValue("id").asText();
       String keep = "{'choice':'keep','reason':'r','ids':['" + id + "'],'seen':%s}";
-      assertThat(post(shop, next, "decisions", keep.formatted(before.getFirst())).statusCode()).isEqualTo(409);
-      assertThat(post(shop, next, "decisions", keep.formatted(after.getFirst())).statusCode()).isEqualTo(200);
+      assertThat(post(shop, next, "decisions", keep.formatted(before.getFirst())).statusCode())
+          .isEqualTo(409);
+      assertThat(post(shop, next, "decisions", keep.formatted(after.getFirst())).statusCode())
+          .isEqualTo(200);
     }
   }
 

@@ -173,7 +173,8 @@ final class Deciding {
       return members.values().stream().flatMap(List::stream).toList();
     }
     List<Query.Open> shown =
-        Objects.requireNonNullElse(Shown.parse(order.seen()).among(members, inbox.viewer), List.of());
+        Objects.requireNonNullElse(
+            Shown.parse(order.seen()).among(members, inbox.viewer), List.of());
     if (cascades() && !shown.isEmpty()) {
       var known = new HashSet<>(shown);
       spared =

@@ -97,7 +97,11 @@ final class DecisionInbox {
   private List<Decision> withAnswers(Query.Selection selection, Query.Decisions shown) {
     var finder = new AnswerFinder(partitions, selection.plan(), shown.items());
     var redaction = new Redaction(partitions.catalog, viewer.readable());
-    return shown.items().stream().map(finder::fill).map(redaction::apply).map(this::sealed).toList();
+    return shown.items().stream()
+        .map(finder::fill)
+        .map(redaction::apply)
+        .map(this::sealed)
+        .toList();
   }
 
   private Decision sealed(Decision decision) {

@@ -20,7 +20,9 @@ record Shown(Map<Integer, Share> shares) {
     var shares = new TreeMap<Integer, Share>();
     parts.forEach(
         (partition, part) ->
-            shares.put(partition, new Share(part.lastClock(), viewer.seal().applyAsLong(part.fingerprint()))));
+            shares.put(
+                partition,
+                new Share(part.lastClock(), viewer.seal().applyAsLong(part.fingerprint()))));
     return new Shown(shares);
   }
 

@@ -40,14 +40,15 @@ public enum Problem {
   }
 
   /**
-   * Whether it can be given without a look at the idempotency key: by a proxy, or by a node with
-   * other keys, services or limits. It then says nothing of an earlier attempt.
+   * Whether it says nothing of an earlier attempt. A proxy, or a node with other keys, services or
+   * limits, refuses without a look at the idempotency key. A block is not kept under the key, so a
+   * delayed attempt still runs once it is lifted.
    */
   public boolean mayPrecedeKey() {
     return switch (this) {
-      case REVOKED, CONFLICT, REJECTED, KEY_REUSED, HANDLER_FAILED -> false;
+      case CONFLICT, REJECTED, KEY_REUSED, HANDLER_FAILED -> false;
       case BAD_REQUEST, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, STALE_RECEIPT, TOO_LARGE -> true;
-      case UNDER_REPAIR, OVERLOADED, UNAVAILABLE -> true;
+      case REVOKED, UNDER_REPAIR, OVERLOADED, UNAVAILABLE -> true;
     };
   }
 }
