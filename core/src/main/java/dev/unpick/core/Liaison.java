@@ -2,6 +2,7 @@ package dev.unpick.core;
 
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Frame;
@@ -47,6 +48,7 @@ final class Liaison {
   private final Repairs repairs;
   private final Outbox outbox;
   private final Register<Version> obeyed;
+  private final Register<Lineage.Stamp> stamp;
   private final RevocationLog revocations;
   private final Gossip gossip;
   private final EarlierFailures earlierFailures;
@@ -65,6 +67,7 @@ final class Liaison {
     this.outbox = outbox;
     Staging staging = parts.staging();
     obeyed = staging.register(Spaces.META, 'v', ControlCodec.VERSION, Version.NONE);
+    stamp = staging.register(Spaces.PACKETS, 'C', Lineage.Stamp.CODEC, Lineage.Stamp.NONE);
     voice = new Voice(staging, parts.term());
     revocations = parts.revocations();
     gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
@@ -122,18 +125,33 @@ final class Liaison {
     followUpsMade.set(followUpsMade.get() + 1);
   }
 
-  void obey(Directive directive, long now) {
+  /** Answers the coordinator's question about this copy of the revocation log. */
+  void recall(Lineage.Recall question) {
+    news = true;
+    if (question.digest() == revocations.digest()) {
+      var page =
+          new Lineage.Recall(
+              question.digest(), question.after(), revocations.after(question.after()));
+      parts.post().send(Catalog.COORDINATOR, new Frame.Recall(Lineage.Recall.CODEC.encode(page)));
+    }
+  }
+
+  void obey(Directive directive, Lineage.Mandate mandate, long now) {
     Directive.Standing before = repairs.standing();
     Directive.Standing standing = directive.standing();
     revocations.take(directive.revocations());
     parts.clock().advance(revocations.lastClock());
-    if (revocations.version() < standing.blockVersion()) {
+    if (revocations.version() < standing.blockVersion() || !mandate.follows(stamp.get())) {
       news = true;
       return;
     }
-    if (!directive.version().isAfter(obeyed.get()) || !voice.isLatest(directive.leaderTerm())) {
+    // A coordinator that has been resumed may have a lower term than one that it has lost.
+    boolean sameLeader = mandate.stamp().tenure() == stamp.get().tenure();
+    if ((sameLeader && !directive.version().isAfter(obeyed.get()))
+        || !voice.isLatest(directive.leaderTerm())) {
       return;
     }
+    stamp.setLazily(mandate.stamp());
     if (directive.leaderTerm() == voice.term()) {
       gossip.directed(now);
       earlierFailures.directed();
@@ -220,7 +238,13 @@ final class Liaison {
             drafts,
             withheld.get(),
             repairs.fences());
-    parts.post().send(Catalog.COORDINATOR, new Frame.Control(ControlCodec.REPORT.encode(report)));
+    var footing = new Lineage.Footing(stamp.get(), standing, revocations.digest());
+    parts
+        .post()
+        .send(
+            Catalog.COORDINATOR,
+            new Frame.Control(
+                ControlCodec.REPORT.encode(report), Lineage.Footing.CODEC.encode(footing)));
     reportedAt = now;
     news = false;
     busy = report.unanswered() > 0 || !verdicts.isEmpty();

@@ -2,6 +2,7 @@ package dev.unpick.core;
 
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
+import dev.unpick.core.control.Lineage;
 import dev.unpick.core.feed.ChangeLog;
 import dev.unpick.core.history.Sweeper;
 import dev.unpick.core.link.Delivery;
@@ -198,9 +199,13 @@ final class Partition implements Machine, Outbox.Host {
         case Frame.Preview preview -> lookAhead.receive(from, preview);
         case Frame.Fetched fetched -> lookups.receive(fetched, now);
         case Frame.Control control -> {
-          liaison.obey(ControlCodec.DIRECTIVE.decode(control.bytes()), now);
+          liaison.obey(
+              ControlCodec.DIRECTIVE.decode(control.bytes()),
+              Lineage.Mandate.CODEC.decode(control.lineage()),
+              now);
           letIn(now);
         }
+        case Frame.Recall recall -> liaison.recall(Lineage.Recall.CODEC.decode(recall.bytes()));
         case Frame.Inquiry inquiry -> answer(Inquiry.CODEC.decode(inquiry.bytes()), now);
         case Frame.Gossip gossip -> {
           liaison.hear(from, gossip, now);

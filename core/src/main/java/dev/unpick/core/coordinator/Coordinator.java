@@ -5,6 +5,7 @@ import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
+import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
@@ -47,6 +48,7 @@ public final class Coordinator implements Machine {
   private final Orders orders;
   private final Reversals reversals;
   private final Upkeep upkeep;
+  private final Vetting vetting;
   private final Director director;
   private final AuditTrail trail;
 
@@ -76,7 +78,8 @@ public final class Coordinator implements Machine {
             catalog,
             repair -> Course.outsideCount(sharesOf(repair)));
     upkeep = new Upkeep(staging, docket, reports, settings.retention(), now);
-    director = new Director(post, reports, term);
+    vetting = new Vetting(staging, docket, post, term, now);
+    director = new Director(post, reports, vetting, term);
     schedule();
   }
 
@@ -227,8 +230,15 @@ public final class Coordinator implements Machine {
     Envelope envelope = Envelope.CODEC.decode(message);
     for (Frame frame : envelope.frames()) {
       if (frame instanceof Frame.Control control) {
-        reports.take(envelope.from(), ControlCodec.REPORT.decode(control.bytes()), now);
-        news = true;
+        Report report = ControlCodec.REPORT.decode(control.bytes());
+        if (vetting.admit(
+            envelope.from(), report, Lineage.Footing.CODEC.decode(control.lineage()))) {
+          reports.take(envelope.from(), report, now);
+          news = true;
+        }
+      } else if (frame instanceof Frame.Recall page) {
+        vetting.take(envelope.from(), Lineage.Recall.CODEC.decode(page.bytes()), now);
+        schedule();
       } else if (frame instanceof Frame.Inquiry answer) {
         Inquiry inquiry = Inquiry.CODEC.decode(answer.bytes());
         cascades.values().forEach(cascade -> cascade.take(envelope.from(), inquiry));

@@ -2,6 +2,7 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Frame;
@@ -22,13 +23,15 @@ final class Director {
 
   private final Post post;
   private final Reports reports;
+  private final Vetting vetting;
   private final long term;
   private final Map<Integer, Last> sent = new HashMap<>();
   private long count;
 
-  private record Last(Directive directive, long at) {}
+  private record Last(Directive directive, Lineage.Mandate mandate, long at) {}
 
-  Director(Post post, Reports reports, long term) {
+  Director(Post post, Reports reports, Vetting vetting, long term) {
+    this.vetting = vetting;
     this.post = post;
     this.reports = reports;
     this.term = term;
@@ -56,13 +59,18 @@ final class Director {
               books.changedEffects,
               List.copyOf(books.withheld),
               courses.stream().map(course -> course.drive(partition)).toList());
+      Lineage.Mandate mandate = vetting.mandateFor(partition);
       Last last = sent.get(partition);
       if (last == null
+          || mandate.vetsAnew(last.mandate)
           || Math.abs(now - last.at) >= (current && courses.isEmpty() ? QUIET_MICROS : BUSY_MICROS)
           || isNews(directive, last.directive, report)) {
         count++;
-        sent.put(partition, new Last(directive, now));
-        post.send(partition, new Frame.Control(ControlCodec.DIRECTIVE.encode(directive)));
+        sent.put(partition, new Last(directive, mandate, now));
+        post.send(
+            partition,
+            new Frame.Control(
+                ControlCodec.DIRECTIVE.encode(directive), Lineage.Mandate.CODEC.encode(mandate)));
       }
     }
   }

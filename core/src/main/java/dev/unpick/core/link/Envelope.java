@@ -37,7 +37,8 @@ public record Envelope(int from, List<Frame> frames) {
               .list(
                   f.suspicions(),
                   (o, s) -> o.number(s.epoch()).mask(s.wrong()).mask(s.circulating()));
-      case Frame.Control f -> out.number(4).bytes(f.bytes());
+      case Frame.Control f -> out.number(4).bytes(f.bytes()).bytes(f.lineage());
+      case Frame.Recall f -> out.number(13).bytes(f.bytes());
       case Frame.Gossip f -> out.number(6).bytes(f.bytes());
       case Frame.Inquiry f -> out.number(7).bytes(f.bytes());
       case Frame.Peek f -> out.number(8).number(f.id()).row(f.row());
@@ -74,7 +75,7 @@ public record Envelope(int from, List<Frame> frames) {
               in.cells(),
               in.mask(),
               in.list(i -> new Frame.Suspicion(i.number(), i.mask(), i.mask())));
-      case 4 -> new Frame.Control(in.bytes());
+      case 4 -> new Frame.Control(in.bytes(), in.bytes());
       case 5 -> new Frame.Hint(in.number(), in.bytes());
       case 6 -> new Frame.Gossip(in.bytes());
       case 7 -> new Frame.Inquiry(in.bytes());
@@ -85,6 +86,7 @@ public record Envelope(int from, List<Frame> frames) {
       case 12 ->
           new Frame.FoundCalls(
               in.number(), in.number(), in.list(Delivery.CODEC.reader()), in.number());
+      case 13 -> new Frame.Recall(in.bytes());
       default -> throw Decoder.unknown("frame", tag);
     };
   }

@@ -79,6 +79,9 @@ public sealed interface Frame {
   /** The coordinator's question about a plan's open decisions, or its answer. */
   record Inquiry(byte[] bytes) implements Frame {}
 
-  /** A report to the coordinator, or its directive. */
-  record Control(byte[] bytes) implements Frame {}
+  /** A report to the coordinator or its directive, and the history that it belongs to. */
+  record Control(byte[] bytes, byte[] lineage) implements Frame {}
+
+  /** The coordinator's question about revocations that it may have lost, or its answer. */
+  record Recall(byte[] bytes) implements Frame {}
 }

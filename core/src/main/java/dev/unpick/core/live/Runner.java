@@ -3,7 +3,6 @@ package dev.unpick.core.live;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
-import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
@@ -170,11 +169,10 @@ public final class Runner {
     }
     run.serials().forEach(serial -> parts.serials().issue(serial.sequence()));
     for (Call call : run.calls()) {
-      int target = parts.catalog().targetOf(call);
-      var origin =
-          new Origin.Called(
-              parts.id(), header.position(), call.name(), call.index(), 0, target, null);
-      parts.calls().send(target, new Delivery(origin, call.key(), call.handler(), call.input()));
+      parts
+          .calls()
+          .send(
+              parts.catalog().targetOf(call), SentCalls.deliveryOf(parts, header.position(), call));
     }
     Action action = header.with(run.withWrites(writes));
     parts.history().append(action);

@@ -2,17 +2,22 @@ package dev.unpick.core.revocation;
 
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * One group's copy of the numbered changes to who is revoked. Only the coordinator makes them, so
- * every copy is a prefix of its own, and any group can bring another up to date.
+ * every copy is a prefix of its own, and any group can bring another up to date. If it has gone
+ * back in time, the {@link #digest} shows which copies are not.
  */
 public final class RevocationLog {
   static final char TAG = 'R';
@@ -31,6 +36,19 @@ public final class RevocationLog {
                     .flag(change.whole)
                     .list(change.states, PrincipalState.CODEC.writer()),
             in -> new Change(in.number(), in.flag(), in.list(PrincipalState.CODEC.reader())));
+
+    /** The same in every copy and every release. */
+    public long hash() {
+      long hash = Hashes.of(0, version);
+      for (PrincipalState state : states) {
+        hash = Hashes.of(Hashes.of(hash, state.principal()), state.blockedMicros());
+        hash = Hashes.of(hash, state.blockedBy());
+        for (PrincipalState.InForce each : state.inForce()) {
+          hash = Hashes.of(hash, each.repair());
+        }
+      }
+      return hash;
+    }
   }
 
   private final Shelf<Long, Change> changes;
@@ -38,6 +56,9 @@ public final class RevocationLog {
   private long version;
   private long firstVersion = 1;
   private long lastClock;
+  private long digest;
+  private final Set<Long> hashes = new HashSet<>(Set.of(0L));
+  private final Set<String> principals = new TreeSet<>();
 
   public RevocationLog(Staging staging) {
     changes = staging.shelf(Spaces.META, TAG, number -> Keys.of(number.longValue()), Change.CODEC);
@@ -47,6 +68,21 @@ public final class RevocationLog {
   /** Of the last change, or 0. */
   public long version() {
     return version;
+  }
+
+  /** The version of the last whole change, or 1. */
+  public long firstVersion() {
+    return firstVersion;
+  }
+
+  /** A hash of all changes from the last whole one on. */
+  public long digest() {
+    return digest;
+  }
+
+  /** Whether this is one of its changes' hashes, or has ever been its digest. */
+  public boolean hasHad(long hash) {
+    return hashes.contains(hash);
   }
 
   public Revocations current() {
@@ -65,6 +101,14 @@ public final class RevocationLog {
     }
   }
 
+  /** Makes a whole change, which a copy of up to another version takes too. */
+  public void replaceAll(long otherVersion, List<PrincipalState> changed) {
+    Revocations next = current.with(changed);
+    changed.forEach(state -> principals.add(state.principal()));
+    List<PrincipalState> all = principals.stream().map(next::of).toList();
+    take(List.of(new Change(Math.max(version, otherVersion) + 1, true, all)));
+  }
+
   /** Copies those of another group's changes that come next. */
   public void take(List<Change> offered) {
     for (Change change : offered) {
@@ -78,12 +122,12 @@ public final class RevocationLog {
   /** The next changes for a copy that has got as far as a version. They fit in one message. */
   public List<Change> after(long known) {
     var page = new ArrayList<Change>();
-    int principals = 0;
+    int named = 0;
     for (long next = Math.max(known + 1, firstVersion);
-        next <= version && principals < PRINCIPALS_PER_MESSAGE;
+        next <= version && named < PRINCIPALS_PER_MESSAGE;
         next++) {
       page.add(Objects.requireNonNull(changes.get(next)));
-      principals += page.getLast().states.size();
+      named += page.getLast().states.size();
     }
     return page;
   }
@@ -91,7 +135,12 @@ public final class RevocationLog {
   private void apply(Change change) {
     current = (change.whole ? Revocations.NONE : current).with(change.states);
     version = change.version;
+    long hash = change.hash();
+    digest = Hashes.of(change.whole ? 0 : digest, hash);
+    hashes.add(hash);
+    hashes.add(digest);
     for (PrincipalState state : change.states) {
+      principals.add(state.principal());
       for (Ruling.Revoke revocation : state.revocations()) {
         lastClock = Math.max(lastClock, Objects.requireNonNullElse(revocation.lastClock(), 0L));
       }

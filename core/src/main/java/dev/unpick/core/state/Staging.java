@@ -194,6 +194,11 @@ public final class Staging {
     return open;
   }
 
+  /** The batch that has, or will have, every change so far. */
+  public long coveringBatch() {
+    return changed ? open : sealed;
+  }
+
   /** Whether two batches were proposed in the same term, and so by the same leader. */
   public static boolean areOfOneTerm(long batch, long other) {
     return batch >>> BATCH_BITS == other >>> BATCH_BITS;

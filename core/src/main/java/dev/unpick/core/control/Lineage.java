@@ -1,0 +1,96 @@
+package dev.unpick.core.control;
+
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What goes with directives and reports to show whether the coordinator has gone back in time. It
+ * would then issue numbers again that a partition already has. See journal/going-back-in-time.md.
+ */
+public final class Lineage {
+  private Lineage() {}
+
+  /**
+   * A point in the coordinator's history.
+   *
+   * @param tenure tells one of its leaders from all others, also from those of a lost history
+   * @param batch the last that a directive rests on
+   */
+  public record Stamp(long tenure, long batch, long lastRepair) {
+    public static final Stamp NONE = new Stamp(0, 0, 0);
+
+    public static final Codec<Stamp> CODEC =
+        new Codec<>(
+            (out, it) -> out.signed(it.tenure).number(it.batch).number(it.lastRepair),
+            in -> new Stamp(in.signed(), in.number(), in.number()));
+  }
+
+  /**
+   * Goes with a directive.
+   *
+   * @param vetted the partition's own stamp, once this leader has found it in its history
+   */
+  public record Mandate(Stamp stamp, @Nullable Stamp vetted) {
+    public static final Codec<Mandate> CODEC =
+        new Codec<>(
+            (out, it) -> {
+              Stamp.CODEC.writer().accept(out, it.stamp);
+              out.optional(it.vetted, Stamp.CODEC.writer());
+            },
+            in -> new Mandate(Stamp.CODEC.reader().apply(in), in.optional(Stamp.CODEC.reader())));
+
+    /** Whether a partition that has obeyed as far as a stamp may go on from there. */
+    public boolean follows(Stamp obeyed) {
+      return obeyed.tenure == stamp.tenure || obeyed.equals(vetted);
+    }
+
+    /** Whether the partition could not obey an earlier one, and can obey this. */
+    public boolean vetsAnew(Mandate earlier) {
+      return vetted != null && !earlier.follows(vetted);
+    }
+  }
+
+  /**
+   * Goes with a report.
+   *
+   * @param obeyed of the last directive that the partition has obeyed
+   * @param digest see {@link RevocationLog#digest}
+   */
+  public record Footing(Stamp obeyed, Directive.Standing standing, long digest) {
+    public static final Codec<Footing> CODEC =
+        new Codec<>(
+            (out, it) -> {
+              Stamp.CODEC.writer().accept(out, it.obeyed);
+              ControlCodec.STANDING.writer().accept(out, it.standing);
+              out.signed(it.digest);
+            },
+            in ->
+                new Footing(
+                    Stamp.CODEC.reader().apply(in),
+                    ControlCodec.STANDING.reader().apply(in),
+                    in.signed()));
+  }
+
+  /**
+   * The coordinator's question for a page of a partition's revocation log, or the answer.
+   *
+   * @param digest of the log that is asked for. A partition whose log has changed does not answer
+   */
+  public record Recall(long digest, long after, List<RevocationLog.Change> changes) {
+    public static final Codec<Recall> CODEC = new Codec<>(Recall::write, Recall::read);
+
+    private static void write(Encoder out, Recall recall) {
+      out.signed(recall.digest)
+          .number(recall.after)
+          .list(recall.changes, RevocationLog.Change.CODEC.writer());
+    }
+
+    private static Recall read(Decoder in) {
+      return new Recall(in.signed(), in.number(), in.list(RevocationLog.Change.CODEC.reader()));
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.model.api.Control;
+import java.util.List;
+
+/**
+ * Brings the coordinator's books up to what one partition has from a history that is lost. Each
+ * lost repair gets a record that says so, which is how an operator learns of it.
+ */
+final class LostOrders {
+  private static final Control.Author AUTHOR =
+      new Control.Author(
+          "$unpick",
+          "The coordinator lost this repair's record in a resume or a restore. What it had"
+              + " published stands, and whom it had blocked stays blocked. Give its order again",
+          "");
+
+  private final Docket docket;
+  private final Report report;
+  private final Lineage.Footing footing;
+  private final long now;
+  private boolean recorded;
+
+  LostOrders(Docket docket, Report report, Lineage.Footing footing, long now) {
+    this.docket = docket;
+    this.report = report;
+    this.footing = footing;
+    this.now = now;
+  }
+
+  /** No epoch above the shared ones means the same in both histories. */
+  void takeOverNumbers(int partition, long sharedEpochs) {
+    Directive.Standing theirs = footing.standing();
+    for (Repair repair : docket.open()) {
+      if (repair.epoch != 0
+          && repair.epoch <= theirs.lastEpoch()
+          && !goesOn(repair, repair.epoch <= sharedEpochs)) {
+        repair.epoch = 0;
+        repair.order = 0;
+        docket.save(repair);
+      }
+    }
+    Books books = docket.amend();
+    books.lastEpoch = Math.max(books.lastEpoch, theirs.lastEpoch());
+    books.lastDone = Math.max(books.lastDone, theirs.lastDone());
+    books.released = Math.max(books.released, theirs.released());
+    books.horizon = Math.max(books.horizon, theirs.horizon());
+    books.followUpsTaken.merge(partition, report.firstFollowUp(), Math::max);
+    recordUpTo(footing.obeyed().lastRepair());
+  }
+
+  private boolean goesOn(Repair repair, boolean shared) {
+    Report.Progress progress = report.progress(repair.epoch);
+    boolean applying = repair.order != 0;
+    return progress != null
+        && (applying || !progress.applying())
+        && (shared || (applying && !repair.unpublished));
+  }
+
+  void takeOverRevocations(List<PrincipalState> changed) {
+    changed.forEach(state -> recordUpTo(state.lastRevokedBy()));
+    if (!changed.isEmpty() && !recorded) {
+      recordUpTo(docket.books().lastRepair + 1); // New repairs have taken the lost ones' numbers.
+    }
+    for (Repair repair : docket.open()) {
+      // The partition's version has counted other changes.
+      if (repair.blockVersion != 0 && repair.blockedMicros == 0) {
+        repair.blockVersion = docket.revocations().version();
+        docket.save(repair);
+      }
+    }
+  }
+
+  private void recordUpTo(long lastRepair) {
+    while (docket.books().lastRepair < lastRepair) {
+      var repair = new Repair();
+      repair.id = ++docket.amend().lastRepair;
+      repair.createdMicros = now;
+      repair.record("lost", AUTHOR, now);
+      if (report.withheld().contains(repair.id)) {
+        docket.withhold(repair);
+      } else {
+        repair.discarded =
+            repair.id > footing.obeyed().lastRepair()
+                || footing.standing().openRepairs().contains(repair.id);
+      }
+      repair.doneMicros = repair.discarded ? 0 : now;
+      docket.save(repair);
+      recorded = true;
+    }
+  }
+}

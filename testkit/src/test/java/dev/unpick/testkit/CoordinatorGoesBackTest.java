@@ -1,0 +1,170 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A resume takes the coordinator back to before orders that the partitions have obeyed. */
+final class CoordinatorGoesBackTest {
+  private final TillAndLedger shop = new TillAndLedger();
+  private final TestCluster unpick = shop.unpick;
+  private Group.Point point;
+
+  @BeforeEach
+  void sellSome() {
+    shop.sell("clerk", "a");
+    shop.sell("first", "1");
+    shop.sell("second", "2");
+    shop.sell("clerk", "b");
+    point = shop.coordinator.point();
+  }
+
+  @Test
+  void aNewRevocationBlocksAndUndoes_andTheLostOneStandsAndIsListed() {
+    unpick.revoke("first");
+    resume();
+    unpick.settle();
+
+    unpick.revoke("second");
+
+    assertBothHold("ab");
+    assertBlocked("first", "second");
+    assertThat(commands()).containsExactly("lost", "revoke");
+  }
+
+  @Test
+  void alsoIfItIsOrderedBeforeAnyPartitionHasBeenHeard_andLeadersChangeMeanwhile() {
+    unpick.revoke("first");
+    unpick.cluster().partitions().forEach(partition -> partition.stop(0));
+    resume();
+    RepairView early = unpick.startRevoking("second");
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
+    shop.coordinator.restart();
+
+    unpick.cluster().partitions().forEach(Group::start);
+    unpick.finish(early);
+
+    assertBothHold("ab");
+    assertBlocked("first", "second");
+    assertThat(commands()).containsExactly("revoke", "lost");
+  }
+
+  @Test
+  void alsoIfItHasGoneBackByManyTerms() {
+    for (int election = 0; election < 5; election++) {
+      shop.coordinator.restart();
+      unpick.settle();
+    }
+    resume();
+
+    unpick.revoke("second");
+
+    assertBothHold("a1b");
+    assertBlocked("second");
+  }
+
+  @Test
+  void aLostPlanIsListedAsDiscarded_andItsAgentStaysBlockedUntilItIsOrderedAgain() {
+    unpick.plan("first");
+    resume();
+    unpick.settle();
+
+    assertThat(unpick.repairs())
+        .extracting(RepairView::state)
+        .containsExactly(RepairView.State.DISCARDED);
+    assertBlocked("first");
+    assertBothHold("a12b");
+
+    unpick.revoke("first");
+    assertBothHold("a2b");
+  }
+
+  @Test
+  void aLostRevocationCanBeReinstated() {
+    unpick.revoke("first");
+    resume();
+    unpick.settle();
+
+    unpick.reinstate("first");
+    shop.sell("first", "c");
+
+    assertBothHold("a12bc");
+  }
+
+  @Test
+  void aLostReinstatementStands() {
+    unpick.revoke("first");
+    point = shop.coordinator.point();
+    unpick.reinstate("first");
+    resume();
+    unpick.settle();
+
+    shop.sell("first", "c");
+    unpick.revoke("second");
+
+    assertBothHold("a1bc");
+  }
+
+  @Test
+  void aBlockThatOnlyOneAbsentPartitionRemembersReachesAllOnceItIsBack() {
+    shop.till.stop(0);
+    unpick.startRevoking("first");
+    unpick.settle();
+    shop.ledger.stop(0);
+    resume();
+    shop.till.start();
+    RepairView later = unpick.startRevoking("second");
+    unpick.settle();
+
+    shop.ledger.start();
+    unpick.finish(later);
+
+    assertBlocked("first", "second");
+    assertBothHold("a1b");
+  }
+
+  @Test
+  void aRepairWhoseEndWasLostEndsAgain() {
+    shop.ledger.holdRepair(true);
+    RepairView repair = unpick.startRevoking("first");
+    unpick.settle();
+    point = shop.coordinator.point();
+    shop.ledger.holdRepair(false);
+    unpick.finish(repair);
+    resume();
+
+    unpick.finish(repair);
+    unpick.revoke("second");
+
+    assertBothHold("ab");
+  }
+
+  private void resume() {
+    shop.coordinator.goBackTo(point);
+    shop.coordinator.start();
+  }
+
+  private List<String> commands() {
+    return unpick.repairs().stream().map(repair -> repair.orders().getFirst().command()).toList();
+  }
+
+  private void assertBlocked(String... principals) {
+    for (String principal : principals) {
+      assertThatExceptionOfType(RefusedException.class)
+          .isThrownBy(() -> shop.sell(principal, "!"))
+          .matches(refusal -> refusal.problem() == Problem.REVOKED);
+    }
+  }
+
+  private void assertBothHold(String items) {
+    unpick.settle();
+    assertThat(shop.sold()).isEqualTo(items);
+    assertThat(shop.posted()).isEqualTo(items);
+  }
+}
