@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
   private static final int MISTAKE = 2;
   private static final int BROKEN = 70;
+  private static final int HALT_SECONDS = 10;
 
   /** Ready beforehand, for a heap that has no room even for a line of the log. */
   private static final byte[] LAST_WORDS =
@@ -45,12 +46,24 @@ public final class NodeMain {
       List<Service> services = ServiceJar.loadAll(cluster.jars());
       Node node = Node.start(cluster, arguments[1], services, Fuel::refill);
       node.startDrill(Fuel::refill);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node::close, StopLimits.EXIT)));
+      stopOnExit(node::close, StopLimits.EXIT);
     } catch (IOException | IllegalArgumentException e) {
       System.err.println(e.getMessage());
       System.exit(MISTAKE);
     }
     new CountDownLatch(1).await();
+  }
+
+  /** The process ends within the limit, even if its disk hangs. */
+  static void stopOnExit(Runnable closing, Duration limit) {
+    // Now, since a halt may find the heap full.
+    Alarm.endProcessIn(0);
+    Runnable hook =
+        () -> {
+          Alarm.endProcessIn((int) limit.toSeconds());
+          stop(closing, limit.minusSeconds(1));
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(hook));
   }
 
   /** The process exits when this returns. Cutting a stop short is as safe as a crash. */
@@ -70,6 +83,7 @@ public final class NodeMain {
    */
   private static void halt(Thread thread, Throwable failure) {
     try {
+      Alarm.endProcessIn(HALT_SECONDS);
       LoggerFactory.getLogger(NodeMain.class)
           .error("Stopping, since the thread {} failed", thread.getName(), failure);
     } catch (OutOfMemoryError _) {

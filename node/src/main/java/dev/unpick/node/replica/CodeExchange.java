@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -20,7 +21,10 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a node that is new, or has lost its disk, the releases that its fellow replicas keep. */
+/**
+ * Gives a node that is new, or whose copy is lost or damaged, the releases that its fellow replicas
+ * keep.
+ */
 final class CodeExchange implements Links.Service {
   private static final Logger LOG = LoggerFactory.getLogger(CodeExchange.class);
 
@@ -32,9 +36,13 @@ final class CodeExchange implements Links.Service {
   private final KeptCode kept;
   private final Executor workers;
   private final Map<String, Long> comparedAtNanos = new ConcurrentHashMap<>();
+  private final Set<Long> damaged = ConcurrentHashMap.newKeySet();
+  private final Duration checkPeriod;
+  private volatile long checkAtNanos = System.nanoTime();
   private final AtomicBoolean busy = new AtomicBoolean();
 
-  CodeExchange(Links links, KeptCode kept, Executor workers) {
+  CodeExchange(Links links, KeptCode kept, Duration checkPeriod, Executor workers) {
+    this.checkPeriod = checkPeriod;
     this.links = links;
     this.kept = kept;
     this.workers = workers;
@@ -46,12 +54,34 @@ final class CodeExchange implements Links.Service {
       workers.execute(
           () -> {
             try {
+              checkAllIfDue();
               peers.stream().filter(this::isDue).forEach(this::compare);
             } finally {
               busy.set(false);
             }
           });
     }
+  }
+
+  private void checkAllIfDue() {
+    if (System.nanoTime() - checkAtNanos >= 0) {
+      checkAtNanos = System.nanoTime() + checkPeriod.toNanos();
+      try {
+        kept.list().forEach(this::check);
+      } catch (IOException e) {
+        LOG.warn("The kept code could not be checked", e);
+      }
+    }
+  }
+
+  /** A damaged copy stays until a sound one has arrived. */
+  private boolean check(long release) {
+    boolean sound = kept.isSound(release);
+    if (!sound && damaged.add(release)) {
+      LOG.error("{} is damaged, and will be fetched from another node", kept.fileOf(release));
+      comparedAtNanos.clear();
+    }
+    return sound;
   }
 
   private boolean isDue(String peer) {
@@ -62,17 +92,26 @@ final class CodeExchange implements Links.Service {
   private void compare(String peer) {
     try {
       for (long release : ask(peer, new Encoder()).list(Decoder::fixed)) {
-        if (!Files.exists(kept.fileOf(release))) {
-          kept.store(release, fetch(peer, release));
-          LOG.info("Fetched {} from {}", kept.fileOf(release), peer);
+        if (damaged.contains(release) || !Files.exists(kept.fileOf(release))) {
+          copy(peer, release);
         }
       }
       comparedAtNanos.put(peer, System.nanoTime());
     } catch (CompletionException e) {
       LOG.debug("{} did not say what code it keeps", peer, e);
     } catch (IOException e) {
-      LOG.warn("The code that {} keeps could not be copied", peer, e);
+      LOG.warn("The code that {} keeps could not be listed", peer, e);
       comparedAtNanos.put(peer, System.nanoTime());
+    }
+  }
+
+  private void copy(String peer, long release) {
+    try {
+      kept.store(release, fetch(peer, release));
+      damaged.remove(release);
+      LOG.info("Fetched {} from {}", kept.fileOf(release), peer);
+    } catch (IOException e) {
+      LOG.warn("{} could not be copied from {}: {}", kept.fileOf(release), peer, e.getMessage());
     }
   }
 
@@ -94,6 +133,16 @@ final class CodeExchange implements Links.Service {
     return new Decoder(answer);
   }
 
+  private byte[] read(long release, long offset) throws IOException {
+    if (offset == 0 && !check(release)) {
+      throw new IOException(kept.fileOf(release) + " is damaged");
+    }
+    try (InputStream zip = Files.newInputStream(kept.fileOf(release))) {
+      zip.skipNBytes(offset);
+      return zip.readNBytes(CHUNK_BYTES);
+    }
+  }
+
   /** An empty request asks for the list. Any other names a release and an offset in its zip. */
   @Override
   public void handle(String peer, byte[] request, Consumer<byte[]> respond) {
@@ -105,10 +154,7 @@ final class CodeExchange implements Links.Service {
               answer.list(kept.list(), Encoder::fixed);
             } else {
               var in = new Decoder(request);
-              try (InputStream zip = Files.newInputStream(kept.fileOf(in.fixed()))) {
-                zip.skipNBytes(in.number());
-                answer.bytes(zip.readNBytes(CHUNK_BYTES));
-              }
+              answer.bytes(read(in.fixed(), in.number()));
             }
           } catch (IOException e) {
             LOG.warn("The kept code could not be read for {}", peer, e);

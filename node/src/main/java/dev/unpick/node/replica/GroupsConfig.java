@@ -82,6 +82,10 @@ public record GroupsConfig(
     return LayoutRecord.replicaFolder(data, group);
   }
 
+  static Path logFolder(Path data, int group) {
+    return replicaFolder(data, group).resolve("raft");
+  }
+
   /**
    * A replica's store. After a planned stop, its checkpoint holds all that the replica applied. A
    * checkpoint with log index 0 that is installed before the first start becomes the initial state.

@@ -17,6 +17,7 @@ import dev.unpick.node.transport.Leaders;
 import dev.unpick.node.transport.ReplySink;
 import dev.unpick.node.transport.Router;
 import dev.unpick.replication.disk.Durable;
+import dev.unpick.replication.disk.Mark;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.Detours;
 import dev.unpick.replication.link.Lane;
@@ -120,7 +121,8 @@ final class HostedGroups implements Groups {
     links.serve(Lane.HEARSAY, hearsay);
     links.serve(Lane.REACH, services.reach());
     links.serve(Lane.CLOCKS, services.fastestClock());
-    codeExchange = new CodeExchange(links, new KeptCode(config.data()), WORKERS);
+    codeExchange =
+        new CodeExchange(links, new KeptCode(config.data()), config.scrubPeriod(), WORKERS);
     links.serve(Lane.CODE, codeExchange);
     startReplicas();
     started = true;
@@ -178,7 +180,24 @@ final class HostedGroups implements Groups {
 
   @Override
   public CompletableFuture<?> resumeWithout(int group, Set<String> gone) {
-    return admin.resumeWithout(group, gone);
+    return admin.resumeWithout(group, gone).thenRunAsync(() -> eraseMarks(group, gone), WORKERS);
+  }
+
+  /**
+   * A gone machine loses its marks when it boots, and so waits for the survivors' word. Gone nodes
+   * of this machine would keep theirs.
+   */
+  private void eraseMarks(int group, Set<String> gone) {
+    for (String node : gone) {
+      Path data = locator.placement().neighbours().get(node);
+      if (data != null) {
+        try (var mark = new Mark(services.config().marks(), GroupsConfig.logFolder(data, group))) {
+          mark.erase();
+        } catch (IOException e) {
+          LOG.warn("The mark of {} could not be erased", node, e);
+        }
+      }
+    }
   }
 
   @Override

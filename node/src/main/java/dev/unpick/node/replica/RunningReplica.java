@@ -89,9 +89,12 @@ final class RunningReplica implements AutoCloseable {
     if (!where.placed().getFirst().equals(services.self())) {
       understudy.stop();
     }
-    Path folder = GroupsConfig.replicaFolder(services.config().data(), group);
-    closeToOthers(folder);
-    log = services.replication().open(name(), folder.resolve("raft"), where, new Listener());
+    Path data = services.config().data();
+    closeToOthers(GroupsConfig.replicaFolder(data, group));
+    log =
+        services
+            .replication()
+            .open(name(), GroupsConfig.logFolder(data, group), where, new Listener());
     store.startEmptyUnlessLoaded();
   }
 

@@ -9,6 +9,7 @@ import dev.unpick.node.config.Fingerprint;
 import dev.unpick.replication.disk.Durable;
 import dev.unpick.sdk.Service;
 import dev.unpick.storage.file.Folders;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,25 @@ public final class KeptCode {
     return kept;
   }
 
+  /** Reads all of a release's copy. A missing one is not sound. */
+  public boolean isSound(long fingerprint) {
+    return isSound(fileOf(fingerprint));
+  }
+
+  /** The checksums cover the files' bytes, and each name is in a zip twice. */
+  private static boolean isSound(Path file) {
+    try (var listed = new ZipFile(file.toFile());
+        var zip = new ZipInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      var names = new ArrayList<String>();
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        names.add(entry.getName());
+      }
+      return names.equals(listed.stream().map(ZipEntry::getName).toList());
+    } catch (IOException | IllegalArgumentException _) {
+      return false;
+    }
+  }
+
   /** Keeps the release that the node was started with. This also mends a damaged copy of it. */
   public void keep(long fingerprint, List<Cluster.Jar> jars) throws IOException {
     var bytes = new ByteArrayOutputStream();
@@ -88,10 +109,14 @@ public final class KeptCode {
     store(fingerprint, bytes.toByteArray());
   }
 
-  /** Saves a release's zip, whole or not at all. */
+  /** Saves a release's zip, whole and sound or not at all. */
   public void store(long fingerprint, byte[] zip) throws IOException {
     Durable.createDirectories(folder);
     Path draft = Files.write(folder.resolve(Folders.uniqueName(".tmp")), zip);
+    if (!isSound(draft)) {
+      Files.delete(draft);
+      throw new ZipException("That copy of " + Catalog.releaseName(fingerprint) + " is damaged");
+    }
     Durable.sync(draft);
     Files.move(draft, fileOf(fingerprint), StandardCopyOption.ATOMIC_MOVE);
     Durable.sync(folder);

@@ -33,6 +33,7 @@ final class CounterCluster implements AutoCloseable {
 
   final Map<String, Address> addresses = new HashMap<>();
   volatile Runnable onHold = () -> {};
+  boolean sharesMarks;
   Placement placement;
   long snapshotBytes = 1 << 20;
   Duration scrubPeriod = Duration.ofDays(1);
@@ -127,7 +128,7 @@ final class CounterCluster implements AutoCloseable {
   }
 
   Path marks(String name) {
-    return root.resolve("marks-" + name);
+    return root.resolve(sharesMarks ? "marks" : "marks-" + name);
   }
 
   /** Runs one command through the node that hosts nothing. */

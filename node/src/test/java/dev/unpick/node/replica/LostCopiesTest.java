@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Moves, resumes and damage, where the group is not what the cluster file says. */
@@ -119,6 +121,57 @@ class LostCopiesTest {
       assertThat(cluster.read(0)).isEqualTo(1);
       cluster.awaitCaughtUp("a");
       assertThat(cluster.data("a").resolve("group-0.kept-1")).exists();
+    }
+  }
+
+  @Test
+  void goneNodesOfTheSameMachineWaitForTheSurvivorsWord() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE))) {
+      cluster.sharesMarks = true;
+      cluster.startAll().add(0);
+      cluster.awaitCaughtUp("c");
+      THREE.forEach(cluster::kill);
+      cluster.start("c");
+      await("c runs", () -> cluster.status("c").running());
+      cluster.node("out").resumeWithout(0, Set.of("a", "b")).join();
+      cluster.kill("c");
+
+      cluster.start("a");
+      await("a runs", () -> cluster.status("a").running());
+      assertThat(cluster.status("a").state()).isEqualTo(State.UNPROVEN);
+    }
+  }
+
+  @Test
+  void aGroupIsFoundedWithoutASilentMachineOnlyOnAnOperatorsWord() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE))) {
+      cluster.placement = new Placement(List.of(THREE));
+      for (String name : List.of("a", "b", "c", "d", "e", "out")) {
+        cluster.start(name);
+      }
+      await(
+          "they wait",
+          () -> THREE.stream().allMatch(it -> ("" + cluster.status(it).problem()).endsWith("[f]")));
+
+      cluster.node("out").resumeWithout(0, Set.of("f")).join();
+      assertThat(cluster.add(0)).isEqualTo(1);
+    }
+  }
+
+  /** Nothing is mapped at address zero, so reading a process's memory from there gives EIO. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aReplicaWithAnUnreadableFileIsRebuilt() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.kill("c");
+      Path file = GroupsConfig.logFolder(cluster.data("c"), 0).resolve("shared-log-token");
+      Files.deleteIfExists(file);
+      Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+
+      cluster.start("c");
+      cluster.awaitCaughtUp("c");
+      assertThat(Files.isSymbolicLink(file)).isFalse();
     }
   }
 
