@@ -1,5 +1,7 @@
 package dev.unpick.testkit;
 
+import dev.unpick.model.Hashes;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.Problem;
@@ -21,6 +23,23 @@ final class RetypedRequestTest extends OneAccount {
             Reply.Refused.class,
             refused -> assertThat(refused.problem()).isEqualTo(Problem.KEY_REUSED));
     assertThat(unpick.get(balance, "a")).isEqualTo(1);
+  }
+
+  @Test
+  void anotherRequestWithTheSameHashIsNoRepeat() {
+    open(0);
+    var byHash = new HashMap<Integer, String>();
+    String input = "";
+    String twin = null;
+    for (int amount = 1; twin == null; amount++) {
+      input = "{\"id\":\"a\",\"amount\":" + amount + "}";
+      String handler = request("ann", "one-key", input).handler();
+      twin = byHash.put((int) Hashes.of(Hashes.of(0, handler), input), input);
+    }
+
+    assertThat(send(twin)).isInstanceOf(Reply.Done.class);
+    assertThat(send(input))
+        .isInstanceOfSatisfying(Reply.Refused.class, refused -> assertThat(refused.problem()).isEqualTo(Problem.KEY_REUSED));
   }
 
   private Reply send(String input) {

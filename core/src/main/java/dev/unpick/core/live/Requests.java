@@ -59,10 +59,12 @@ public final class Requests {
     long deadline;
     boolean hasWaited;
     final Origin.Request origin;
+    final Intake.Arrival arrival;
     final Runner.Task task;
     final Lookups.Reader reader = lookups.new Reader(now -> attempt(this, now));
 
-    Pending(long ticket, long now, Origin.Request origin, Runner.Task task) {
+    Pending(long ticket, long now, Origin.Request origin, Intake.Arrival arrival, Runner.Task task) {
+ this.arrival = arrival;
       this.ticket = ticket;
       arrivedAt = now;
       deadline = now + PATIENCE_MICROS;
@@ -91,12 +93,12 @@ public final class Requests {
       requireRoom();
     } catch (Refusal e) {
       // What was once accepted keeps its answer, even if a deployment has since changed the rules.
-      Reply first = growth.isFull() ? NO_ROOM : firstAnswer(origin, null, now);
+      Reply first = growth.isFull() ? NO_ROOM : firstAnswer(origin, arrival, null, now);
       parts.post().respond(ticket, Objects.requireNonNullElse(first, e.refusal()));
       return;
     }
     write.receipts().forEach(receipt -> parts.clock().advance(receipt.clock()));
-    attempt(new Pending(ticket, now, origin, task), now);
+    attempt(new Pending(ticket, now, origin, arrival, task), now);
   }
 
   private void requireRoom() {
@@ -109,7 +111,7 @@ public final class Requests {
    * Everything is checked again after each wait, when a twin may have run or a revocation arrived.
    */
   private void attempt(Pending request, long now) {
-    Reply reply = growth.isFull() ? NO_ROOM : firstAnswer(request.origin, request.task, now);
+    Reply reply = growth.isFull() ? NO_ROOM : firstAnswer(request.origin, request.arrival, request.task, now);
     if (reply == null
         && (isBlocked.test(request.origin.principal())
             || request.origin.via().stream().anyMatch(isBlocked))) {
@@ -152,7 +154,7 @@ public final class Requests {
   }
 
   private @Nullable Reply firstAnswer(
-      Origin.Request request, Runner.@Nullable Task task, long now) {
+      Origin.Request request, Intake.Arrival arrival, Runner.@Nullable Task task, long now) {
     String key = request.idempotencyKey();
     Action first =
         key.isEmpty()
@@ -169,20 +171,9 @@ public final class Requests {
     if (first == null) {
       return null;
     }
-    return ((Origin.Request) first.origin()).fingerprint() == request.fingerprint()
-            || (task != null && isRetyped(first, task))
+    return Repeats.isRepeat(first, arrival, task)
         ? answer(first, true)
         : Reply.refuse(Problem.KEY_REUSED, "This idempotency key was used for a different request");
-  }
-
-  /**
-   * A model that retries writes its input afresh. If that were refused, it would take a new key.
-   */
-  private static boolean isRetyped(Action first, Runner.Task task) {
-    String recorded = first.run().input();
-    return first.handler().equals(task.handler())
-        && !recorded.isEmpty()
-        && Json.canonical(recorded).equals(Json.canonical(task.input()));
   }
 
   /** A repeated answer may have been overtaken by a repair, so its receipt is always checked. */
