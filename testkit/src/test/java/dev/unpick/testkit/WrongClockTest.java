@@ -1,5 +1,9 @@
 package dev.unpick.testkit;
 
+import dev.unpick.model.view.TimeRange;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.core.inspect.Viewer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -46,6 +50,22 @@ final class WrongClockTest extends OneAccount {
     unpick.advance(Duration.ofMinutes(30));
     add100();
     assertThat(unpick.get(balance, "a")).isEqualTo(200);
+  }
+
+  @Test
+  void aListingUpToATimeHasTheActionsWhosePositionsAreFarAhead() {
+    restart(Duration.ofDays(2));
+    add("early", 1);
+    restart(Duration.ZERO);
+    add("bot", 1);
+    add("bot", 2);
+    var range = new TimeRange(0, unpick.now().plusSeconds(60).toEpochMilli() * 1000);
+    Inspector inspector = unpick.cluster().inspector(Viewer.operator("olga"));
+
+    assertThat(Page.all(paging -> inspector.requests("bot", range, paging))).hasSize(2);
+    assertThat(Page.all(paging -> inspector.exportHistory("bank", range, paging)))
+        .extracting(record -> record.action().principal())
+        .containsExactly("ann", "bot", "bot");
   }
 
   private void add100() {

@@ -136,7 +136,7 @@ final class Provenance {
                   principal == null
                       ? nextOfAll(at, log)
                       : parts.history().next(Terms.principal(principal), Terms.PRESENT, at);
-              return found == null || Senders.isPast(found, range) ? null : found;
+              return found == null || Senders.isPast(parts, found, range) ? null : found;
             },
             records,
             query.paging().limit(),

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 
 /** Who sent requests to this partition, and when. Counts go by the clock, from the index alone. */
 final class Senders {
-  /** How far past a range's end to look, since a clock can be ahead of the recorded wall time. */
+  /** How far past a range's end to look, since a replay-only call has another partition's time. */
   private static final long DRIFT_MICROS = Duration.ofMinutes(1).toNanos() / 1000;
 
   private static final int POSTINGS_PER_QUERY = 4096;
@@ -40,8 +40,15 @@ final class Senders {
     store = parts.staging().store();
   }
 
-  static boolean isPast(Position position, TimeRange range) {
-    return position.clock() - DRIFT_MICROS >= range.untilMicros();
+  /** Whether no action from here on is in the range. Positions can be any way ahead of times. */
+  static boolean isPast(Parts parts, Position position, TimeRange range) {
+    if (position.clock() - DRIFT_MICROS < range.untilMicros()
+        || !position.equals(Position.live(position.clock(), parts.id()))) {
+      return false;
+    }
+    Revised found = parts.history().get(position);
+    long time = found == null ? 0 : found.action().wallMicros();
+    return time - DRIFT_MICROS >= range.untilMicros() && parts.timestamps().onlyRisesFrom(time);
   }
 
   static boolean isBy(Action action, String principal) {

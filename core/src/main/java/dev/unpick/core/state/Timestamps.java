@@ -17,8 +17,12 @@ public final class Timestamps {
 
   private final Register<Long> last;
 
+  /** The latest time from which the times have ever stepped back. */
+  private final Register<Long> setBackFrom;
+
   public Timestamps(Staging staging) {
     last = staging.register(Spaces.META, 'T', Codec.NUMBER, 0L);
+    setBackFrom = staging.register(Spaces.META, '<', Codec.NUMBER, 0L);
   }
 
   /** Just after the time of the last action, unless a wrong clock gave it that. */
@@ -28,7 +32,15 @@ public final class Timestamps {
 
   public long next(long now) {
     long time = Math.max(now, afterLast(now));
+    if (time < last.get() && last.get() > setBackFrom.get()) {
+      setBackFrom.set(last.get());
+    }
     last.setLazily(time);
     return time;
+  }
+
+  /** Whether every live action after one with this time has a later time. */
+  public boolean onlyRisesFrom(long time) {
+    return time > setBackFrom.get();
   }
 }
