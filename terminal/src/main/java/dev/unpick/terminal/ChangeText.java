@@ -75,9 +75,11 @@ public final class ChangeText {
     diff.outside().forEach(effect -> lines.add(message("effect", effect)));
     diff.calls().forEach(call -> lines.add(message("call", call)));
     diff.input().forEach(member -> lines.add(member(member)));
-    if (lines.size() > most) {
-      int hidden = lines.size() - most;
-      lines.subList(most, lines.size()).clear();
+    int hidden = Math.max(0, lines.size() - most);
+    lines.subList(lines.size() - hidden, lines.size()).clear();
+    if (Boolean.TRUE.equals(diff.cut())) {
+      lines.add(hidden == 0 ? "and more" : "and over " + hidden + " more");
+    } else if (hidden > 0) {
       lines.add("and " + hidden + " more");
     }
     return lines;

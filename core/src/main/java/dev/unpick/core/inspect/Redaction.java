@@ -67,7 +67,7 @@ public final class Redaction {
                 undoing.input(),
                 changes(undoing.cells()),
                 undoing.calls().stream().map(Redaction::hide).toList(),
-                undoing.outside().stream().map(Redaction::hide).toList()),
+                undoing.outside().stream().map(Redaction::hide).toList(), undoing.cut()),
         null,
         decision.options(),
         decision.seen());

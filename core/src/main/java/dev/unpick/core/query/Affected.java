@@ -59,7 +59,7 @@ final class Affected {
                   && (status == null
                       || status == touch.resolution().status()
                       || (status == Status.PENDING && touch.isDraft()))) {
-                items.add(comparison.affected(touch, filter.detail()));
+                items.add(Comparison.whole(evidence).affected(touch, filter.detail()));
               }
             });
     return new Query.Effects(items, next);

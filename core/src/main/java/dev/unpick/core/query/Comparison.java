@@ -25,13 +25,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares what two runs of an action did. */
 final class Comparison {
-  /** An action can touch a hundred thousand cells. Its own record lists them all. */
+  /** An action can touch a hundred thousand cells, which is too many for an example of it. */
   static final int MOST_ENTRIES = 200;
 
   private final Evidence evidence;
   private final Words words;
+  private final int most;
 
   Comparison(Evidence evidence) {
+    this(evidence, MOST_ENTRIES);
+  }
+
+  /** Leaves nothing out. */
+  static Comparison whole(Evidence evidence) {
+    return new Comparison(evidence, Integer.MAX_VALUE);
+  }
+
+  private Comparison(Evidence evidence, int most) {
+    this.most = most;
     this.evidence = evidence;
     words = evidence.words;
   }
@@ -70,13 +81,19 @@ final class Comparison {
 
   Diff diff(Touch touch, Run before, Run after) {
     evidence.budget.spend(2);
+    List<Change> cells = cells(touch, before, after);
+    List<Diff.Message> calls = messages(calls(before), calls(after));
+    List<Diff.Message> outside = messages(effects(before), effects(after));
+    boolean cut = Stream.of(cells, calls, outside).anyMatch(list -> list.size() > most);
     return new Diff(
         before.isCancelled() || after.isCancelled()
             ? List.of()
             : members(before.input(), after.input()),
-        cells(touch, before, after),
-        messages(calls(before), calls(after)),
-        messages(effects(before), effects(after)));
+first(cells), first(calls), first(outside), cut ? true : null);
+  }
+
+  private <T> List<T> first(List<T> list) {
+    return list.stream().limit(most).toList();
   }
 
   private List<Change> cells(Touch touch, Run before, Run after) {
@@ -84,7 +101,7 @@ final class Comparison {
     Stream.concat(before.writes().stream(), after.writes().stream())
         .map(Write::row)
         .distinct()
-        .takeWhile(_ -> changes.size() < MOST_ENTRIES)
+        .takeWhile(_ -> changes.size() <= most)
         .forEachOrdered(row -> compare(touch, row, before.write(row), after.write(row), changes));
     evidence.budget.spend(changes.size() / 4);
     return changes;
@@ -181,7 +198,7 @@ final class Comparison {
         (identity, sent) -> {
           Sent one = before.get(identity);
           Sent other = after.get(identity);
-          if (!Objects.equals(one, other) && messages.size() < MOST_ENTRIES) {
+          if (!Objects.equals(one, other) && messages.size() <= most) {
             messages.add(
                 new Diff.Message(
                     sent.name,
