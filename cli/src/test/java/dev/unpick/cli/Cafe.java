@@ -19,6 +19,7 @@ public final class Cafe implements ServiceProvider {
   private static final Field<Long> OWED = TAB.counter("owed");
   private static final Table STOCK = Table.of("cafe", "stock");
   private static final Table STOCK_COPY = Table.of("cafe", "copy");
+  private static final Table SCROLL = Table.of("cafe", "scroll");
 
   static {
     TAB.text("note");
@@ -26,6 +27,9 @@ public final class Cafe implements ServiceProvider {
       table.text("name");
       table.decimal("cost");
     }
+    SCROLL.text("front");
+    SCROLL.text("back");
+    SCROLL.decimal("length");
   }
 
   public record Order(String customer, String item) {}
@@ -34,7 +38,7 @@ public final class Cafe implements ServiceProvider {
   public List<Service> services(Map<String, String> settings) {
     return List.of(
         Service.named("cafe")
-            .tables(MENU, TAB, STOCK, STOCK_COPY)
+            .tables(MENU, TAB, STOCK, STOCK_COPY, SCROLL)
             .handler(
                 Handler.of(
                     new Endpoint<>("cafe", "order", Order.class, "customer"), 1, Cafe::order))

@@ -251,6 +251,29 @@ class CommandsTest {
   }
 
   @Test
+  void everyExportOfRowsImports() throws IOException {
+    String half = "x".repeat(150_000);
+    String rows =
+        """
+        {"key":"large","front":"%s","back":"%s","length":1.234}
+        {"key":"begun","front":"%s","back":"%s"}
+        {"key":"long","length":0.%s}
+        """
+            .formatted(half, half, half, half, "1".repeat(99));
+    ok("edit", "cafe.scroll", "begun", "front=" + half, "--insert");
+    Path file = Files.writeString(folder.resolve("scrolls.jsonl"), rows);
+    assertThat(ok("import", "cafe.scroll", file.toString()).out()).contains("3 inserted");
+
+    for (String name : List.of("scrolls.jsonl", "scrolls.csv", "scrolls.tsv")) {
+      if (!Files.exists(folder.resolve(name))) {
+        ok("export", "rows", "cafe.scroll", folder.resolve(name).toString());
+      }
+      assertThat(ok("import", "cafe.scroll", folder.resolve(name).toString()).out())
+          .contains("3 already there");
+    }
+  }
+
+  @Test
   void upLeavesTheOthersRunningWhenANodeThatHasRunBeforeCannotStart() throws IOException {
     var local = LocalCluster.of(clusterFile);
     LocalNode blocked = local.node("n1");

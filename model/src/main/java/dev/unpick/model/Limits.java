@@ -1,5 +1,6 @@
 package dev.unpick.model;
 
+import java.math.BigDecimal;
 import java.time.Duration;
 
 /** The stated limits on what a client or a handler may ask for. */
@@ -65,4 +66,8 @@ public final class Limits {
   public static final Duration CODE_PATIENCE = Duration.ofMinutes(15);
 
   private Limits() {}
+
+  public static boolean isTooLong(BigDecimal number) {
+    return number.precision() > DECIMAL_DIGITS || Math.abs((long) number.scale()) > DECIMAL_DIGITS;
+  }
 }

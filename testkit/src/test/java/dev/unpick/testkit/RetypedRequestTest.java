@@ -1,11 +1,11 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.Hashes;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.Hashes;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import java.util.HashMap;
 import org.junit.jupiter.api.Test;
 
 /** An idempotency key names a request, however its JSON is laid out. */
@@ -39,7 +39,9 @@ final class RetypedRequestTest extends OneAccount {
 
     assertThat(send(twin)).isInstanceOf(Reply.Done.class);
     assertThat(send(input))
-        .isInstanceOfSatisfying(Reply.Refused.class, refused -> assertThat(refused.problem()).isEqualTo(Problem.KEY_REUSED));
+        .isInstanceOfSatisfying(
+            Reply.Refused.class,
+            refused -> assertThat(refused.problem()).isEqualTo(Problem.KEY_REUSED));
   }
 
   private Reply send(String input) {

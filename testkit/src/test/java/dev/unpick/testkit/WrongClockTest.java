@@ -1,11 +1,11 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.view.TimeRange;
-import dev.unpick.model.view.Page;
-import dev.unpick.model.view.Inspector;
-import dev.unpick.core.inspect.Viewer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.TimeRange;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -5,6 +5,7 @@ import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.client.Request;
 import dev.unpick.model.Json;
+import dev.unpick.model.NumberStyle;
 import dev.unpick.terminal.CommandFailure;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.unpick.client.wire.Schema;
+import dev.unpick.model.FlagWords;
 import dev.unpick.model.Limits;
+import dev.unpick.model.NumberStyle;
 import dev.unpick.sdk.Field;
 import dev.unpick.terminal.Words;
 import java.math.BigDecimal;
@@ -16,13 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 
 /** Turns what people type into values of a table's fields, or says why it cannot. */
 public final class FieldTypes {
-  private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1");
-  private static final Set<String> NO = Set.of("false", "f", "no", "n", "0");
-
   private final Schema.Table table;
   private final Map<String, Field.Type> types = new LinkedHashMap<>();
 
@@ -42,6 +40,10 @@ public final class FieldTypes {
         .forEach(
             field ->
                 types.put(field.name(), Field.Type.valueOf(field.type().toUpperCase(Locale.ROOT))));
+  }
+
+  public String table() {
+    return table.name();
   }
 
   public List<String> names() {
@@ -94,10 +96,22 @@ public final class FieldTypes {
 
   private JsonNode number(String field, BigDecimal number) {
     if (of(field) == Field.Type.DECIMAL) {
-      return DecimalNode.valueOf(number);
+      // A file has 1E+100 in full.
+      boolean isSpeltOut = number.scale() == 0 && Limits.isTooLong(number);
+      BigDecimal decimal = isSpeltOut ? number.stripTrailingZeros() : number;
+      if (Limits.isTooLong(decimal)) {
+        throw new IllegalArgumentException(
+            mismatch(field, number.toString(), "within " + Limits.DECIMAL_DIGITS + " digits"));
+      }
+      return DecimalNode.valueOf(decimal);
     }
     try {
-      return LongNode.valueOf(number.longValueExact());
+      long whole = number.longValueExact();
+      if (of(field) == Field.Type.COUNTER && (whole > Limits.COUNTER || whole < -Limits.COUNTER)) {
+        throw new IllegalArgumentException(
+            mismatch(field, number.toString(), "between -10^18 and 10^18"));
+      }
+      return LongNode.valueOf(whole);
     } catch (ArithmeticException e) {
       throw new IllegalArgumentException(
           mismatch(field, number.toString(), "a whole number of 64 bits"), e);
@@ -105,11 +119,10 @@ public final class FieldTypes {
   }
 
   public static JsonNode flag(String field, String text) {
-    String word = text.strip().toLowerCase(Locale.ROOT);
-    if (!YES.contains(word) && !NO.contains(word)) {
-      throw new IllegalArgumentException(mismatch(field, text, "true or false"));
-    }
-    return BooleanNode.valueOf(YES.contains(word));
+    return BooleanNode.valueOf(
+        FlagWords.parse(text)
+            .orElseThrow(
+                () -> new IllegalArgumentException(mismatch(field, text, "true or false"))));
   }
 
   private static JsonNode bytes(String field, String text) {

@@ -1,9 +1,9 @@
 package dev.unpick.cli.transfer;
 
 import dev.unpick.cli.data.FieldTypes;
-import dev.unpick.cli.data.NumberStyle;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import dev.unpick.model.NumberStyle;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.terminal.CommandFailure;
 import java.io.BufferedReader;

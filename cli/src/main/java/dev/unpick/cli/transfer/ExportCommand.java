@@ -215,7 +215,7 @@ public final class ExportCommand {
         index = "1",
         arity = "0..1",
         paramLabel = "FILE",
-        description = "A .csv or .jsonl file. Default: one named after its content.")
+        description = "A .csv, .tsv or .jsonl file. Default: one named after its content.")
     private @Nullable Path given;
 
     @Option(

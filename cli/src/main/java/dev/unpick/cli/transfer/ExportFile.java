@@ -3,6 +3,7 @@ package dev.unpick.cli.transfer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import dev.unpick.model.NumberStyle;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
@@ -26,6 +27,7 @@ final class ExportFile implements AutoCloseable {
   private final Path file;
   private final Path partial;
   private final FileFormat format;
+  private final CSVFormat csv;
   private final Terminal terminal;
   private final Writer out;
   private List<String> columns = List.of();
@@ -34,6 +36,7 @@ final class ExportFile implements AutoCloseable {
   ExportFile(Path file, FileFormat format, Terminal terminal) throws IOException {
     this.file = file;
     this.format = format;
+    csv = CSVFormat.RFC4180.builder().setDelimiter(FileFormat.delimiter(null, file)).get();
     this.terminal = terminal;
     partial = Path.of(file + ".partial");
     out = Files.newBufferedWriter(partial);
@@ -89,16 +92,20 @@ final class ExportFile implements AutoCloseable {
       return isKey ? KeyCells.write(value.textValue()) : Formulas.guard(value.textValue());
     }
     if (value.isNumber()) {
-      return value.decimalValue().toPlainString();
+      String number = value.decimalValue().toPlainString();
+      // Beside tabs, 1.234 could be over a thousand. With an exponent it cannot.
+      return NumberStyle.beside(csv.getDelimiterString()).isDoubtful(number)
+          ? number + "E0"
+          : number;
     }
     String json = value.isMissingNode() ? "null" : Json.escapeSurrogates(Json.write(value));
     return json.equals("null") ? "" : json;
   }
 
-  private static String csvLine(List<String> cells) {
+  private String csvLine(List<String> cells) {
     var line = new StringBuilder();
     try {
-      CSVFormat.RFC4180.printRecord(line, cells.toArray());
+      csv.printRecord(line, cells.toArray());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,6 +1,6 @@
 package dev.unpick.cli.transfer;
 
-import dev.unpick.cli.data.NumberStyle;
+import dev.unpick.model.NumberStyle;
 import dev.unpick.terminal.CommandFailure;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;

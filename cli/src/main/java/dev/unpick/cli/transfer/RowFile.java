@@ -3,8 +3,8 @@ package dev.unpick.cli.transfer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.cli.data.FieldTypes;
-import dev.unpick.cli.data.NumberStyle;
 import dev.unpick.model.Json;
+import dev.unpick.model.NumberStyle;
 import dev.unpick.sdk.Field;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
@@ -195,7 +195,9 @@ final class RowFile {
 
   private Line attempt(long line, Supplier<Row> reading) {
     try {
-      return reading.get();
+      Row row = reading.get();
+      var _ = RowParts.of(types.table(), row);
+      return row;
     } catch (FieldTypes.NotANumber e) {
       String hint =
           options.decimalMark == null

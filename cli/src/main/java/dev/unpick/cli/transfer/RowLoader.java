@@ -1,11 +1,14 @@
 package dev.unpick.cli.transfer;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.client.Request;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Words;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -74,19 +77,25 @@ final class RowLoader {
   }
 
   private CompletableFuture<Void> load(RowFile.Row row, @Nullable ObjectNode stored) {
+    List<ObjectNode> parts = RowParts.of(table.name(), row);
     if (stored == null) {
-      return connection
-          .client()
-          .write(
-              connection.token(),
-              Request.insert(table.service(), table.name(), row.key(), row.fields()))
-          .thenRun(inserted::incrementAndGet);
+      return write(Request.insert(table.service(), table.name(), row.key(), parts.getFirst()))
+          .thenCompose(_ -> complete(row, parts.subList(1, parts.size())));
     }
-    // Compared as text, which tells 1.10 from 1.1 and not one class of number from another.
+    List<ObjectNode> lacking =
+        parts.stream()
+            .dropWhile(part -> part.propertyStream().allMatch(field -> has(stored, field)))
+            .toList();
+    if (!lacking.isEmpty()
+        && lacking.size() < parts.size()
+        && lacking.stream()
+            .flatMap(ObjectNode::propertyStream)
+            .noneMatch(field -> stored.has(field.getKey()))) {
+      return complete(row, lacking); // An earlier run was interrupted in this row.
+    }
     row.fields()
         .propertyStream()
-        .filter(
-            field -> !field.getValue().toString().equals(stored.path(field.getKey()).toString()))
+        .filter(field -> !has(stored, field))
         .findFirst()
         .ifPresentOrElse(
             field ->
@@ -101,6 +110,24 @@ final class RowLoader {
                                 Words.value(field.getValue())))),
             unchanged::incrementAndGet);
     return CompletableFuture.allOf();
+  }
+
+  /** Compared as text, which tells 1.10 from 1.1 and not one class of number from another. */
+  private static boolean has(ObjectNode stored, Map.Entry<String, JsonNode> field) {
+    return field.getValue().toString().equals(stored.path(field.getKey()).toString());
+  }
+
+  private CompletableFuture<Void> complete(RowFile.Row row, List<ObjectNode> rest) {
+    CompletableFuture<?> done = CompletableFuture.allOf();
+    for (ObjectNode part : rest) {
+      done =
+          done.thenCompose(_ -> write(Request.set(table.service(), table.name(), row.key(), part)));
+    }
+    return done.thenRun(inserted::incrementAndGet);
+  }
+
+  private CompletableFuture<?> write(Request.Write request) {
+    return connection.client().write(connection.token(), request);
   }
 
   private synchronized void fail(RowFile.Row row, @Nullable Throwable cause) {

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.cli.data.FieldTypes;
-import dev.unpick.cli.data.NumberStyle;
 import dev.unpick.client.wire.Schema;
 import dev.unpick.model.Json;
+import dev.unpick.model.NumberStyle;
 import dev.unpick.terminal.Terminal;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -226,6 +226,19 @@ class RowFileTest {
     assertThatThrownBy(() -> export(FileFormat.CSV, "a", fields))
         .hasMessageContaining("cut \\ud83d")
         .hasMessageContaining(".jsonl");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"stock\":2000000000000000000", "\"unitPrice\":1e101", "\"name\":\"%s\""})
+  void whatTheClusterWouldRefuseIsABadRow(String field) throws IOException {
+    String line = "{\"key\":\"a\"," + field.replace("%s", "\\n".repeat(200_000)) + "}";
+
+    assertThat(read(line, "--format=JSONL"))
+        .singleElement()
+        .asString()
+        .containsAnyOf(
+            "between -10^18 and 10^18", "within 100 digits", "does not fit into a request");
   }
 
   private byte[] export(FileFormat format, String key, ObjectNode fields) throws IOException {

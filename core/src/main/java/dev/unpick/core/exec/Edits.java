@@ -64,7 +64,7 @@ public final class Edits {
   public static void checkDecimals(Program.Edit edit) {
     for (Field<?> field : edit.table().fields()) {
       if (edit.values().get(field.number()) instanceof Value.Decimal(BigDecimal number)
-          && OwnRow.isTooLong(number)) {
+          && Limits.isTooLong(number)) {
         throw new Refusal(
             Problem.TOO_LARGE,
             "%s may have at most %d digits".formatted(field, Limits.DECIMAL_DIGITS));

@@ -78,7 +78,7 @@ final class OwnRow extends ReadRow implements Row {
     switch (value) {
       case Value.Text text -> execution.output(limited(text.value()));
       case Value.Binary binary -> execution.output(limited(binary.base64()));
-      case Value.Decimal(BigDecimal number) when isTooLong(number) ->
+      case Value.Decimal(BigDecimal number) when Limits.isTooLong(number) ->
           throw new IllegalArgumentException(
               "A decimal has at most " + Limits.DECIMAL_DIGITS + " digits");
       case Value.Count(long count) when isBeyond(count, Limits.COUNTER) -> throw outOfRange();
@@ -88,11 +88,6 @@ final class OwnRow extends ReadRow implements Row {
     setMask |= Cells.bit(cell);
     givenMask |= Cells.bit(cell);
     return this;
-  }
-
-  static boolean isTooLong(BigDecimal number) {
-    return number.precision() > Limits.DECIMAL_DIGITS
-        || Math.abs((long) number.scale()) > Limits.DECIMAL_DIGITS;
   }
 
   private static String limited(String value) {

@@ -67,7 +67,8 @@ public final class Redaction {
                 undoing.input(),
                 changes(undoing.cells()),
                 undoing.calls().stream().map(Redaction::hide).toList(),
-                undoing.outside().stream().map(Redaction::hide).toList(), undoing.cut()),
+                undoing.outside().stream().map(Redaction::hide).toList(),
+                undoing.cut()),
         null,
         decision.options(),
         decision.seen());

@@ -3,8 +3,8 @@ package dev.unpick.core.live;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Command;
-import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,9 @@ final class Repeats {
                 && isPartOf(recorded, arrival.input())));
   }
 
-  /** A model that retries writes its input afresh. If that were refused, it would take a new key. */
+  /**
+   * A model that retries writes its input afresh. If that were refused, it would take a new key.
+   */
   private static boolean isSame(String recorded, String input) {
     return recorded.equals(input)
         || (!recorded.isEmpty() && Json.canonical(recorded).equals(Json.canonical(input)));
@@ -46,7 +48,8 @@ final class Repeats {
         && set.path("key").equals(whole.path("key"))
         && set.path("fields")
             .propertyStream()
-            .allMatch(field -> isEqual(field.getValue(), whole.path("fields").path(field.getKey())));
+            .allMatch(
+                field -> isEqual(field.getValue(), whole.path("fields").path(field.getKey())));
   }
 
   /** Bytes are recorded with their padding. */

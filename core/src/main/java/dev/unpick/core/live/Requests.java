@@ -7,7 +7,6 @@ import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
-import dev.unpick.model.Json;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
@@ -63,8 +62,9 @@ public final class Requests {
     final Runner.Task task;
     final Lookups.Reader reader = lookups.new Reader(now -> attempt(this, now));
 
-    Pending(long ticket, long now, Origin.Request origin, Intake.Arrival arrival, Runner.Task task) {
- this.arrival = arrival;
+    Pending(
+        long ticket, long now, Origin.Request origin, Intake.Arrival arrival, Runner.Task task) {
+      this.arrival = arrival;
       this.ticket = ticket;
       arrivedAt = now;
       deadline = now + PATIENCE_MICROS;
@@ -111,7 +111,8 @@ public final class Requests {
    * Everything is checked again after each wait, when a twin may have run or a revocation arrived.
    */
   private void attempt(Pending request, long now) {
-    Reply reply = growth.isFull() ? NO_ROOM : firstAnswer(request.origin, request.arrival, request.task, now);
+    Reply reply =
+        growth.isFull() ? NO_ROOM : firstAnswer(request.origin, request.arrival, request.task, now);
     if (reply == null
         && (isBlocked.test(request.origin.principal())
             || request.origin.via().stream().anyMatch(isBlocked))) {

@@ -2,11 +2,14 @@ package dev.unpick.core.query;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.FlagWords;
 import dev.unpick.model.Json;
+import dev.unpick.model.NumberStyle;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Changes;
@@ -15,6 +18,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
 import java.util.ArrayList;
+import java.util.Optional;
 
 /** Turns amendments into verdicts. One that could not take effect is refused, and not recorded. */
 final class AmendmentCheck {
@@ -58,10 +62,19 @@ final class AmendmentCheck {
     }
     String input = stored.verdicts().sum().input(offered);
     evidence.budget.spendOn(input);
+    try {
+      return Ruling.Verdict.amend(id, changes(stored, input, amendment, false));
+    } catch (IllegalArgumentException _) {
+      // Only the action's code knows whether 450.0 is for a decimal or for a whole number.
+      return Ruling.Verdict.amend(id, changes(stored, input, amendment, true));
+    }
+  }
+
+  private String changes(Revised stored, String input, Amendment amendment, boolean keepWhole) {
     ObjectNode changes = Json.MAPPER.createObjectNode();
     new Replacements(parts, true)
-        .check(stored, input, members -> change(members, amendment, changes));
-    return Ruling.Verdict.amend(id, Json.write(changes));
+        .check(stored, input, members -> change(members, amendment, keepWhole, changes));
+    return Json.write(changes);
   }
 
   /**
@@ -83,7 +96,8 @@ final class AmendmentCheck {
   }
 
   /** Changes an input, and notes what was changed. */
-  private static void change(ObjectNode input, Amendment amendment, ObjectNode changes) {
+  private static void change(
+      ObjectNode input, Amendment amendment, boolean keepWhole, ObjectNode changes) {
     var steps = new ArrayList<JsonNode>();
     if (amendment.input() != null) {
       steps.add(amendment.input());
@@ -91,7 +105,7 @@ final class AmendmentCheck {
     }
     if (amendment.values() != null) {
       for (var value : amendment.values().entrySet()) {
-        steps.add(toSet(input, value.getKey(), value.getValue()));
+        steps.add(toSet(input, value.getKey(), value.getValue(), keepWhole));
         Changes.merge(input, steps.getLast());
       }
     }
@@ -99,19 +113,19 @@ final class AmendmentCheck {
   }
 
   /** The changes that set the value at a path. */
-  private static JsonNode toSet(ObjectNode input, String path, String text) {
+  private static JsonNode toSet(ObjectNode input, String path, String text, boolean keepWhole) {
     var pointer = JsonPointer.compile("/" + path.replace('.', '/'));
     JsonNode old = input.at(pointer);
     if (old.isMissingNode() || old.isNull()) {
       throw new IllegalArgumentException("It has no value %s. It is %.200s".formatted(path, input));
     }
-    JsonNode value;
-    try {
-      value = old.isTextual() ? TextNode.valueOf(text) : Words.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "%s is now %.40s, and \"%.40s\" is not written like that".formatted(path, old, text), e);
-    }
+    JsonNode value =
+        like(old, text, keepWhole)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "%s is now %.40s, and \"%.40s\" is not written like that"
+                            .formatted(path, old, text)));
     if (!Changes.merge(old.deepCopy(), value).equals(value)) {
       throw new IllegalArgumentException(
           "%s is now %.40s. Give all of its members, or a column for each to change"
@@ -121,5 +135,31 @@ final class AmendmentCheck {
       value = Json.MAPPER.createObjectNode().set(at.last().getMatchingProperty(), value);
     }
     return value;
+  }
+
+  /** Reads a cell as an import would for the type of the value that it replaces. */
+  private static Optional<JsonNode> like(JsonNode old, String text, boolean keepWhole) {
+    if (old.isTextual()) {
+      return Optional.of(TextNode.valueOf(text));
+    }
+    if (old.isBoolean()) {
+      return FlagWords.parse(text).map(BooleanNode::valueOf);
+    }
+    if (old.isNumber()) {
+      boolean staysWhole = keepWhole && old.isIntegralNumber();
+      return NumberStyle.POINT
+          .parse(text.strip())
+          .map(
+              number ->
+                  staysWhole && number.stripTrailingZeros().scale() <= 0
+                      ? number.toBigInteger()
+                      : number)
+          .map(number -> Words.parse(number.toString()));
+    }
+    try {
+      return Optional.of(Words.parse(Json.admit(text))).filter(JsonNode::isContainerNode);
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
   }
 }

@@ -89,7 +89,10 @@ final class Comparison {
         before.isCancelled() || after.isCancelled()
             ? List.of()
             : members(before.input(), after.input()),
-first(cells), first(calls), first(outside), cut ? true : null);
+        first(cells),
+        first(calls),
+        first(outside),
+        cut ? true : null);
   }
 
   private <T> List<T> first(List<T> list) {

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param cut true if more differs than is shown, which is never so in a listing of effects
  */
 public record Diff(
-    List<Member> input, List<Change> cells, List<Message> calls, List<Message> outside, @Nullable Boolean cut) {
+    List<Member> input,
+    List<Change> cells,
+    List<Message> calls,
+    List<Message> outside,
+    @Nullable Boolean cut) {
   /** A member of an input, by its path. A value is null if the member is absent. */
   public record Member(String name, @Nullable JsonNode before, @Nullable JsonNode after) {}
 

@@ -48,8 +48,14 @@ final class WideActionTest {
           }
         });
 
-    assertThat(diffs.getFirst().cells()).filteredOn(cell -> cell.field().equals("price")).hasSize(ROWS);
+    assertThat(diffs.getFirst().cells())
+        .filteredOn(cell -> cell.field().equals("price"))
+        .hasSize(ROWS);
     assertThat(diffs.getFirst().cut()).isNull();
-    assertThat(requireNonNull(inspector.summary(repair).services().getFirst().examples().getFirst().diff()).cut()).isTrue();
+    assertThat(
+            requireNonNull(
+                    inspector.summary(repair).services().getFirst().examples().getFirst().diff())
+                .cut())
+        .isTrue();
   }
 }

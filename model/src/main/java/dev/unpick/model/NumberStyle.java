@@ -1,6 +1,5 @@
-package dev.unpick.cli.data;
+package dev.unpick.model;
 
-import dev.unpick.model.Limits;
 import java.math.BigDecimal;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -15,6 +14,9 @@ public enum NumberStyle {
   GROUPED_POINT('.', ",' \u00a0\u202f", ""),
   /** Such as 1.234,50. */
   GROUPED_COMMA(',', ".' \u00a0\u202f", "");
+
+  /** The longest decimal in full has 200 digits, and may have marks between them. */
+  private static final int MAX_CHARS = 3 * Limits.DECIMAL_DIGITS;
 
   private final char decimalMark;
   private final Pattern number;
@@ -46,8 +48,8 @@ public enum NumberStyle {
    * Keeps the scale, so 1.10 stays 1.10. An exponent may not stand for whole digits: a spreadsheet
    * that writes 1.23457E+11 has already lost them.
    */
-  Optional<BigDecimal> parse(String text) {
-    if (text.length() > Limits.DECIMAL_DIGITS
+  public Optional<BigDecimal> parse(String text) {
+    if (text.length() > MAX_CHARS
         || !number.matcher(text).matches()
         || ambiguous.matcher(text).matches()) {
       return Optional.empty();
