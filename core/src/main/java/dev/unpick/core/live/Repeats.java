@@ -54,7 +54,7 @@ final class Repeats {
 
   /** Bytes are recorded with their padding. */
   private static boolean isEqual(JsonNode recorded, JsonNode given) {
-    return recorded.isNumber() && given.isNumber()
+    return (recorded.isNumber() && given.isNumber())
         ? recorded.decimalValue().compareTo(given.decimalValue()) == 0
         : recorded.asText().replace("=", "").equals(given.asText().replace("=", ""));
   }
