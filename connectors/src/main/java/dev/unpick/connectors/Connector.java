@@ -8,6 +8,11 @@ interface Connector extends AutoCloseable {
   /** How many attempts may be under way at once. */
   int concurrency();
 
+  /** Whether that bounds all kinds together, and not each of them. */
+  default boolean sharesConcurrency() {
+    return true;
+  }
+
   /**
    * Makes the request at most once. A reason has the receiver's words uncut: see {@link Reasons}.
    */

@@ -1,4 +1,7 @@
 package dev.unpick.connectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
+import java.util.List;
 
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -26,7 +29,22 @@ import org.jspecify.annotations.Nullable;
  * attempt waits past its deadline.
  */
 public final class Connectors implements AutoCloseable {
-  private record Gate(Connector connector, Secret secret, Semaphore permits) {}
+  private record Gate(Connector connector, Secret secret, Map<String, Room> rooms) {
+    /** The permits that an attempt needs, in the order in which it takes them. */
+    List<Semaphore> permitsFor(Attempt attempt) {
+      int size = connector.concurrency();
+      Room room =
+          rooms.computeIfAbsent(
+              connector.sharesConcurrency() ? "" : attempt.kind(),
+              _ -> new Room(new Semaphore(size, true), new Semaphore(size / 4, true)));
+      return attempt.isRetry() ? List.of(room.retries, room.all) : List.of(room.all);
+    }
+  }
+
+  /** However many partitions retry, a receiver that hangs leaves room for what is new. */
+  private record Room(Semaphore all, Semaphore retries) {}
+
+  private static final Outcome TOO_LATE = Outcome.notSent("Its deadline passed before it could start", 0);
 
   private final Map<String, Gate> gates = new HashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -55,7 +73,7 @@ public final class Connectors implements AutoCloseable {
                 case ConnectorConfig.Http http -> new HttpConnector(http, secret.value(), clock);
               };
           connectors.gates.put(
-              name, new Gate(connector, secret, new Semaphore(connector.concurrency(), true)));
+              name, new Gate(connector, secret, new ConcurrentHashMap<>()));
         });
     return connectors;
   }
@@ -122,21 +140,24 @@ public final class Connectors implements AutoCloseable {
   }
 
   private Outcome carryOut(Gate gate, Attempt attempt) {
+    var taken = new ArrayList<Semaphore>();
     boolean admitted = false;
     try {
-      admitted = gate.permits().tryAcquire(microsLeft(attempt), TimeUnit.MICROSECONDS);
-      return admitted && microsLeft(attempt) >= 0
-          ? gate.connector().carryOut(attempt)
-          : Outcome.notSent("Its deadline passed before it could start", 0);
+      for (Semaphore permits : gate.permitsFor(attempt)) {
+        if (!permits.tryAcquire(microsLeft(attempt), TimeUnit.MICROSECONDS)) {
+          return TOO_LATE;
+        }
+        taken.add(permits);
+      }
+      admitted = true;
+      return microsLeft(attempt) >= 0 ? gate.connector().carryOut(attempt) : TOO_LATE;
     } catch (InterruptedException _) {
       String reason = "The node was stopping";
       return admitted ? Outcome.unknown(reason) : Outcome.notSent(reason, 0);
     } catch (RuntimeException e) {
       return Outcome.unknown("The connector failed: " + e);
     } finally {
-      if (admitted) {
-        gate.permits().release();
-      }
+      taken.forEach(Semaphore::release);
     }
   }
 

@@ -1,4 +1,25 @@
 package dev.unpick.connectors;
+import org.apache.hc.core5.util.Timeout;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
+import org.apache.hc.client5.http.impl.routing.DefaultRoutePlanner;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.ChainElement;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -25,16 +46,27 @@ import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
-/** Speaks the HTTP contract of docs/outside-effects.md. The JDK's client never repeats a POST. */
+/**
+ * Speaks the HTTP contract of docs/outside-effects.md. Apache's client is used because it tells
+ * whether a request has begun to leave, and knows when a receiver will close its connection.
+ */
 final class HttpConnector implements Connector {
   private static final int MAX_CONNECTIONS = 64;
+  private static final int MAX_BODY_BYTES = Limits.INPUT_CHARS / 2;
+
+  /** Less than receivers keep an idle connection, so that none closes under a request. */
+  private static final TimeValue KEEP_IDLE = TimeValue.ofSeconds(1);
+
+  /** Set in an exchange's context once it has a connection, with TLS if that is wanted. */
+  private static final String CONNECTED = "unpick.connected";
+
   private static final Duration MAX_RETRY_AFTER = Duration.ofDays(1);
 
   private final String base;
   private final Duration timeout;
   private final @Nullable String token;
   private final InstantSource clock;
-  private @Nullable HttpClient client;
+  private @Nullable CloseableHttpClient client;
 
   HttpConnector(ConnectorConfig.Http config, @Nullable String token, InstantSource clock) {
     this.base = config.url().toString().replaceFirst("/*$", "/");
@@ -48,83 +80,129 @@ final class HttpConnector implements Connector {
     return MAX_CONNECTIONS;
   }
 
-  /** Made on first use, since it costs threads and start-up time that most nodes never need. */
-  private synchronized HttpClient client() {
+  @Override
+  public boolean sharesConcurrency() {
+    return false;
+  }
+
+  /** Made on first use, since it costs start-up time that most nodes never need. */
+  private synchronized CloseableHttpClient client() {
     if (client == null) {
+      // Shorter than the whole wait, so that a host that is down is named as that.
+      Timeout connecting = Timeout.of(timeout.dividedBy(2));
       client =
-          HttpClient.newBuilder()
-              .version(HttpClient.Version.HTTP_1_1)
-              .followRedirects(HttpClient.Redirect.NEVER)
-              .proxy(HttpClient.Builder.NO_PROXY)
-              // Shorter than the whole wait, so that a host that is down gives a certain outcome.
-              .connectTimeout(timeout.dividedBy(2))
-              .executor(Runnable::run)
+          HttpClients.custom()
+              .setConnectionManager(
+                  PoolingHttpClientConnectionManagerBuilder.create()
+                      .setTlsSocketStrategy(DefaultClientTlsStrategy.createSystemDefault())
+                      .setMaxConnTotal(Integer.MAX_VALUE)
+                      .setMaxConnPerRoute(Integer.MAX_VALUE)
+                      .setDefaultConnectionConfig(
+                          ConnectionConfig.custom()
+                              .setConnectTimeout(connecting)
+                              .setValidateAfterInactivity(TimeValue.ZERO_MILLISECONDS)
+                              .build())
+                      .build())
+              .setDefaultRequestConfig(
+                  RequestConfig.custom()
+                      .setAuthenticationEnabled(false)
+                      .setProtocolUpgradeEnabled(false)
+                      .build())
+              .setKeepAliveStrategy((_, _) -> KEEP_IDLE)
+              .setRoutePlanner(new DefaultRoutePlanner(null))
+              .disableAutomaticRetries()
+              .disableRedirectHandling()
+              .disableCookieManagement()
+              .disableContentCompression()
+              .addExecInterceptorAfter(
+                  ChainElement.CONNECT.name(),
+                  CONNECTED,
+                  (request, scope, chain) -> {
+                    scope.clientContext.setAttribute(CONNECTED, true);
+                    return chain.proceed(request, scope);
+                  })
               .build();
     }
     return client;
   }
 
   @Override
-  public Outcome carryOut(Attempt attempt) throws InterruptedException {
-    var exchange =
-        client()
-            .sendAsync(
-                request(attempt),
-                BodyHandlers.limiting(BodyHandlers.ofString(), Limits.INPUT_CHARS / 2));
+  public Outcome carryOut(Attempt attempt) {
+    HttpUriRequestBase request = request(attempt);
+    var context = HttpClientContext.create();
+    var deadline = new CompletableFuture<Boolean>();
+    var _ =
+        deadline
+            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionallyAsync(_ -> request.cancel(), Thread::startVirtualThread);
     try {
-      return judge(attempt, exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS));
-    } catch (TimeoutException _) {
-      return Outcome.unknown("No answer came within " + timeout.toSeconds() + " s");
-    } catch (ExecutionException e) {
-      Throwable cause = e.getCause();
-      // A request leaves only once the receiver's certificate has been accepted.
-      if (cause instanceof SSLHandshakeException && isAboutACertificate(cause)) {
-        return Outcome.notSent("Cannot trust " + base + ": " + cause.getMessage(), 0);
+      ClassicHttpResponse response = client().executeOpen(null, request, context);
+      return judge(attempt, response, body(response));
+    } catch (IOException e) {
+      // In TLS 1.3 a receiver refuses its client after the client has finished its handshake.
+      if (context.getAttribute(CONNECTED) == null || e instanceof SSLHandshakeException) {
+        return Outcome.notSent("Cannot connect to " + base + ": " + e.getMessage(), 0);
       }
-      return cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException
-          ? Outcome.notSent("Cannot connect to " + base, 0)
-          : Outcome.unknown("The exchange broke off: " + cause);
+      return Outcome.unknown(
+          request.isCancelled()
+              ? "No answer came within " + timeout.toSeconds() + " s"
+              : "The exchange broke off: " + e);
     } finally {
-      exchange.cancel(true);
+      deadline.complete(true);
+      // A connection whose answer was read to its end is back in the pool. Any other is closed.
+      request.cancel();
     }
   }
 
-  private static boolean isAboutACertificate(@Nullable Throwable failure) {
-    return failure != null
-        && (failure instanceof CertificateException || isAboutACertificate(failure.getCause()));
+  /** Empty if it is too long or breaks off. The status has been given all the same. */
+  private static String body(ClassicHttpResponse response) {
+    HttpEntity entity = response.getEntity();
+    try {
+      byte[] bytes = entity == null ? new byte[0] : entity.getContent().readNBytes(MAX_BODY_BYTES + 1);
+      if (entity == null || bytes.length > MAX_BODY_BYTES) {
+        return "";
+      }
+      var charset = ContentType.getCharset(ContentType.parseLenient(entity.getContentType()), UTF_8);
+      String text = new String(bytes, charset);
+      return text.startsWith("\uFEFF") ? text.substring(1) : text;
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /** Only a kind's name and keys of Unpick's own making go into the address. */
-  private HttpRequest request(Attempt attempt) {
+  private HttpUriRequestBase request(Attempt attempt) {
     String path =
         switch (attempt.verb()) {
           case SEND -> "";
           case VOID -> "/" + attempt.amends().getFirst() + "/void";
           case LOOK_UP -> "/" + attempt.key();
         };
-    var request = HttpRequest.newBuilder(URI.create(base + attempt.kind() + path));
+    var request =
+        new HttpUriRequestBase(
+            attempt.verb() == Attempt.Verb.LOOK_UP ? "GET" : "POST", URI.create(base + attempt.kind() + path));
     if (token != null) {
-      request.header("Authorization", "Bearer " + token);
+      request.setHeader("Authorization", "Bearer " + token);
     }
     if (attempt.verb() != Attempt.Verb.LOOK_UP) {
       ObjectNode body = Json.MAPPER.createObjectNode().put("reference", attempt.reference());
       body.putRawValue("payload", new RawValue(attempt.payload()));
       attempt.amends().forEach(body.putArray("amends")::add);
-      request
-          .header("Idempotency-Key", attempt.key())
-          .header("Content-Type", "application/json")
-          .POST(HttpRequest.BodyPublishers.ofString(Json.escapeSurrogates(Json.write(body))));
+      request.setHeader("Idempotency-Key", attempt.key());
+      byte[] json = Json.escapeSurrogates(Json.write(body)).getBytes(UTF_8);
+      request.setEntity(new ByteArrayEntity(json, ContentType.create("application/json")));
     }
-    return request.build();
+    return request;
   }
 
-  private Outcome judge(Attempt attempt, HttpResponse<String> response) {
-    int status = response.statusCode();
+  private Outcome judge(Attempt attempt, ClassicHttpResponse response, String body) {
+    int status = response.getCode();
     if (status == 200 || status == 201 || status == 204) {
-      return Outcome.done(response.body());
+      return Outcome.done(body);
     }
-    long wait = response.headers().firstValue("Retry-After").map(this::micros).orElse(0L);
-    String reason = "HTTP " + status + " " + response.body();
+    Header retryAfter = response.getFirstHeader("Retry-After");
+    long wait = retryAfter == null ? 0 : micros(retryAfter.getValue());
+    String reason = "HTTP " + status + " " + body;
     boolean lookUp = attempt.verb() == Attempt.Verb.LOOK_UP;
     return switch (status) {
       case 202 -> Outcome.pending(wait);
@@ -158,7 +236,7 @@ final class HttpConnector implements Connector {
   @Override
   public synchronized void close() {
     if (client != null) {
-      client.shutdownNow();
+      client.close(CloseMode.IMMEDIATE);
     }
   }
 }

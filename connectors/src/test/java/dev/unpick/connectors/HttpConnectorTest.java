@@ -125,12 +125,14 @@ class HttpConnectorTest {
   }
 
   @Test
-  void anAnswerThatIsHugeOrNeverEndsIsUnknown() {
+  void theStatusCountsThoughItsBodyIsHugeOrNeverEnds() {
     body = "x".repeat(Limits.INPUT_CHARS);
-    assertThat(sender.attempt(Verb.SEND, "p", PAYLOAD).kind()).isEqualTo(Outcome.Kind.UNKNOWN);
+    assertThat(sender.attempt(Verb.SEND, "p", PAYLOAD)).isEqualTo(Outcome.done(""));
+    status = 429;
+    assertThat(sender.attempt(Verb.SEND, "p", PAYLOAD).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
     status = STALL_IN_THE_BODY;
     try (var hasty = new Sender(new ConnectorConfig.Http(URI.create(url), null, 2))) {
-      assertThat(hasty.attempt(Verb.SEND, "p", PAYLOAD).kind()).isEqualTo(Outcome.Kind.UNKNOWN);
+      assertThat(hasty.attempt(Verb.SEND, "p", PAYLOAD)).isEqualTo(Outcome.done(""));
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.unpick.core.outbox;
+import dev.unpick.model.api.Attempt;
 
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
@@ -14,7 +15,7 @@ final class Operation {
   static final int MANY_DOUBTS = -1;
 
   /** An attempt's number starts with its operation's, so a stale report cannot end a later one. */
-  private static final int ATTEMPT_BITS = 16;
+  private static final int ATTEMPT_BITS = Attempt.COUNT_BITS;
 
   enum Step {
     SEND,

@@ -28,6 +28,9 @@ public record Attempt(
   /** A host gives up on an attempt this long after its deadline at the latest. */
   public static final long MAX_DURATION_MICROS = 60_000_000;
 
+  /** The low bits of a number count the attempts at one operation, and the rest name that. */
+  public static final int COUNT_BITS = 16;
+
   /** What the receiver is asked. */
   public enum Verb {
     /** To act on the payload: an effect, a reversal or a correction. */
@@ -47,6 +50,10 @@ public record Attempt(
 
   /** A handler. Submit {@link #invocation} to the partition, and report {@link Outcome#of}. */
   public record Inside(int partition, String handler) implements Target {}
+
+  public boolean isRetry() {
+    return number % (1 << COUNT_BITS) > 1;
+  }
 
   public Command.Invoke invocation(Inside inside) {
     return new Command.Invoke(Caller.EFFECTS, key, inside.handler(), payload, List.of());
