@@ -1,7 +1,4 @@
 package dev.unpick.connectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.ArrayList;
-import java.util.List;
 
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -14,8 +11,11 @@ import dev.unpick.sdk.Mail;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -44,7 +44,8 @@ public final class Connectors implements AutoCloseable {
   /** However many partitions retry, a receiver that hangs leaves room for what is new. */
   private record Room(Semaphore all, Semaphore retries) {}
 
-  private static final Outcome TOO_LATE = Outcome.notSent("Its deadline passed before it could start", 0);
+  private static final Outcome TOO_LATE =
+      Outcome.notSent("Its deadline passed before it could start", 0);
 
   private final Map<String, Gate> gates = new HashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -72,8 +73,7 @@ public final class Connectors implements AutoCloseable {
                     new SmtpConnector(smtp, secret.value(), connectors::microsLeft);
                 case ConnectorConfig.Http http -> new HttpConnector(http, secret.value(), clock);
               };
-          connectors.gates.put(
-              name, new Gate(connector, secret, new ConcurrentHashMap<>()));
+          connectors.gates.put(name, new Gate(connector, secret, new ConcurrentHashMap<>()));
         });
     return connectors;
   }

@@ -1,24 +1,5 @@
 package dev.unpick.connectors;
-import org.apache.hc.core5.util.Timeout;
-import org.apache.hc.core5.util.TimeValue;
-import org.apache.hc.core5.io.CloseMode;
-import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
-import org.apache.hc.core5.http.HttpEntity;
-import org.apache.hc.core5.http.Header;
-import org.apache.hc.core5.http.ContentType;
-import org.apache.hc.core5.http.ClassicHttpResponse;
-import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
-import org.apache.hc.client5.http.protocol.HttpClientContext;
-import org.apache.hc.client5.http.impl.routing.DefaultRoutePlanner;
-import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
-import org.apache.hc.client5.http.impl.classic.HttpClients;
-import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
-import org.apache.hc.client5.http.impl.ChainElement;
-import org.apache.hc.client5.http.config.RequestConfig;
-import org.apache.hc.client5.http.config.ConnectionConfig;
-import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -27,23 +8,34 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
-import java.net.ConnectException;
+import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLHandshakeException;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.ChainElement;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.impl.routing.DefaultRoutePlanner;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,11 +150,13 @@ final class HttpConnector implements Connector {
   private static String body(ClassicHttpResponse response) {
     HttpEntity entity = response.getEntity();
     try {
-      byte[] bytes = entity == null ? new byte[0] : entity.getContent().readNBytes(MAX_BODY_BYTES + 1);
+      byte[] bytes =
+          entity == null ? new byte[0] : entity.getContent().readNBytes(MAX_BODY_BYTES + 1);
       if (entity == null || bytes.length > MAX_BODY_BYTES) {
         return "";
       }
-      var charset = ContentType.getCharset(ContentType.parseLenient(entity.getContentType()), UTF_8);
+      var charset =
+          ContentType.getCharset(ContentType.parseLenient(entity.getContentType()), UTF_8);
       String text = new String(bytes, charset);
       return text.startsWith("\uFEFF") ? text.substring(1) : text;
     } catch (IOException _) {
@@ -180,7 +174,8 @@ final class HttpConnector implements Connector {
         };
     var request =
         new HttpUriRequestBase(
-            attempt.verb() == Attempt.Verb.LOOK_UP ? "GET" : "POST", URI.create(base + attempt.kind() + path));
+            attempt.verb() == Attempt.Verb.LOOK_UP ? "GET" : "POST",
+            URI.create(base + attempt.kind() + path));
     if (token != null) {
       request.setHeader("Authorization", "Bearer " + token);
     }

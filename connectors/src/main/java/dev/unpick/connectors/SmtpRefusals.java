@@ -1,6 +1,6 @@
 package dev.unpick.connectors;
-import java.util.Set;
 
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,13 +19,15 @@ final class SmtpRefusals {
 
   private static final Pattern RECIPIENT_STATUS = Pattern.compile("1\\.([1-46]|10)|2\\.\\d+|6\\.7");
   private static final Pattern SENDER_STATUS = Pattern.compile("1\\.[78]|7\\.([89]|1[0-4])");
-  private static final Pattern MESSAGE_STATUS = Pattern.compile("1\\.[1-46]|2\\.\\d+|3\\.4|6\\.\\d+");
+  private static final Pattern MESSAGE_STATUS =
+      Pattern.compile("1\\.[1-46]|2\\.\\d+|3\\.4|6\\.\\d+");
 
   /** A recipient's address can hold any word. */
   private static final Pattern ADDRESS = Pattern.compile("\\S*@\\S*");
 
   private static final Pattern SENDER_WORDS =
-      Pattern.compile("(?i)\\b(sender|helo|ehlo|client|relay(ing)?|auth(enticat\\w+)?|log(ged)? ?in)\\b");
+      Pattern.compile(
+          "(?i)\\b(sender|helo|ehlo|client|relay(ing)?|auth(enticat\\w+)?|log(ged)? ?in)\\b");
 
   private static final Pattern MAIL_WORDS =
       Pattern.compile(

@@ -99,13 +99,15 @@ class HttpConnectionsTest {
   @Test
   void aHandshakeThatBreaksOffMeansThatNoRequestLeft() {
     try (var sender = new Sender(serve("https", 20, socket -> socket.getInputStream().read()))) {
-      assertThat(sender.attempt(Attempt.Verb.SEND, "p", "").kind()).isEqualTo(Outcome.Kind.NOT_SENT);
+      assertThat(sender.attempt(Attempt.Verb.SEND, "p", "").kind())
+          .isEqualTo(Outcome.Kind.NOT_SENT);
     }
   }
 
   @Test
   void silenceAfterTheRequestIsUnknown() {
-    try (var sender = new Sender(serve("http", 2, socket -> socket.getInputStream().readAllBytes()))) {
+    try (var sender =
+        new Sender(serve("http", 2, socket -> socket.getInputStream().readAllBytes()))) {
       assertThat(sender.attempt(Attempt.Verb.SEND, "p", ""))
           .isEqualTo(Outcome.unknown("No answer came within 2 s"));
     }
@@ -124,7 +126,8 @@ class HttpConnectionsTest {
           }
         };
     try (var connectors =
-        Connectors.open(Map.of("out", serve("http", 60, play)), Map.of(), InstantSource.fixed(Sender.NOW))) {
+        Connectors.open(
+            Map.of("out", serve("http", 60, play)), Map.of(), InstantSource.fixed(Sender.NOW))) {
       for (int i = 0; i < 100; i++) {
         connectors.dispatch(lookUp("pay", "bad", 1), _ -> {});
         connectors.dispatch(lookUp("label", "bad", 2), _ -> {});

@@ -176,6 +176,7 @@ final class Liaison {
       followUpsMade.set(followUpsTaken.get()); // The others were made in a history that is lost.
     }
     outbox.done(standing.lastDone(), directive.changedEffects());
+    outbox.holdCorrections(directive.awaitingResults());
     if (standing.released() != before.released()) {
       outbox.releaseCorrections(standing.released());
     }
@@ -237,7 +238,8 @@ final class Liaison {
             verdicts,
             drafts,
             withheld.get(),
-            repairs.fences());
+            repairs.fences(),
+            outbox.repairsAwaitingResults());
     var footing = new Lineage.Footing(stamp.get(), standing, revocations.digest());
     parts
         .post()

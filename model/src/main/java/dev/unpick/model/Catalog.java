@@ -80,7 +80,8 @@ public final class Catalog {
         : null;
   }
 
-  private Catalog with(List<Service> kept, long ofCode) {
+  /** The same cluster, with other code for some of its services. */
+  public Catalog with(List<Service> kept, long ofCode) {
     var release = new Catalog().withFingerprint(ofCode);
     for (Deployment own : byName.values()) {
       release.add(

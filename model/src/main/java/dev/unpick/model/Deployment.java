@@ -7,6 +7,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +116,32 @@ public final class Deployment {
                 declared,
                 versions.lastEntry().getValue().endpoint().keyField(),
                 declared.keyField()));
+  }
+
+  /**
+   * Refuses to key a handler by another member of the same input than an earlier release did. A
+   * retry would then go to another partition than its first try, and run again.
+   */
+  public void requireKeysOf(List<Service> earlier) {
+    for (Service before : earlier) {
+      if (partitions > 1 && before.name().equals(name())) {
+        var old = new Deployment(before, firstPartition, partitions);
+        old.handlers.forEach(
+            (name, versions) ->
+                requireKey(latest(name), versions.lastEntry().getValue().endpoint().keyField()));
+      }
+    }
+  }
+
+  private static void requireKey(@Nullable Handler<?> handler, String oldKey) {
+    if (handler != null
+        && !handler.endpoint().keyField().equals(oldKey)
+        && Arrays.stream(handler.endpoint().input().getRecordComponents())
+            .anyMatch(part -> part.getName().equals(oldKey))) {
+      throw new IllegalArgumentException(
+          "%s had the key %s, and now has %s, so a retry could run twice. Give the new handler another name"
+              .formatted(handler.endpoint(), oldKey, handler.endpoint().keyField()));
+    }
   }
 
   /** Whether some version of a handler can read an input. It runs their records' constructors. */

@@ -24,6 +24,7 @@ import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.node.replica.Placement;
 import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.node.services.KeptCode;
+import dev.unpick.node.services.ServiceJar;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
 import dev.unpick.sdk.Service;
@@ -81,15 +82,40 @@ public final class Node implements AutoCloseable {
   public static Node start(
       Cluster cluster, String name, List<Service> services, Runnable beforeHandler)
       throws IOException {
+    return start(cluster, name, services, false, beforeHandler);
+  }
+
+  /**
+   * Runs the cluster's jars from this node's copy. Classes load when they are first used, and by
+   * then the operator's file may be another.
+   */
+  public static Node startFromJars(Cluster cluster, String name, Runnable beforeHandler)
+      throws IOException {
+    return start(cluster, name, ServiceJar.loadAll(cluster.jars()), true, beforeHandler);
+  }
+
+  private static Node start(
+      Cluster cluster,
+      String name,
+      List<Service> services,
+      boolean fromCopy,
+      Runnable beforeHandler)
+      throws IOException {
     NodeSpec self = cluster.nodeOrThrow(name);
-    Catalog catalog = cluster.catalog(services);
-    Connectors.check(catalog, cluster.connectors());
+    Catalog checked = cluster.catalog(services);
+    Connectors.check(checked, cluster.connectors());
     var credentials = new Credentials(cluster.name(), cluster.secrets());
     LinkConfig links = links(cluster, self);
     LayoutRecord.verify(cluster, self);
     RocksLibrary.load(self.data().resolve("native"));
     var kept = new KeptCode(self.data());
-    kept.keep(catalog.fingerprint(), cluster.jars());
+    List<Service> last = kept.lastStarted(checked.fingerprint());
+    checked.services().forEach(service -> service.requireKeysOf(last));
+    kept.keep(checked.fingerprint(), cluster.jars());
+    Catalog catalog =
+        fromCopy
+            ? checked.with(kept.loadOrThrow(checked.fingerprint()), checked.fingerprint())
+            : checked;
     catalog.withKeptCode(kept::load);
     Groups groups =
         Groups.open(

@@ -5,14 +5,11 @@ import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.node.replica.StopLimits;
 import dev.unpick.node.services.Fuel;
-import dev.unpick.node.services.ServiceJar;
-import dev.unpick.sdk.Service;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +40,7 @@ public final class NodeMain {
     HeapWatch.start();
     try {
       Cluster cluster = ClusterFile.read(Path.of(arguments[0]));
-      List<Service> services = ServiceJar.loadAll(cluster.jars());
-      Node node = Node.start(cluster, arguments[1], services, Fuel::refill);
+      Node node = Node.startFromJars(cluster, arguments[1], Fuel::refill);
       node.startDrill(Fuel::refill);
       stopOnExit(node::close, StopLimits.EXIT);
     } catch (IOException | IllegalArgumentException e) {

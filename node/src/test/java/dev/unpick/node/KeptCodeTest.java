@@ -2,6 +2,7 @@ package dev.unpick.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.Role;
@@ -19,6 +20,7 @@ import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,19 +59,43 @@ class KeptCodeTest {
     }
   }
 
+  /** Its settings name the key, and it has a class that loads only when the handler runs. */
+  public static final class Payments implements ServiceProvider {
+    public record Pay(String payer, String payee) {}
+
+    public record Paid(String payer) {}
+
+    @Override
+    public List<Service> services(Map<String, String> settings) {
+      var pay = new Endpoint<>("shop", "pay", Pay.class, settings.getOrDefault("key", ""));
+      return List.of(
+          Service.named("shop").handler(Handler.answering(pay, 1, (_, in) -> answer(in))).build(),
+          Service.named("sales").build());
+    }
+
+    private static Object answer(Pay in) {
+      return new Paid(in.payer());
+    }
+  }
+
   @TempDir Path folder;
 
   @BeforeEach
   void buildTheClasses() throws IOException {
-    for (Class<?> type : List.of(KeptCodeTest.class, Fees.class, Fees.Quote.class)) {
+    build(Fees.class);
+  }
+
+  private void build(Class<?> provider) throws IOException {
+    var types = new ArrayList<Class<?>>(List.of(KeptCodeTest.class, provider));
+    types.addAll(List.of(provider.getDeclaredClasses()));
+    for (Class<?> type : types) {
       String name = type.getName().replace('.', '/') + ".class";
       try (var in = type.getClassLoader().getResourceAsStream(name)) {
         save(name, in.readAllBytes());
       }
     }
     save(
-        "META-INF/services/" + ServiceProvider.class.getName(),
-        Fees.class.getName().getBytes(UTF_8));
+        "META-INF/services/" + ServiceProvider.class.getName(), provider.getName().getBytes(UTF_8));
   }
 
   private void save(String name, byte[] bytes) throws IOException {
@@ -165,5 +191,35 @@ class KeptCodeTest {
 
     kept.store(release, sound);
     assertThat(kept.load(release)).extracting(Service::name).containsExactly("shop", "sales");
+  }
+
+  private ShopCluster startPayments(String key) throws IOException {
+    build(Payments.class);
+    var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {key: " + key + "}}]");
+    return shop.startFromJars();
+  }
+
+  @Test
+  void aNodeRunsOnThoughItsJarIsOverwritten() throws Exception {
+    try (var shop = startPayments("payer")) {
+      save(Payments.Paid.class.getName().replace('.', '/') + ".class", new byte[0]);
+
+      assertThat(
+              post(
+                  shop,
+                  "ann",
+                  "invoke",
+                  "{'service':'shop','handler':'pay','input':{'payer':'a','payee':'b'}}"))
+          .contains("\"payer\":\"a\"");
+    }
+  }
+
+  @Test
+  void aReleaseThatWouldSendARetryToAnotherPartitionIsRefused() throws Exception {
+    startPayments("payer").close();
+
+    assertThatThrownBy(() -> startPayments("payee").close())
+        .hasMessageContaining("shop.pay had the key payer");
+    startPayments("payer").close();
   }
 }

@@ -78,6 +78,17 @@ final class ShopCluster implements AutoCloseable {
     for (var node : cluster.nodes()) {
       running.put(node.name(), Node.start(cluster, node.name(), services, () -> {}));
     }
+    return onceHealthy();
+  }
+
+  ShopCluster startFromJars() throws IOException {
+    for (var node : cluster.nodes()) {
+      running.put(node.name(), Node.startFromJars(cluster, node.name(), () -> {}));
+    }
+    return onceHealthy();
+  }
+
+  private ShopCluster onceHealthy() {
     try (UnpickClient client = client()) {
       Operator operator = client.operator(token("admin", Role.OPERATOR));
       long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();

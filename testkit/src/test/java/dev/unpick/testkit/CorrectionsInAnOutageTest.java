@@ -58,7 +58,10 @@ final class CorrectionsInAnOutageTest {
     }
   }
 
-  /** A label's result needs a follow-up, which cannot end during the outage. */
+  /**
+   * A label's result needs a follow-up, which cannot end during the outage. That is waited for, up
+   * to a point.
+   */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false"})
   void correctionsLeave(boolean isOfTheSameService, boolean ships) {
@@ -75,6 +78,10 @@ final class CorrectionsInAnOutageTest {
     idle.stop(0);
     busy.holdRepair(false);
     cluster.timeline().runFor(Duration.ofSeconds(40));
+    if (ships) {
+      assertThat(unpick.receivers().sent(MAIL)).hasSize(1);
+      unpick.advance(Duration.ofMinutes(10));
+    }
     assertThat(unpick.receivers().sent(MAIL)).map(Bill::text).containsExactly("400", "Not 400");
 
     idle.start();

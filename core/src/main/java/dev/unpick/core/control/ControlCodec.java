@@ -41,7 +41,8 @@ public final class ControlCodec {
         .list(report.followUps(), HistoryCodec.VERDICT.writer())
         .list(report.drafts(), ControlCodec::writeProgress)
         .list(report.withheld(), Encoder::number)
-        .number(report.fences());
+        .number(report.fences())
+        .list(report.awaitingResults(), Encoder::number);
   }
 
   private static Report readReport(Decoder in) {
@@ -60,7 +61,8 @@ public final class ControlCodec {
         in.list(ControlCodec::readProgress),
         // A report that was stored in format 1 ends here.
         in.hasMore() ? in.list(Decoder::number) : List.of(),
-        in.hasMore() ? in.number() : 0);
+        in.hasMore() ? in.number() : 0,
+        in.hasMore() ? in.list(Decoder::number) : List.of());
   }
 
   private static void writeProgress(Encoder out, Report.Progress progress) {
@@ -133,6 +135,7 @@ public final class ControlCodec {
         .number(directive.followUpsTaken())
         .map(directive.changedEffects(), Encoder::number, (o, all) -> o.list(all, Encoder::count))
         .list(directive.withheld(), Encoder::number)
+        .list(directive.awaitingResults(), Encoder::number)
         .list(directive.drafts(), ControlCodec::writeDrive);
   }
 
@@ -144,6 +147,7 @@ public final class ControlCodec {
         in.list(RevocationLog.Change.CODEC.reader()),
         in.number(),
         in.map(Decoder::number, i -> i.list(Decoder::count)),
+        in.list(Decoder::number),
         in.list(Decoder::number),
         in.list(ControlCodec::readDrive));
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param changedEffects by epoch that has lately been done, the partitions in which it changed
  *     outside effects, if they are several
  * @param withheld the repairs whose outside effects must wait
+ * @param awaitingResults the repairs whose corrections must wait, though their epochs are released
  * @param drafts the open epochs
  */
 public record Directive(
@@ -28,6 +29,7 @@ public record Directive(
     long followUpsTaken,
     Map<Long, List<Integer>> changedEffects,
     List<Long> withheld,
+    List<Long> awaitingResults,
     List<Drive> drafts) {
   /**
    * What holds for the whole cluster.

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinClock history from here on is needed by a decision or a compensation, or may come to be
  * @param withheld the repairs whose effects wait here, and are left out of the counts
  * @param followUps verdicts on results, numbered from {@code firstFollowUp}
+ * @param awaitingResults the repairs with a result here that is slow to come, but may come soon
  * @param fences how often the epoch that is being applied has fenced a key here
  */
 public record Report(
@@ -33,7 +34,8 @@ public record Report(
     List<Ruling.Verdict> followUps,
     List<Progress> drafts,
     List<Long> withheld,
-    long fences) {
+    long fences,
+    List<Long> awaitingResults) {
 
   /**
    * Where one epoch stands.

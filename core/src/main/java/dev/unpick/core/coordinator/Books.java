@@ -29,6 +29,12 @@ final class Books {
   /** Finished repairs whose effects were withheld, and have not all been answered since. */
   List<Long> resumed = new ArrayList<>();
 
+  /** The repairs whose corrections wait for results that are slow to come. */
+  List<Long> awaitingResults = new ArrayList<>();
+
+  /** The follow-ups that were made meanwhile. Those results may change their effects too. */
+  List<Long> followUpsMeanwhile = new ArrayList<>();
+
   TreeMap<Integer, Long> followUpsTaken = new TreeMap<>();
 
   /** See {@link Directive#changedEffects}. An epoch is kept until every partition knows it done. */

@@ -58,6 +58,7 @@ final class Director {
               books.followUpsTaken.getOrDefault(partition, 0L),
               books.changedEffects,
               List.copyOf(books.withheld),
+              List.copyOf(books.awaitingResults),
               courses.stream().map(course -> course.drive(partition)).toList());
       Lineage.Mandate mandate = vetting.mandateFor(partition);
       Last last = sent.get(partition);
@@ -82,6 +83,7 @@ final class Director {
   private static boolean isNews(Directive directive, Directive last, @Nullable Report report) {
     if (!directive.standing().equals(last.standing())
         || !directive.withheld().equals(last.withheld())
+        || !directive.awaitingResults().equals(last.awaitingResults())
         || directive.leaderTerm() != last.leaderTerm()
         || lastChange(directive) > lastChange(last)
         || directive.drafts().size() != last.drafts().size()) {

@@ -1,6 +1,7 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Report;
+import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
@@ -9,6 +10,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What the coordinator does between repairs: follow-ups, releasing corrections, and retention. */
 final class Upkeep {
@@ -16,7 +20,7 @@ final class Upkeep {
       new Control.Author("$unpick", "Results of compensations, or code that was missing", "");
   private static final long FOLLOW_UP_MICROS = 250_000;
 
-  /** A follow-up outdates every plan, so it waits longer while somebody may be reading one. */
+  /** A follow-up outdates every plan, so they are rarer while somebody may be reading one. */
   private static final long FOLLOW_UP_BESIDE_PLANS_MICROS = 60_000_000;
 
   /** Corrections wait this long for a silent partition, which is far longer than an election. */
@@ -30,6 +34,7 @@ final class Upkeep {
   private final long retentionMicros;
   private final Uptime uptime;
   private final Map<Integer, Long> silentSince = new HashMap<>();
+  private long lastApplied;
   private long lastFollowUp;
 
   Upkeep(Staging staging, Docket docket, Reports reports, Duration retention, long now) {
@@ -41,16 +46,15 @@ final class Upkeep {
 
   void run(long now) {
     Books books = docket.books();
-    // No follow-up can end during an outage. A second correction is better than none at all.
-    if (hasOutage(now) && books.released != books.lastDone) {
-      docket.amend().released = books.lastDone;
-    }
-    if (docket.applying() != null) {
-      lastFollowUp = now;
+    releaseInOutage(now);
+    Repair applying = docket.applying();
+    if (applying != null) {
+      lastApplied = now;
+      lastFollowUp = isFollowUp(applying) ? now : lastFollowUp;
       return;
     }
-    if (Math.abs(now - lastFollowUp)
-            >= (books.open.isEmpty() ? FOLLOW_UP_MICROS : FOLLOW_UP_BESIDE_PLANS_MICROS)
+    if (Math.abs(now - lastApplied) >= FOLLOW_UP_MICROS
+        && (books.open.isEmpty() || Math.abs(now - lastFollowUp) >= FOLLOW_UP_BESIDE_PLANS_MICROS)
         && followUp(now)) {
       return;
     }
@@ -60,10 +64,9 @@ final class Upkeep {
     if (!books.changedEffects.isEmpty()) {
       docket.amend().changedEffects.clear();
     }
-    boolean resultsAreIn =
-        reports.all(report -> report.awaitedResults() == 0 && report.followUps().isEmpty());
-    if (resultsAreIn && books.released != books.lastDone) {
-      docket.amend().released = books.lastDone;
+    boolean resultsAreIn = reports.all(this::hasItsResults);
+    if (resultsAreIn) {
+      release(reports.partitions().stream().map(reports::of).filter(Objects::nonNull).toList());
     }
     if (resultsAreIn
         && books.settled != books.lastDone
@@ -88,15 +91,58 @@ final class Upkeep {
     }
   }
 
-  private boolean hasOutage(long now) {
+  /**
+   * No follow-up can end during an outage. If one is due, corrections wait for it as they would for
+   * a slow receiver. After that a second correction is better than none at all.
+   */
+  private void releaseInOutage(long now) {
+    var heard = new ArrayList<Report>();
     for (int partition : reports.partitions()) {
-      if (reports.isSilent(partition, now)) {
+      Report report = reports.of(partition);
+      if (report == null || reports.isSilent(partition, now)) {
         silentSince.putIfAbsent(partition, now);
       } else {
         silentSince.remove(partition);
+        heard.add(report);
       }
     }
-    return silentSince.values().stream().anyMatch(since -> Math.abs(now - since) >= OUTAGE_MICROS);
+    long outage =
+        silentSince.values().stream().mapToLong(since -> Math.abs(now - since)).max().orElse(0);
+    if (outage >= Outbox.RESULT_PATIENCE_MICROS) {
+      release(List.of());
+    } else if (outage >= OUTAGE_MICROS
+        && heard.stream().allMatch(this::hasItsResults)
+        && docket.books().approved.stream().map(docket::find).noneMatch(Upkeep::isFollowUp)) {
+      release(heard);
+    }
+  }
+
+  private boolean hasItsResults(Report report) {
+    return report.lastDone() == docket.books().lastDone
+        && report.awaitedResults() == 0
+        && report.followUps().isEmpty();
+  }
+
+  /** Lets all corrections leave, but for those of repairs whose results these still await. */
+  private void release(List<Report> heard) {
+    Books books = docket.books();
+    var awaiting = new TreeSet<Long>();
+    heard.forEach(report -> awaiting.addAll(report.awaitingResults()));
+    List<Long> meanwhile =
+        books.followUpsMeanwhile.stream().filter(id -> awaiting.lower(id) != null).toList();
+    awaiting.addAll(meanwhile);
+    if (books.released != books.lastDone
+        || !meanwhile.equals(books.followUpsMeanwhile)
+        || !List.copyOf(awaiting).equals(books.awaitingResults)) {
+      Books amended = docket.amend();
+      amended.released = books.lastDone;
+      amended.awaitingResults = new ArrayList<>(awaiting);
+      amended.followUpsMeanwhile = new ArrayList<>(meanwhile);
+    }
+  }
+
+  private static boolean isFollowUp(@Nullable Repair repair) {
+    return repair != null && repair.orders.getFirst().principal().equals(AUTOMATIC.principal());
   }
 
   private boolean followUp(long now) {
@@ -122,6 +168,7 @@ final class Upkeep {
       Repair repair = docket.create(List.of(), "follow-up", AUTOMATIC, now);
       docket.addDecisions(repair, verdicts.stream().map(Upkeep::automatic).toList(), 0);
       docket.approve(repair);
+      docket.amend().followUpsMeanwhile.add(repair.id);
     }
     return !verdicts.isEmpty();
   }

@@ -7,7 +7,9 @@ import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,17 +68,11 @@ public final class Code {
 
   /** The release that new actions run, or null if this node has no copy that it can use. */
   public @Nullable Catalog active() {
-    return copyOf(releases.active());
-  }
-
-  private @Nullable Catalog copyOf(Activation activation) {
-    return activation.namesItsCode() && activation.partitions() <= catalog.partitionCount()
-        ? catalog.release(activation.fingerprint())
-        : null;
+    return catalog.copyOf(releases.active());
   }
 
   private @Nullable Catalog copyOf(Activation activation, boolean numbered) {
-    Catalog release = copyOf(activation);
+    Catalog release = catalog.copyOf(activation);
     return release != null && numbered ? release.trustingDeclarations() : release;
   }
 
@@ -96,10 +92,7 @@ public final class Code {
       Action action, long decided, String input, Predicate<Catalog> reproduces) {
     String handler = action.handler();
     if (handler.equals(Action.EDIT)) {
-      Program edit = executor.load(catalog, handler, action.version(), input);
-      return edit instanceof Program.Broken broken && input.equals(action.run().input())
-          ? new Program.Missing("The loaded code lacks what it edits. " + broken.reason())
-          : edit;
+      return edit(action, input);
     }
 
     for (Patches.Entry entry : patchesOf(action, decided).reversed()) {
@@ -124,7 +117,7 @@ public final class Code {
     if (version == 0 || program instanceof Program.Broken) {
       // Live, such a call waits for the first release that takes it.
       for (Activation next : since.subList(1, since.size())) {
-        if (next.namesItsCode() && copyOf(next) == null) {
+        if (next.namesItsCode() && catalog.copyOf(next) == null) {
           return notKept(next);
         }
         Program taker = taker(next, false, handler, next.versionOf(handler), input);
@@ -136,6 +129,34 @@ public final class Code {
     return program;
   }
 
+  /** Tables only grow, so any release that has what an edit names does the same with it. */
+  private Program edit(Action action, String input) {
+    Program loaded = executor.load(catalog, Action.EDIT, action.version(), input);
+    if (!(loaded instanceof Program.Broken broken)) {
+      return loaded;
+    }
+    for (Activation activation : releases.from(action.position().clock())) {
+      Catalog release = catalog.copyOf(activation);
+      if (release != null
+          && executor.load(release, Action.EDIT, action.version(), input)
+              instanceof Program.Edit edit) {
+        return edit;
+      }
+    }
+    return input.equals(action.run().input())
+        ? new Program.Missing("No release on this node has what it edits. " + broken.reason())
+        : broken;
+  }
+
+  /**
+   * The loaded release, and then those that have been active, newest first. It loads them lazily.
+   */
+  public Stream<Catalog> known() {
+    return Stream.concat(
+        Stream.of(catalog),
+        releases.activations().reversed().stream().map(catalog::copyOf).filter(Objects::nonNull));
+  }
+
   private Program mended(Ruling.Patch patch, String input) {
     Activation activation =
         releases.activations().reversed().stream()
@@ -143,7 +164,7 @@ public final class Code {
             .findFirst()
             .orElse(null);
     // Only a leader that has been replaced has missed the activation.
-    Catalog release = activation == null ? null : copyOf(activation);
+    Catalog release = activation == null ? null : catalog.copyOf(activation);
     return release == null
         ? notKept(patch.release())
         : executor.load(release, patch.handler(), patch.to(), input);

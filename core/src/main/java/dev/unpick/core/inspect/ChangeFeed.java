@@ -37,8 +37,10 @@ final class ChangeFeed {
    *
    * @param places by partition. One that has none is copied from its start
    * @param first the partition to ask first, so that a busy one cannot fill every page
+   * @param narrowedBy the release under which a table or field that it lacks was left out, if any
    */
-  record Cursor(String service, Map<Integer, FeedPlace> places, int first) {
+  record Cursor(
+      String service, Map<Integer, FeedPlace> places, int first, @Nullable Long narrowedBy) {
     static Cursor parse(String text) {
       try {
         return Json.readBody(
@@ -70,7 +72,8 @@ final class ChangeFeed {
   }
 
   FeedPage page(@Nullable String cursor) {
-    Cursor from = cursor == null ? new Cursor(service.name(), Map.of(), 0) : Cursor.parse(cursor);
+    Cursor from =
+        cursor == null ? new Cursor(service.name(), Map.of(), 0, null) : Cursor.parse(cursor);
     if (!from.service.equals(service.name())) {
       throw new IllegalArgumentException(
           "The cursor is for the feed of %.63s".formatted(from.service));
@@ -79,6 +82,11 @@ final class ChangeFeed {
     if (!order.containsAll(from.places.keySet())) {
       return page(null); // The cluster was built again with other partitions.
     }
+    long release = partitions.catalog.fingerprint();
+    if (from.narrowedBy != null && from.narrowedBy != release) {
+      return page(null); // This release may have what was left out.
+    }
+    boolean isActive = true;
     Collections.rotate(order, -Math.max(0, order.indexOf(from.first)));
     var places = new TreeMap<>(from.places);
     var rows = new LinkedHashMap<RowRef, byte @Nullable []>();
@@ -97,7 +105,9 @@ final class ChangeFeed {
           unavailable.add(absence(partition, refused));
           continue;
         }
-        var changes = (Query.Changes) reply;
+        var under = (Query.ChangesUnder) reply;
+        isActive &= under.release() == release;
+        Query.Changes changes = under.changes();
         if (changes.next() == null) {
           return page(null);
         }
@@ -110,10 +120,32 @@ final class ChangeFeed {
       }
     }
     var shown = new ArrayList<FeedPage.Row>(rows.size());
-    rows.forEach((row, cells) -> shown.add(show(row, cells)));
+    Long narrowedBy = from.narrowedBy;
+    for (var change : rows.entrySet()) {
+      RowRef row = change.getKey();
+      Cells cells = change.getValue() == null ? Cells.EMPTY : Codec.CELLS.decode(change.getValue());
+      Table table =
+          row.table() < service.service().tables().size() ? service.table(row.table()) : null;
+      if (table == null || cells.width() > table.fields().size() + 1) {
+        // After a rollback it is left out, as in a read. In a deployment, another node knows it.
+        if (!isActive) {
+          throw new Refusal(
+              Problem.UNAVAILABLE,
+              service.name() + " has rows with a table or a field that this node's jars lack");
+        }
+        narrowedBy = release;
+      }
+      if (table != null) {
+        shown.add(
+            new FeedPage.Row(
+                table.name(),
+                row.key(),
+                cells.exists() ? JsonValues.fields(table, cells, Cells.ALL) : null));
+      }
+    }
     return new FeedPage(
         shown,
-        new Cursor(service.name(), places, order.get(asked % order.size())).text(),
+        new Cursor(service.name(), places, order.get(asked % order.size()), narrowedBy).text(),
         cursor == null,
         places.size() < order.size()
             || places.values().stream()
@@ -127,21 +159,5 @@ final class ChangeFeed {
       throw new Refusal(refused.problem(), refused.detail());
     }
     return partitions.catalog.groupName(partition) + ": " + refused.detail();
-  }
-
-  private FeedPage.Row show(RowRef row, byte @Nullable [] stored) {
-    Cells cells = stored == null ? Cells.EMPTY : Codec.CELLS.decode(stored);
-    if (row.table() >= service.service().tables().size()
-        || cells.width() > service.table(row.table()).fields().size() + 1) {
-      // Leaving the field out would lose it for good, since the cursor moves on.
-      throw new Refusal(
-          Problem.UNAVAILABLE,
-          service.name() + " has rows with a table or a field that this node's jars lack");
-    }
-    Table table = service.table(row.table());
-    return new FeedPage.Row(
-        table.name(),
-        row.key(),
-        cells.exists() ? JsonValues.fields(table, cells, Cells.ALL) : null);
   }
 }

@@ -6,6 +6,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
@@ -41,7 +42,8 @@ final class Deciding {
 
   private static final int MOST_INPUT_CHARS = 4 * 1024 * 1024;
   private static final List<String> ON_ACTIONS = List.of("keep", "undo", "replace", "run");
-  private static final List<String> ON_EFFECTS = List.of("happened", "send", "leave", "failed");
+  private static final List<String> ON_EFFECTS =
+      List.of("happened", "send", "leave", "lost", "failed");
 
   private final Partitions partitions;
   private final DecisionInbox inbox;
@@ -136,7 +138,7 @@ final class Deciding {
     }
     if (order.group() != null) {
       List<String> choices =
-          GroupKey.parse(order.group()).cause().options().stream()
+          GroupKey.parse(order.group()).options().stream()
               .map(DecisionGroup.Option::choice)
               .toList();
       require(choices.contains(choice), "The choices for this group are " + choices);
@@ -232,6 +234,11 @@ final class Deciding {
   }
 
   private Decided rule(Query.Selection selection, List<Query.Open> chosen) {
+    for (Query.Open open : chosen) {
+      if (open.isPosting() && List.of("undo", "replace").contains(order.choice())) {
+        throw GroupKey.notForPosting(open.id());
+      }
+    }
     ObjectNode patch =
         order.choice().equals("run") ? Json.MAPPER.createObjectNode() : order.input();
     int most = Math.clamp(MOST_INPUT_CHARS / Math.max(1, changes().length()), 1, MOST_VERDICTS);
@@ -315,6 +322,7 @@ final class Deciding {
       count += effects.size();
     }
     partitions.askAll(asks, Reply.Accepted.class);
+    putOnRecord();
     return new Decided(count, null, ids.size() - count, false);
   }
 
@@ -337,11 +345,20 @@ final class Deciding {
     if (!saved) {
       throw notOpen();
     }
+    putOnRecord();
     long open =
         ids == null
             ? members(selection).values().stream().mapToLong(List::size).sum()
             : find(selection, ids, null).size();
     return new Decided(0, null, open, true);
+  }
+
+  /** No repair applies such an order, so the audit trail keeps it. A retry adds no second entry. */
+  private void putOnRecord() {
+    List<String> ids = Objects.requireNonNullElse(order.ids(), List.of());
+    String what = order.group() != null ? order.group() : String.join(", ", ids);
+    var note = new AuditCommand.Note(author, "resolve", order.choice() + ": " + what);
+    partitions.askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, note)), Reply.Audit.class);
   }
 
   private Resolution resolution() {

@@ -69,7 +69,7 @@ final class DecisionInbox {
         key.cause().isOutside(),
         parts.values().stream().mapToLong(Query.GroupCount::count).sum(),
         key.question(),
-        key.cause().options(),
+        key.options(),
         Shown.of(parts, viewer).toString(),
         example.isEmpty() ? null : example.getFirst());
   }

@@ -2,6 +2,7 @@ package dev.unpick.core.live;
 
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Receipt;
@@ -12,6 +13,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request's receipts into the reads that its action depends on. */
@@ -50,15 +52,19 @@ final class Citations {
 
   /** The receipt's cells, less those that are declared independent of all that the run did. */
   private long dependedOn(Receipt receipt, Run run) {
-    Service service = parts.service().service();
+    Catalog release = Objects.requireNonNullElse(parts.code().active(), parts.catalog());
+    Service service = release.ofPartition(parts.id()).service();
     long mask = receipt.mask();
     boolean onlyWrites =
         !run.writes().isEmpty() && run.calls().isEmpty() && run.effects().isEmpty();
-    if (!onlyWrites || service.independent().isEmpty() || receipt.row().table() == RowRef.ANSWERS) {
+    if (!onlyWrites
+        || service.independent().isEmpty()
+        || receipt.row().table() == RowRef.ANSWERS
+        || !release.hasTable(receipt.partition(), receipt.row().table())) {
       return mask;
     }
     for (Field<?> read :
-        parts.catalog().ofPartition(receipt.partition()).table(receipt.row().table()).fields()) {
+        release.ofPartition(receipt.partition()).table(receipt.row().table()).fields()) {
       if (Cells.has(mask, read.number())
           && run.writes().stream().allMatch(write -> isIndependent(service, read, write))) {
         mask &= ~Cells.bit(read.number());
@@ -67,8 +73,8 @@ final class Citations {
     return mask;
   }
 
-  private boolean isIndependent(Service service, Field<?> read, Write write) {
-    return parts.service().table(write.row().table()).fields().stream()
+  private static boolean isIndependent(Service service, Field<?> read, Write write) {
+    return service.tables().get(write.row().table()).fields().stream()
         .allMatch(
             written ->
                 !Cells.has(write.setMask() | write.addMask(), written.number())

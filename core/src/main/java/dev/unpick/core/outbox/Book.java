@@ -7,12 +7,15 @@ import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,13 @@ final class Book {
   private final Staging staging;
   private final int partition;
   private final Shelf<EffectId, Entry> entries;
+
+  /** Copies of the entries that people have answered. Unlike the others, they never expire. */
+  private final Shelf<EffectId, Entry> answered;
+
+  private final EffectSets<Long> answeredByRepair;
   private final EffectSets<Queue> queues;
+  private final Register<Map<Long, Long>> slowResults;
   private final EffectSets<String> recipients;
   private final EffectSets<String> corrections;
   private final Timelines<Boolean, EffectId> timers;
@@ -52,6 +61,16 @@ final class Book {
     queues =
         new EffectSets<>(
             staging, QUEUES, 'q', partition, (out, q) -> out.constant(q.stage()).number(q.lane()));
+    answered = staging.shelf(LISTINGS, 'a', Book::key, EntryCodec.ENTRY);
+    answeredByRepair = new EffectSets<>(staging, LISTINGS, 'A', partition, Encoder::number);
+    slowResults =
+        staging.register(
+            QUEUES,
+            'w',
+            new Codec<>(
+                (out, all) -> out.map(all, Encoder::number, Encoder::number),
+                in -> in.map(Decoder::number, Decoder::number)),
+            Map.of());
     recipients = new EffectSets<>(staging, QUEUES, 'r', partition, Encoder::text);
     corrections = new EffectSets<>(staging, QUEUES, 'c', partition, Encoder::text);
     timers = new Timelines<>(staging, QUEUES, 't', (_, _) -> {}, EntryCodec.ID);
@@ -94,6 +113,18 @@ final class Book {
     boolean needless =
         entry.implied && entry.operations == 1 && entry.result == null && entry.release == null;
     entries.put(entry.id, needless ? null : entry);
+    if (!entry.decisions.isEmpty() && !entry.listings.isEmpty()) {
+      answered.put(entry.id, entry);
+      entry.listings.forEach(listing -> answeredByRepair.add(listing.repair(), entry.id));
+    }
+  }
+
+  /** A page of a repair's effects that people have answered, and whose actions have expired. */
+  List<Entry> answeredAndExpired(long repair, @Nullable EffectId after, int limit) {
+    return answeredByRepair.page(repair, after, expiredBefore.get() == 0 ? 0 : limit).stream()
+        .takeWhile(id -> id.action().position().clock() < expiredBefore.get())
+        .map(id -> Objects.requireNonNull(answered.get(id)))
+        .toList();
   }
 
   /** Moves an entry to another queue. The time matters only for {@link Stage#DELAYED}. */
@@ -168,6 +199,22 @@ final class Book {
     recount(awaited, entry.countsAsAwaited, isAwaited);
     entry.countsAsUnanswered = isUnanswered;
     entry.countsAsAwaited = isAwaited;
+  }
+
+  /** Notes the repair, or 0, whose corrections wait for an entry that its receiver is slow with. */
+  void countSlow(Entry entry, long repair) {
+    if (repair != entry.slowFor) {
+      var counts = new TreeMap<>(slowResults.get());
+      counts.merge(repair, 1L, Long::sum);
+      counts.computeIfPresent(entry.slowFor, (_, count) -> count == 1 ? null : count - 1);
+      counts.remove(0L);
+      slowResults.set(counts);
+      entry.slowFor = repair;
+    }
+  }
+
+  List<Long> slowRepairs() {
+    return slowResults.get().keySet().stream().sorted().toList();
   }
 
   private static void recount(Register<Long> count, boolean before, boolean after) {

@@ -136,6 +136,7 @@ final class Entry {
   @Nullable String recipient;
   boolean countsAsUnanswered;
   boolean countsAsAwaited;
+  long slowFor;
 
   Entry(EffectId id) {
     this.id = id;

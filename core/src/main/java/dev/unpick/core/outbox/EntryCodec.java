@@ -78,7 +78,9 @@ final class EntryCodec {
     out.flag(entry.countsAsUnanswered).flag(entry.countsAsAwaited);
     out.map(entry.inherited, Encoder::count, Encoder::text).text(entry.moved);
     out.count(entry.listingsServed).text(entry.sharedCorrection).flag(entry.leftOld);
-    out.optional(entry.takenBackRelease, Encoder::fixed).number(entry.movedBy);
+    out.optional(entry.takenBackRelease, Encoder::fixed)
+        .number(entry.movedBy)
+        .number(entry.slowFor);
     out.flag(entry.operation != null && entry.operation.mayResend);
   }
 
@@ -130,6 +132,7 @@ final class EntryCodec {
       entry.leftOld = in.flag();
       entry.takenBackRelease = in.optional(Decoder::fixed);
       entry.movedBy = in.number();
+      entry.slowFor = in.number();
       if (in.flag()) {
         Objects.requireNonNull(entry.operation).mayResend = true;
       }

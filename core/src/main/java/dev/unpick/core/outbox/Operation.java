@@ -1,6 +1,6 @@
 package dev.unpick.core.outbox;
-import dev.unpick.model.api.Attempt;
 
+import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import java.util.List;

@@ -17,6 +17,8 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
@@ -41,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * time, and its parts work in that of the {@link SteadyClock}.
  */
 public final class Outbox {
+  /** How long corrections wait for results that could change them. Then a second may follow. */
+  public static final long RESULT_PATIENCE_MICROS = 600_000_000;
+
   /** Stands for the epoch in the packets that outboxes send to each other. */
   public static final long LINK = Long.MAX_VALUE;
 
@@ -80,6 +85,7 @@ public final class Outbox {
   private final Listings listings;
   private final Lanes lanes;
   private final Register<Long> releasedEpoch;
+  private final Register<List<Long>> awaitingResults;
   private final Reconciler reconciler;
   private final Dispatcher dispatcher;
   private final Questions questions;
@@ -98,11 +104,26 @@ public final class Outbox {
     kinds = new Kinds(catalog, partition, settings, host::releases);
     lanes = new Lanes(staging, catalog, service, kinds);
     releasedEpoch = staging.register(Book.QUEUES, 'e', Codec.NUMBER, 0L);
+    awaitingResults =
+        staging.register(
+            Book.QUEUES,
+            'W',
+            new Codec<>(
+                (out, ids) -> out.list(ids, Encoder::number), in -> in.list(Decoder::number)),
+            List.of());
     rounds = new Rounds(staging, partition);
     var results = new Results(kinds, host);
     reconciler =
         new Reconciler(
-            settings.cluster(), kinds, book, listings, lanes, results, rounds, releasedEpoch);
+            settings.cluster(),
+            kinds,
+            book,
+            listings,
+            lanes,
+            results,
+            rounds,
+            releasedEpoch,
+            awaitingResults);
     mailboxes = new Mailboxes(staging, post, partition);
     var handovers = new Handovers(settings.cluster(), kinds, book, listings, reconciler, results);
     netting =
@@ -295,6 +316,19 @@ public final class Outbox {
     }
   }
 
+  /** Whatever epoch is released, these repairs' corrections wait for results that are to come. */
+  public void holdCorrections(List<Long> repairs) {
+    if (!repairs.equals(awaitingResults.get())) {
+      awaitingResults.set(List.copyOf(repairs));
+      dispatcher.wake(Stage.GATHERING);
+    }
+  }
+
+  /** The repairs with a compensation that will change a result, and that may yet be done soon. */
+  public List<Long> repairsAwaitingResults() {
+    return book.slowRepairs();
+  }
+
   /** Starts a bounded number of the attempts that are due. Called before each drain. */
   public void pump(long now) {
     if (kinds.areKnown()) {
@@ -344,11 +378,14 @@ public final class Outbox {
    */
   public List<EffectView> listed(long repair, @Nullable EffectId after, int limit) {
     var views = new ArrayList<EffectView>();
+    for (Entry entry : book.answeredAndExpired(repair, after, limit)) {
+      views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
+    }
     // Entries expire oldest first, so those that are gone are skipped in one step.
     EffectId start = id(Position.before(book.expiredBefore()), "");
     boolean resumes =
         after != null && start.action().position().isBefore(after.action().position());
-    for (EffectId id : listings.page(repair, resumes ? after : start, limit)) {
+    for (EffectId id : listings.page(repair, resumes ? after : start, limit - views.size())) {
       Entry entry = book.get(id);
       views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * operation. Whoever changes an entry calls {@link #reconcile}, which is safe to repeat.
  */
 final class Reconciler {
-  /** Corrections stop waiting for a result whose receiver has failed this often. */
+  /** A voided effect's result stops waiting for its rebooking once that has failed this often. */
   private static final int MAX_AWAITED_FAILURES = 6;
 
   /** A lost answer and a look-up that lags are bad luck. More suggests that it will fail again. */
@@ -27,6 +27,7 @@ final class Reconciler {
   private final Results results;
   private final Rounds rounds;
   private final Register<Long> releasedEpoch;
+  private final Register<List<Long>> awaitingResults;
 
   /** The repairs whose effects start nothing new. */
   List<Long> withheld = List.of();
@@ -39,7 +40,9 @@ final class Reconciler {
       Lanes lanes,
       Results results,
       Rounds rounds,
-      Register<Long> releasedEpoch) {
+      Register<Long> releasedEpoch,
+      Register<List<Long>> awaitingResults) {
+    this.awaitingResults = awaitingResults;
     this.rounds = rounds;
     this.cluster = cluster;
     this.kinds = kinds;
@@ -230,7 +233,9 @@ final class Reconciler {
   }
 
   private boolean isGathering(Entry entry) {
-    return entry.epoch > releasedEpoch.get()
+    return (entry.epoch > releasedEpoch.get()
+            || entry.listings.stream()
+                .anyMatch(one -> one.isOpen() && awaitingResults.get().contains(one.repair())))
         && kindOrThrow(entry).compensation() instanceof Compensation.Correction;
   }
 
@@ -266,6 +271,16 @@ final class Reconciler {
     return Objects.requireNonNull(kinds.of(entry)).kind();
   }
 
+  private static boolean mayEndSoon(Entry entry) {
+    Operation operation = entry.operation;
+    if (operation == null || operation.failures == 0) {
+      return false;
+    }
+    return entry.stage == Stage.IN_FLIGHT
+        ? entry.slowFor != 0
+        : operation.dueMicros - operation.startedMicros < Outbox.RESULT_PATIENCE_MICROS;
+  }
+
   /** Saves an entry with all that follows from its stage: queue, statuses, counts and result. */
   private void file(Entry entry, Stage stage, int lane, Entry carrier) {
     Operation operation = carrier.operation;
@@ -280,14 +295,19 @@ final class Reconciler {
             && !entry.listings.isEmpty()
             && (operation == null || !operation.pending);
     boolean awaited = false;
+    boolean slow = false;
     if (results.concerns(entry) && !holdsItsResult(entry)) {
       // While a rebooking follows a void, the result waits, so that it changes only once.
       boolean imminent =
           unanswered
               && (stage.isInLane() || stage == Stage.DELAYED || stage == Stage.AWAITING_TWINS)
               && (operation == null || operation.failures < MAX_AWAITED_FAILURES);
-      awaited = imminent || !results.align(entry);
+      // Once a receiver has put it off, only its own repair's corrections wait, and not for long.
+      boolean isPutOff = operation != null && operation.failures > 0;
+      awaited = imminent ? !isPutOff : !results.align(entry);
+      slow = moving && stage != Stage.WITHHELD && !entry.listings.isEmpty() && mayEndSoon(entry);
     }
+    book.countSlow(entry, slow ? entry.listings.getLast().repair() : 0);
     book.count(entry, unanswered || awaited, awaited);
     if (!awaited && !results.keepsAnswer(entry)) {
       entry.answer = "";

@@ -45,6 +45,9 @@ final class AmendmentCheck {
     ActionId id = amendment.action();
     Revised stored = find(plan, id);
     evidence.budget.spend(1);
+    if (stored.action().isPosting()) {
+      throw GroupKey.notForPosting(id);
+    }
     if (Boolean.TRUE.equals(amendment.undo())) {
       return Ruling.Verdict.cancel(id);
     }

@@ -39,7 +39,7 @@ final class Evidence {
     this.outbox = outbox;
     this.now = now;
     budget = new Budget(parts.staging());
-    words = new Words(parts.catalog(), parts.id());
+    words = new Words(parts);
   }
 
   private @Nullable Drafts drafts(Query.Repair repair) {

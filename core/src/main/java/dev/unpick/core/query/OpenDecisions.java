@@ -127,7 +127,8 @@ final class OpenDecisions {
     Query.Open open = brief(touch);
     boolean onActiveCode = patch.isEmpty() && doubt(touch).cause() != Doubt.Cause.TOO_DEEP;
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
-    return new Query.Open(open.id(), open.clock(), codeClock, open.onlyAskedBy(), open.askedBy());
+    return new Query.Open(
+        open.id(), open.clock(), codeClock, open.onlyAskedBy(), open.askedBy(), open.isPosting());
   }
 
   Query.Decisions show(List<String> ids) {
@@ -182,7 +183,11 @@ final class OpenDecisions {
   private GroupKey groupOf(Touch touch) {
     Doubt doubt = doubt(touch);
     return new GroupKey(
-        DecisionCause.of(doubt.cause()), service, touch.action().handler(), doubt.subject());
+        DecisionCause.of(doubt.cause()),
+        service,
+        touch.action().handler(),
+        doubt.subject(),
+        touch.action().isPosting());
   }
 
   private GroupKey groupOf(EffectView view) {
@@ -201,12 +206,17 @@ final class OpenDecisions {
                 .allMatch(revision -> revision.doubt() == null || revision.doubt().seen() == seen);
     long asker = touch.revision().repair() == 0 ? Query.Open.ASKED_LIVE : touch.revision().repair();
     return new Query.Open(
-        id.toString(), touch.position().clock(), seen, only ? asker : 0, touch.revision().repair());
+        id.toString(),
+        touch.position().clock(),
+        seen,
+        only ? asker : 0,
+        touch.revision().repair(),
+        touch.action().isPosting());
   }
 
   private static Query.Open brief(EffectView view) {
     return new Query.Open(
-        view.id().toString(), view.id().action().position().clock(), view.seen(), 0, 0);
+        view.id().toString(), view.id().action().position().clock(), view.seen(), 0, 0, false);
   }
 
   private Decision describe(Touch touch) {
@@ -227,7 +237,7 @@ final class OpenDecisions {
         now.input().isEmpty() ? null : evidence.parse(now.input()),
         comparison.diff(touch, KeptWrites.kept(now), Run.CANCELLED),
         null,
-        groupOf(touch).cause().options(),
+        groupOf(touch).options(),
         Long.toHexString(open.fingerprint()));
   }
 
@@ -255,7 +265,7 @@ final class OpenDecisions {
         null,
         null,
         evidence.show(view),
-        groupOf(view).cause().options(),
+        groupOf(view).options(),
         Long.toHexString(brief(view).fingerprint()));
   }
 }

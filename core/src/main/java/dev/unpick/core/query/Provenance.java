@@ -5,6 +5,7 @@ import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.JsonValues;
 import dev.unpick.model.Limits;
@@ -30,6 +31,7 @@ import dev.unpick.sdk.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,9 @@ final class Provenance {
   }
 
   Query.Rows rows(Query.ListRows query) {
-    int table = parts.service().tableNumberOrThrow(query.table());
+    Deployment service =
+        Objects.requireNonNullElse(parts.code().active(), parts.catalog()).ofPartition(parts.id());
+    int table = service.tableNumberOrThrow(query.table());
     String cursor = query.paging().cursor();
     int limit = Math.min(query.paging().limit(), ROWS_PER_QUERY);
     var rows = new ArrayList<Query.KeyedRow>();
@@ -66,7 +70,7 @@ final class Provenance {
                 next.add(rows.getLast().key());
                 return false;
               }
-              ObjectNode fields = JsonValues.fields(parts.service().table(table), cells, Cells.ALL);
+              ObjectNode fields = JsonValues.fields(service.table(table), cells, Cells.ALL);
               fields.forEach(value -> evidence.budget.spendOn(value.asText()));
               return rows.add(new Query.KeyedRow(key, fields));
             });
@@ -74,8 +78,16 @@ final class Provenance {
   }
 
   Query.Versions versions(Query.ListVersions query) {
-    RowRef row = query.cell().row(parts.service());
-    long mask = query.cell().mask(parts.service());
+    Deployment service =
+        parts
+            .code()
+            .known()
+            .map(release -> release.ofPartition(parts.id()))
+            .filter(query.cell()::isIn)
+            .findFirst()
+            .orElse(parts.service());
+    RowRef row = query.cell().row(service);
+    long mask = query.cell().mask(service);
     var versions = new ArrayList<Version>();
     String next =
         evidence.budget.walk(
@@ -247,7 +259,7 @@ final class Provenance {
       return new ActionRecord.Read(
           service + CitedAnswers.TABLE, action, Json.MAPPER.createObjectNode(), cited);
     }
-    Table table = words.table(owner, row);
+    Table table = words.table(owner, row, mask & values.differences(Cells.EMPTY));
     boolean absent = Cells.has(mask, 0) && !values.exists();
     return new ActionRecord.Read(
         table.toString(), row.key(), absent ? null : JsonValues.fields(table, values, mask), cited);

@@ -51,7 +51,10 @@ public final class Queries {
       case Query.FindWriters find -> new Writers(evidence).find(find);
       case Query.Trace trace -> new Trails(evidence, trace.repair()).follow(trace.clue());
       case Query.ListRows list -> new Provenance(evidence).rows(list);
-      case Query.ReadChanges read -> changes.read(read.from(), read.bytes(), now);
+      case Query.ReadChanges read ->
+          new Query.ChangesUnder(
+              parts.code().releases().active().fingerprint(),
+              changes.read(read.from(), read.bytes(), now));
       case Query.ShowQueues _ -> Queues.measure(evidence);
       case Query.ShowRepairWaits _, Query.ShowStanding _ ->
           throw new IllegalArgumentException("Ask the coordinator");

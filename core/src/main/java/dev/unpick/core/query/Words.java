@@ -2,6 +2,7 @@ package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
@@ -25,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class Words {
   private final Catalog catalog;
   private final int partition;
+  private final Parts parts;
 
-  Words(Catalog catalog, int partition) {
-    this.catalog = catalog;
-    this.partition = partition;
+  Words(Parts parts) {
+    this.parts = parts;
+    catalog = parts.catalog();
+    partition = parts.id();
   }
 
   ActionLabel label(Action action) {
@@ -46,19 +49,31 @@ final class Words {
     return catalog.ofPartition(owner).name();
   }
 
-  Table table(int owner, RowRef row) {
-    List<Table> tables = catalog.serviceOrThrow(service(owner)).service().tables();
-    requireKnown(row.table() < tables.size());
-    return tables.get(row.table());
+  /** As a release that has these cells declares it, which may have been rolled back since. */
+  Table table(int owner, RowRef row, long cells) {
+    String service = service(owner);
+    return parts
+        .code()
+        .known()
+        .map(release -> release.serviceOrThrow(service).service().tables())
+        .filter(tables -> row.table() < tables.size())
+        .map(tables -> tables.get(row.table()))
+        .filter(table -> (cells & ~Cells.below(table.fields().size() + 1)) == 0)
+        .findFirst()
+        .orElseThrow(Words::unknown);
   }
 
   /** During a rolling deployment, a record can cite what only newer nodes know. */
   private static void requireKnown(boolean known) {
     if (!known) {
-      throw new IllegalArgumentException(
-          "The record names a service, table or field that this partition's leader has not loaded."
-              + " Finish the deployment, and ask again");
+      throw unknown();
     }
+  }
+
+  private static IllegalArgumentException unknown() {
+    return new IllegalArgumentException(
+        "The record names a service, table or field that this partition's leader has not loaded."
+            + " Finish the deployment, and ask again");
   }
 
   /** A cell of this partition. Null stands for a value that would take too long to find. */
@@ -77,8 +92,7 @@ final class Words {
       @Nullable Value before,
       @Nullable Value after,
       boolean delta) {
-    Table table = table(owner, row);
-    requireKnown(cell <= table.fields().size());
+    Table table = table(owner, row, Cells.bit(cell));
     Field<?> field = cell == 0 ? null : table.fields().get(cell - 1);
     return new Change(
         table.toString(),
@@ -104,7 +118,7 @@ final class Words {
 
   /** Every cell that a row of this partition has. */
   long cells(RowRef row) {
-    return Cells.below(table(partition, row).fields().size() + 1);
+    return parts.schema().cells(row.table());
   }
 
   /** What a write does to some cells, each beside the value that it replaces. */

@@ -137,7 +137,7 @@ class PeoplesWordsTest {
     rig.commit();
     rig.restart();
 
-    assertThat(rig.outbox.listed(1, null, 9)).extracting(EffectView::id).containsExactly(newer);
+    assertThat(rig.outbox.listed(1, null, 9)).extracting(EffectView::id).endsWith(newer);
     rig.repair(newer, null);
     assertThat(text(rig.next().payload())).isEqualTo("2>null");
   }
@@ -154,5 +154,25 @@ class PeoplesWordsTest {
     assertThat(rig.soon()).isEmpty();
     say("HAPPENED");
     assertThat(text(rig.next().payload())).isEqualTo("3>null");
+  }
+
+  @Test
+  void anEffectThatAPersonAnsweredStaysListedWhenItsActionExpires() {
+    EffectId left = rig.delivered(effect(CHARGE, "ann", "99"));
+    EffectId recent = rig.delivered(effect(CHARGE, "bob", "99"));
+    rig.repair(left, null);
+    rig.answer(rig.next(), REFUSED);
+    say("LEAVE");
+    rig.revise(recent, null);
+    rig.answer(rig.next(), DONE);
+    rig.outbox.expire(recent.action().position().clock());
+    rig.commit();
+    rig.restart();
+
+    assertThat(rig.outbox.listed(1, null, 1))
+        .flatMap(EffectView::decisions)
+        .map(EffectView.Decision::principal)
+        .containsExactly("olga");
+    assertThat(rig.outbox.listed(1, left, 9)).map(EffectView::id).containsExactly(recent);
   }
 }

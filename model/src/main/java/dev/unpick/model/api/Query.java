@@ -180,6 +180,9 @@ public sealed interface Query extends Command {
   @SuppressWarnings("ArrayRecordComponent")
   record Changes(byte[] rows, @Nullable FeedPlace next, boolean more) implements Answer {}
 
+  /** The same, with the fingerprint of the release that is active in their partition. */
+  record ChangesUnder(long release, Changes changes) implements Answer {}
+
   record Queues(
       Waiting outbox, long failingSeconds, String failure, Waiting inbox, Waiting decisions)
       implements Answer {}
@@ -241,7 +244,7 @@ public sealed interface Query extends Command {
    *     otherwise 0, as for a draft or an outside effect
    * @param askedBy the repair that raised it, or 0
    */
-  record Open(String id, long clock, long seen, long onlyAskedBy, long askedBy) {
+  record Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, boolean isPosting) {
     /** In place of a repair, for a live call that failed. */
     public static final long ASKED_LIVE = -1;
 

@@ -3,6 +3,7 @@ package dev.unpick.model.history;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Caller;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -90,5 +91,11 @@ public record Action(
   public UUID id(String name) {
     long high = (random(name + "#high") & ~0xF000L) | 0x8000L;
     return new UUID(high, (random(name + "#low") >>> 2) | Long.MIN_VALUE);
+  }
+
+  /** Whether an {@code into} effect made it. Only its sender's outbox takes such an action back. */
+  public boolean isPosting() {
+    return origin instanceof Origin.Request request
+        && request.principal().equals(Caller.EFFECTS.principal());
   }
 }

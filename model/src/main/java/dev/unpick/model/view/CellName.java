@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param field null for the whole row
  */
 public record CellName(String service, String table, String key, @Nullable String field) {
+  public boolean isIn(Deployment deployment) {
+    return deployment.service().tables().stream()
+        .anyMatch(it -> it.name().equals(table) && (field == null || it.field(field).isPresent()));
+  }
+
   public RowRef row(Deployment deployment) {
     return new RowRef(deployment.tableNumberOrThrow(table), key);
   }

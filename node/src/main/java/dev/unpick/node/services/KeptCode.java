@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.ZipEntry;
@@ -38,6 +39,8 @@ import org.slf4j.LoggerFactory;
 public final class KeptCode {
   private static final Logger LOG = LoggerFactory.getLogger(KeptCode.class);
   private static final String CONTENTS = "contents.json";
+
+  private static final String LAST_STARTED = "last-started";
 
   private record Contents(List<LinkedHashMap<String, String>> settings) {}
 
@@ -107,6 +110,24 @@ public final class KeptCode {
       throw new IOException("A service jar changed while this node was starting. Start it again");
     }
     store(fingerprint, bytes.toByteArray());
+    Files.writeString(folder.resolve(LAST_STARTED), Catalog.releaseName(fingerprint));
+  }
+
+  /** The services that this node was last started with, if that was with another release. */
+  public List<Service> lastStarted(long current) throws IOException {
+    Path note = folder.resolve(LAST_STARTED);
+    String name = Files.exists(note) ? Files.readString(note) : "";
+    for (long kept : list()) {
+      if (kept != current && Catalog.releaseName(kept).equals(name)) {
+        return Objects.requireNonNullElse(load(kept), List.of());
+      }
+    }
+    return List.of();
+  }
+
+  /** For the release that has just been kept. */
+  public List<Service> loadOrThrow(long fingerprint) throws IOException {
+    return ServiceJar.loadAll(unpack(fingerprint));
   }
 
   /** Saves a release's zip, whole and sound or not at all. */

@@ -175,7 +175,7 @@ class ChangeFeedTest {
   @Test
   void aNodeWhoseJarsLackAFieldRefusesRatherThanLeaveItOut() {
     Table narrow = Table.of("shop", "product");
-    var older = new Catalog();
+    var older = new Catalog().withFingerprint(7);
     older.add(Service.named("shop").tables(narrow).build(), 2);
     Leaders leaders =
         asks ->

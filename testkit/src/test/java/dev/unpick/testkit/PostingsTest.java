@@ -1,0 +1,88 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.AuditEntry;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A posting is taken back in one way only: its sender reverses it. */
+final class PostingsTest {
+  record Entry(String key, long amount) {}
+
+  private final Table account = Table.of("ledger", "account");
+  private final Field<Long> balance = account.counter("balance");
+  private final Endpoint<Entry> post = new Endpoint<>("ledger", "post", Entry.class, "key");
+  private final Endpoint<Entry> charge = new Endpoint<>("shop", "charge", Entry.class, "key");
+  private final EffectKind<Entry> posting =
+      EffectKind.into(post, "posting").reversedBy(it -> new Entry(it.key, -it.amount));
+  private final TestCluster unpick =
+      TestCluster.of(
+          Service.named("shop")
+              .effect(posting)
+              .handler(Handler.of(charge, 1, (on, in) -> on.effect("it", posting, in.key, in)))
+              .build(),
+          Service.named("ledger").tables(account).handler(Handler.of(post, 1, this::post)).build());
+  private final Inspection olga = unpick.cluster().inspector(Viewer.operator("olga"));
+
+  private void post(Context context, Entry in) {
+    Row row = context.row(account, in.key).upsert();
+    if (in.amount < 0 && !row.atLeast(balance, -in.amount)) {
+      throw new Rejection("No funds");
+    }
+    row.add(balance, in.amount);
+  }
+
+  private DecisionGroup question() {
+    return olga.decisionGroups(new DecisionFilter(null, null, null)).getFirst();
+  }
+
+  @Test
+  void itCanBeKept_butNeitherUndoneNorAmended() {
+    unpick.as("bot").call(post, new Entry("ann", 100));
+    unpick.as("bot").call(charge, new Entry("ann", -99));
+    unpick.revoke("bot");
+    ActionId id = unpick.decisions().getFirst().action();
+
+    assertThat(question().options()).map(DecisionGroup.Option::choice).containsExactly("keep");
+    assertThatThrownBy(() -> olga.decide(DecisionOrder.of("undo", "wrong", List.of(id.toString()))))
+        .hasMessageContaining("amend that action");
+    assertThatThrownBy(() -> unpick.amend(Amendment.undo(id)))
+        .hasMessageContaining("amend that action");
+    olga.decide(DecisionOrder.ofGroup("keep", "reversed", question().id()));
+    unpick.settle();
+
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.get(balance, "ann")).isZero();
+  }
+
+  @Test
+  void whoAnsweredARefusedOneIsInTheAuditTrail() {
+    unpick.as("ann").call(charge, new Entry("ann", -99));
+
+    olga.decide(DecisionOrder.ofGroup("leave", "She has left", question().id()));
+
+    var list = new AuditCommand.ListEntries(Long.MAX_VALUE, 9);
+    var trail = (Reply.Audit) unpick.cluster().call(unpick.cluster().coordinator(), list);
+    assertThat(trail.entries()).map(AuditEntry::reason).containsExactly("She has left");
+  }
+}
