@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.RepairView;
 import java.time.Duration;
 import java.util.Random;
@@ -96,6 +97,25 @@ final class PartitionGoesBackTest {
     shop.till.start();
 
     assertThatRevocationsWork();
+  }
+
+  @Test
+  void aPartitionThatWentBackToBeforeARepairIsRepairedAgain() {
+    shop.sell("bot", "!");
+    Group.Point point = shop.ledger.point();
+    unpick.revoke("bot");
+    shop.ledger.goBackTo(point);
+
+    shop.ledger.start();
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(shop.sold()).isEqualTo("ab");
+    KnownBug.stillBreaks(() -> assertThat(shop.posted()).isEqualTo("ab"));
+
+    // The runbook's way forward.
+    unpick.reinstate("bot");
+    unpick.revoke("bot");
+    assertBothHold("ab");
   }
 
   static IntStream seeds() {

@@ -1,0 +1,48 @@
+# A group that has gone back in time
+
+A resume, or a restore from some of the folders, leaves a group with an earlier log than its peers have heard of. Every number that it had
+issued since is then issued again: packets, terms, revocation versions, epochs and repair ids. No leader can tell this from its own store.
+
+## The rule
+
+A leader that has been replaced also finds its peers ahead of it. The difference is that it cannot commit. So a leader acts on such evidence
+by changing its state, and whatever follows from that leaves only after the commit, as all outputs do. No clock and no flag from the host is involved,
+and the same code serves a resume, a restore, and a majority that lost its disks.
+
+## Calls
+
+| Option | |
+|---|---|
+| Notice an acknowledgement above the last packet | Not enough. While the callee is down, new packets pass the old number, and are then taken for repeats. |
+| Stamp packets with their time | Wrong if the survivor's clock is behind. |
+| Let the receiver rewind | A late message rewinds it again, so every packet and acknowledgement needs a round. |
+| Ask before numbering, and let the sender jump ahead | Chosen (`Alignment`). No number is used twice, so late messages stay harmless. |
+
+Each new leader asks every peer how far it has got, and holds new packets for a peer until that has answered. The place where it began to ask is stored,
+since the next leader must hold the same packets.
+
+Numbers in step are not enough: a sale was still not posted, or was posted with no sale.
+
+- A callee that went back fetches the lost calls from the caller's history, and skips those that its own history has (`CallRecovery`, `SentCalls`).
+- A caller that went back tells its callees the last action that it kept. They undo the calls of later ones in a follow-up repair. Leaving them was
+  the other option, but no revocation could reach them, and the client's retry would run them a second time.
+
+## The coordinator
+
+It cannot wait for every partition before it takes an order, since a revocation must work during an outage. So its new numbers may collide with lost
+ones, and comparing them proves nothing. Each directive carries a stamp of the coordinator's history, and a partition obeys a new leader only once that
+has found the partition's last stamp in its own (`Vetting`, `Tenures`). Each report carries a digest of the revocation log, which gossip can extend too.
+
+If either is unknown, the coordinator reads that partition's log, merges the changes that it lacks, and replaces every copy with the result. Where both
+histories changed one principal, the stricter state wins. Drafts whose epochs collide start again. Each lost repair gets a record that says so.
+
+Giving the lost orders again was the other option. The log does not have a plan's range, and an unblock would have covered the work since.
+
+## What it costs
+
+| | |
+|---|---|
+| A partition's new leader | One round trip and one confirmed read with each peer, before its first new call to that peer leaves |
+| The coordinator's new leader | One batch, and one round trip before a partition obeys it. 20 bytes stay for each leader |
+| A callee that went back | It takes no calls from that caller until it has read the caller's history since its last call |
+| Formats | New keys, and a tail on the links' record, all in value format 3. Four new frames in link protocol 3 |
