@@ -3,9 +3,12 @@ package dev.unpick.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.node.auth.Role;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,6 +46,39 @@ class RollingDeployTest {
 
       rewrite(file, first.replace("shop.jar", "shop-2.jar"), 3000);
       assertEachIs(shop, "unavailable");
+    }
+  }
+
+  @Test
+  void aNodeWhoseJarMisplacesAFieldIsNotReady_andAServiceCanBeAddedOneNodeAtATime()
+      throws Exception {
+    Table misplaced = Table.of("shop", "items");
+    misplaced.text("colour");
+    try (var shop = new ShopCluster(folder, 3, "").start()) {
+      String admin = shop.token("admin", Role.OPERATOR);
+      shop.restart(
+          "n3", List.of(Service.named("shop").tables(misplaced).build(), Shop.SERVICES.getLast()));
+      while (!shop.send(admin, "GET", "/v1/status", "").body().matches("(?s).*n3[^\"]*colour.*")) {
+        Thread.sleep(50);
+      }
+      assertThat(shop.statusOf("n3", "/health/ready")).isEqualTo(503);
+
+      Path file = shop.cluster.file();
+      Files.writeString(
+          file, Files.readString(file).replace("{name: sales}", "{name: sales}, {name: returns}"));
+      var services = new ArrayList<>(Shop.SERVICES);
+      services.add(Service.named("returns").build());
+      for (String node : List.of("n3", "n2", "n1")) {
+        shop.restart(node, services);
+        while (shop.statusOf(node, "/health/ready") != 200) {
+          Thread.sleep(50);
+        }
+      }
+      while (!shop.send(admin, "GET", "/v1/admin/groups/4", "")
+          .body()
+          .matches("(?is).*\"state\":\"leader.*")) {
+        Thread.sleep(50);
+      }
     }
   }
 

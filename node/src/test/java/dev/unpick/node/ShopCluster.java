@@ -104,6 +104,18 @@ final class ShopCluster implements AutoCloseable {
     return this;
   }
 
+  /** With the cluster file as it is now. It does not wait for the node to be ready. */
+  void restart(String name, List<Service> services) throws IOException {
+    stop(name);
+    running.put(name, Node.start(ClusterFile.read(cluster.file()), name, services, () -> {}));
+  }
+
+  /** Asks with no token. */
+  int statusOf(String name, String path) throws Exception {
+    var request = HttpRequest.newBuilder(cluster.url(cluster.nodeOrThrow(name)).resolve(path));
+    return http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+
   Node node(String name) {
     return Objects.requireNonNull(running.get(name));
   }

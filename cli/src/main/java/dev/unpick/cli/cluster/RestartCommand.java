@@ -1,6 +1,7 @@
 package dev.unpick.cli.cluster;
 
 import static dev.unpick.client.UnpickClient.await;
+import static java.util.Objects.requireNonNull;
 
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
@@ -8,15 +9,17 @@ import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
 import dev.unpick.node.local.StartCache;
+import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -48,22 +51,34 @@ public final class RestartCommand extends ConnectedCommand {
     List<LocalNode> nodes =
         names.isEmpty() ? local.nodes() : names.stream().map(local::node).toList();
     var restarted = new ArrayList<Restarted>();
-    // Those that are down go first, since the others cannot be spared until they are back.
-    for (LocalNode node :
-        nodes.stream().sorted(Comparator.comparing(LocalNode::isRunning)).toList()) {
-      if (node.isRunning()) {
-        awaitSpare(terminal, connection, node);
-      }
+    // Those that are down go first, since the others cannot be spared until they are back. They go
+    // together, since a new group waits for all of its nodes.
+    Map<Boolean, List<LocalNode>> byRunning =
+        nodes.stream().collect(Collectors.partitioningBy(LocalNode::isRunning));
+    restarted.addAll(restart(terminal, connection, requireNonNull(byRunning.get(false))));
+    for (LocalNode node : requireNonNull(byRunning.get(true))) {
+      awaitSpare(terminal, connection, node);
+      restarted.addAll(restart(terminal, connection, List.of(node)));
+    }
+    Activation.await(terminal, connection);
+    return new Restarts(restarted);
+  }
+
+  private static List<Restarted> restart(
+      Terminal terminal, Connection connection, List<LocalNode> nodes) {
+    long start = System.nanoTime();
+    for (LocalNode node : nodes) {
       terminal.progress("restarting " + node.name());
-      long start = System.nanoTime();
       node.restart();
-      node.awaitReady(READY_PATIENCE);
+    }
+    var restarted = new ArrayList<Restarted>();
+    for (LocalNode node : nodes) {
+      node.awaitReady(READY_PATIENCE, new FailureWatch(connection, node.name()));
       long micros = (System.nanoTime() - start) / 1000;
       terminal.say(node.name() + " is back after " + Words.seconds(micros));
       restarted.add(new Restarted(node.name(), micros / 1e6));
     }
-    Activation.await(terminal, connection);
-    return new Restarts(restarted);
+    return restarted;
   }
 
   private static void awaitSpare(Terminal terminal, Connection connection, LocalNode node)
@@ -92,8 +107,12 @@ public final class RestartCommand extends ConnectedCommand {
     if (group.replicas().size() == 1 || group.troubles().isEmpty()) {
       return Optional.empty();
     }
+    List<ReplicaStatus> replicas = Replicas.of(connection, group).replicas();
+    if (replicas.stream().anyMatch(replica -> replica.state() == ReplicaStatus.State.FOUNDING)) {
+      return Optional.empty();
+    }
     long others =
-        Replicas.of(connection, group).replicas().stream()
+        replicas.stream()
             .filter(replica -> replica.healthy() && !replica.node().equals(node))
             .count();
     return others > group.replicas().size() / 2

@@ -7,12 +7,14 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout that a partition's data was written with. Tables and fields are stored by number, so a
@@ -20,6 +22,9 @@ import java.util.function.BiFunction;
  * layout may be ahead of the leader's own.
  */
 public final class Schema {
+  private static final char TAG = 's';
+  private static final Codec<Stored> CODEC = Codec.json(Stored.class);
+
   private final List<Layout> tables;
   private final long[] counters;
   private final long[] texts;
@@ -31,18 +36,37 @@ public final class Schema {
 
   record Stored(String place, List<Layout> tables) {}
 
+  /**
+   * Why no leader with this code could start on a store, or null if one could. On the store's
+   * thread.
+   */
+  public static @Nullable String misfit(Store store, Deployment service) {
+    byte[] stored = store.get(Spaces.META, Staging.tagged(TAG, new byte[0]));
+    try {
+      if (stored != null) {
+        var _ = merge(service, CODEC.decode(stored).tables);
+      }
+      return null;
+    } catch (IllegalStateException e) {
+      return e.getMessage();
+    }
+  }
+
+  private static List<Layout> merge(Deployment service, List<Layout> stored) {
+    List<Layout> loaded = service.service().tables().stream().map(Schema::layout).toList();
+    return longer(stored, loaded, (old, own) -> merge(service, old, own));
+  }
+
   public Schema(Staging staging, Catalog catalog, int partition, Clock clock) {
     Deployment service = catalog.ofPartition(partition);
     String place = catalog.groupName(partition) + " of " + service.partitions();
-    var register =
-        staging.register(Spaces.META, 's', Codec.json(Stored.class), new Stored(place, List.of()));
+    var register = staging.register(Spaces.META, TAG, CODEC, new Stored(place, List.of()));
     if (!register.get().place.equals(place)) {
       throw new IllegalStateException(
           "Group %d holds partition %s, but the cluster file makes it %s. Add services only at the end, and keep their partition counts"
               .formatted(partition, register.get().place, place));
     }
-    List<Layout> loaded = service.service().tables().stream().map(Schema::layout).toList();
-    tables = longer(register.get().tables, loaded, (stored, own) -> merge(service, stored, own));
+    tables = merge(service, register.get().tables);
     counters = masksOf(Set.of(Field.Type.COUNTER));
     texts = masksOf(Set.of(Field.Type.TEXT, Field.Type.BYTES));
     var added = staging.register(Spaces.META, 'n', Codec.json(AddedFields.class), AddedFields.NONE);

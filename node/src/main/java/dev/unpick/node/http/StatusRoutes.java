@@ -79,10 +79,7 @@ final class StatusRoutes {
         .get("/health/ready")
         .handler(
             context ->
-                health(
-                    context,
-                    groups.localStatus().stream()
-                        .allMatch(it -> it.healthy() && it.leader() != null)));
+                health(context, groups.localStatus().stream().allMatch(ReplicaStatus::ready)));
     routes.router().get("/health/groups/:group").handler(this::standing);
     routes.get(
         "/v1/node",

@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +155,20 @@ public final class LocalNode {
 
   /** Waits until it is ready. If it exits or the time passes, throws with the end of its log. */
   public void awaitReady(Duration patience) {
-    if (!Waiting.until(this::isReadyOrThrow, patience)) {
+    awaitReady(patience, () -> {});
+  }
+
+  /** Likewise, running a check that may throw each time that it is not ready. */
+  public void awaitReady(Duration patience, Runnable check) {
+    BooleanSupplier ready =
+        () -> {
+          if (isReadyOrThrow()) {
+            return true;
+          }
+          check.run();
+          return false;
+        };
+    if (!Waiting.until(ready, patience)) {
       throw failure("is not ready after " + patience.toSeconds() + " s");
     }
   }

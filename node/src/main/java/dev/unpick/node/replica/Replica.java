@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.core.history.Schema;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
@@ -55,6 +56,8 @@ final class Replica implements LocalReplica, Whereabouts {
 
   private volatile @Nullable RunningReplica running;
   private volatile @Nullable String failure;
+  private volatile @Nullable String misfit;
+  private volatile boolean awaitsFounders;
   private String lastLogged = "";
   private volatile boolean stopping;
   private volatile boolean stopped;
@@ -101,8 +104,18 @@ final class Replica implements LocalReplica, Whereabouts {
       State state = stopping ? State.STOPPING : failure == null ? State.STARTING : State.FAILED;
       return ReplicaStatus.idle(group, services.self(), state, failure);
     }
-    String stuck = stall.problem();
-    return stuck == null ? current.status() : current.status().failed(stuck);
+    String fault = stall.problem() == null ? misfit : stall.problem();
+    ReplicaStatus own = current.status();
+    if (fault != null) {
+      return own.failed(fault);
+    }
+    return awaitsFounders && isBlank(own)
+        ? own.as(State.FOUNDING, "Its group is new, and starts once all its nodes have restarted")
+        : own;
+  }
+
+  private static boolean isBlank(ReplicaStatus own) {
+    return own.lastIndex() == 0 && (own.state() == State.UNPROVEN || own.state() == State.FOUNDING);
   }
 
   @Override
@@ -192,6 +205,7 @@ final class Replica implements LocalReplica, Whereabouts {
           || !placed().contains(own.node())
           || hasRotted(current)
           || own.awaitsActivation()
+          || isBlank(own)
           || isSuperseded(current)) {
         var _ = services.survey().apply(group).thenAccept(survey -> act(current, own, survey));
       }
@@ -202,6 +216,7 @@ final class Replica implements LocalReplica, Whereabouts {
 
   private void act(@Nullable RunningReplica current, ReplicaStatus own, Survey survey) {
     List<ReplicaStatus> all = survey.replicas();
+    awaitsFounders = survey.awaitsFounders(placed());
     balancer
         .successor(own, placed().getFirst(), all, current != null && current.isPressed())
         .ifPresent(this::handOver);
@@ -250,6 +265,7 @@ final class Replica implements LocalReplica, Whereabouts {
         try {
           others = locator.get().locate(group).others();
           replica.open(this);
+          checkTables(replica);
           superseded = false;
           running = replica;
           failure = null;
@@ -267,6 +283,17 @@ final class Replica implements LocalReplica, Whereabouts {
     }
     if (removed) {
       putAside(folder::putAsideMoved, "it has moved to other nodes, and these may be deleted");
+    }
+  }
+
+  /** Otherwise a follower would pass for sound, and a rolling restart go on to the last node. */
+  private void checkTables(RunningReplica replica) {
+    misfit =
+        group == Catalog.COORDINATOR
+            ? null
+            : Schema.misfit(replica.store(), services.config().catalog().ofPartition(group));
+    if (misfit != null) {
+      LOG.error("group-{}: this replica cannot lead: {}", group, misfit);
     }
   }
 

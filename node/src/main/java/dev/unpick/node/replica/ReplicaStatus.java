@@ -38,9 +38,14 @@ public record ReplicaStatus(
     UNPROVEN,
     STARTING,
     STOPPING,
-    /** It has stopped on an error and keeps trying to start again, or is stuck in a handler. */
+    /**
+     * It has stopped on an error and keeps trying to start again, or is stuck in a handler, or its
+     * jar does not fit its rows.
+     */
     FAILED,
-    UNREACHABLE
+    UNREACHABLE,
+    /** Its group is new, and the cluster files of some of its nodes do not have it yet. */
+    FOUNDING
   }
 
   static ReplicaStatus idle(int group, String node, State state, @Nullable String problem) {
@@ -48,10 +53,14 @@ public record ReplicaStatus(
   }
 
   ReplicaStatus failed(String why) {
+    return as(State.FAILED, why);
+  }
+
+  ReplicaStatus as(State other, String why) {
     return new ReplicaStatus(
         group,
         node,
-        State.FAILED,
+        other,
         leader,
         term,
         lastIndex,
@@ -68,6 +77,11 @@ public record ReplicaStatus(
     return state == State.LEADER || state == State.FOLLOWER;
   }
 
+  /** Whether a rolling restart may go on to the next node. A new group waits for just that. */
+  public boolean ready() {
+    return (healthy() && leader != null) || state == State.FOUNDING;
+  }
+
   /** Whether each of these replicas runs, with the same release as this one. */
   public boolean sharesItsCodeWith(List<ReplicaStatus> all) {
     return all.stream().allMatch(other -> other.running() && other.code == code)
@@ -76,6 +90,9 @@ public record ReplicaStatus(
 
   /** Whether its files opened without damage. */
   boolean running() {
-    return healthy() || state == State.CATCHING_UP || state == State.UNPROVEN;
+    return healthy()
+        || state == State.CATCHING_UP
+        || state == State.UNPROVEN
+        || state == State.FOUNDING;
   }
 }

@@ -44,6 +44,13 @@ record Survey(List<ReplicaStatus> replicas, Census census) {
             census.best(), node, log -> !log.blank() && log.disk() != LogStatus.Disk.CATCHING_UP);
   }
 
+  /** Whether the group has never run, and some of its nodes have yet to restart to learn of it. */
+  boolean awaitsFounders(List<String> placed) {
+    return census.logs().stream().allMatch(LogStatus::blank)
+        && placed.stream().allMatch(census::hasHeard)
+        && !census.logs().stream().map(LogStatus::node).toList().containsAll(placed);
+  }
+
   private boolean isMajority(LogStatus of, String without, Predicate<LogStatus> counts) {
     return census.logs().stream()
             .filter(log -> !log.node().equals(without) && of.members().contains(log.node()))
