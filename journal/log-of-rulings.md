@@ -34,6 +34,12 @@ appears. Such an input stays whole, so no unrelated repair changes a value. What
 The oracle has its own fold (`oracle.Orders`), and takes from a stop or a reopening only which repair it names. `OrderLawsTest` compares random sequences with a model
 written from the manual, and a cluster in which a repair is taken back with one in which it was never ordered. Both fail on the old rules.
 
+## What the first version got wrong
+
+- Reopening counted decisions about expired actions as taken back, and partitions dropped them. The simulator found that in 2 of 2,500 seeds.
+- A question that came back was in another group, since a cancelled revision has no subject.
+- A take-back named the position that a call had when it was amended. An order now reaches every position that a replay has moved the call to.
+
 ## Costs
 
 - Each revision repeats its action's log. An amendment's entry is smaller than the whole input was.

@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.view.Amendment;
@@ -170,6 +171,18 @@ final class CallOrderTest {
 
     assertThat(unpick.get(claims, "vase")).isEqualTo("a");
     assertThat(unpick.exists(paper, "paper-b")).isFalse();
+  }
+
+  @Test
+  void aRulingIsTakenBackWhereverItsCallHasMoved() {
+    closeWith("", "", "ab", "ba");
+    unpick.revoke("bot1");
+    RepairView undoing = unpick.amend(Amendment.undo(claimOf("b")));
+    unpick.reinstate("bot1");
+
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), undoing.id())));
+
+    assertThat(unpick.get(claims, "vase")).isEqualTo("ba");
   }
 
   @Test

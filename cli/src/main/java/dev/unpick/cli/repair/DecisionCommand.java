@@ -235,7 +235,7 @@ public final class DecisionCommand {
         terminal.say(
             "It leaves "
                 + Words.count(reopened.remaining(), "decision")
-                + " standing: those to replace or run.");
+                + " standing: those to replace or run, and any whose actions have expired.");
       }
       return reopened;
     }

@@ -130,6 +130,7 @@ final class Docket {
     repair.id = ++books.lastRepair;
     repair.add(rulings, 0);
     repair.createdMicros = now;
+    repair.earliestClock = Long.MAX_VALUE;
     repair.record(command, author, now);
     reviewDecisions(repair);
     List<PrincipalState> blocked =

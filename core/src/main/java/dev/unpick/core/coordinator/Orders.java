@@ -129,7 +129,9 @@ final class Orders {
     if (repair == null || !standsWhole(repair)) {
       long ordered = command.dateAt(now);
       List<Ruling.Revoke> stamped =
-          command.revocations().stream().map(each -> stamp(each, ordered)).toList();
+          command.revocations().stream()
+              .map(each -> stamp(each, ordered, command.unsureMicros()))
+              .toList();
       repair = docket.create(stamped, "revoke", command.author(), now, ordered);
       known.put(content, repair.id);
     }
@@ -137,17 +139,18 @@ final class Orders {
   }
 
   /** A principal that is blocked already may have slipped writes in ever since that order. */
-  private Ruling.Revoke stamp(Ruling.Revoke revocation, long now) {
+  private Ruling.Revoke stamp(Ruling.Revoke revocation, long now, @Nullable Long unsure) {
     PrincipalState state = docket.stateOf(revocation.principal());
     if (!state.isBlocked()) {
-      return revocation.orderedAt(now, reports.clocksFrom(now));
+      return revocation.orderedAt(now, reports.clocksFrom(unsure == null ? now : unsure), unsure);
     }
     Ruling.Revoke blocking =
         findOrThrow(state.blockedBy()).rulingsOf(Ruling.Revoke.class).stream()
             .filter(earlier -> earlier.principal().equals(revocation.principal()))
             .findFirst()
             .orElse(revocation);
-    return revocation.orderedAt(Math.min(state.blockedMicros(), now), blocking.priorClocks());
+    return revocation.orderedAt(
+        Math.min(state.blockedMicros(), now), blocking.priorClocks(), blocking.unsureMicros());
   }
 
   private @Nullable Repair twin(String content) {
@@ -341,10 +344,6 @@ final class Orders {
         !repair.stopped && (earlier == null || earlier.discarded || earlier.stopped),
         Problem.CONFLICT,
         "The decisions of repair " + repair.id + " have been taken back already");
-    require(
-        repair.doneMicros >= docket.books().horizon,
-        Problem.CONFLICT,
-        "The actions that repair " + repair.id + " decided about have expired");
     return reversals.reopen(repair, command.author(), now);
   }
 
@@ -383,6 +382,9 @@ final class Orders {
 
   /** Indexes the verdicts of a repair's last order. */
   private void note(Repair repair, List<Ruling.Verdict> verdicts) {
+    for (Ruling.Verdict verdict : verdicts) {
+      repair.earliestClock = Math.min(repair.earliestClock, verdict.action().position().clock());
+    }
     answers.note(repair, repair.orders.size() - 1, verdicts);
     docket.deciders().add(repair.orders.getLast().principal(), repair.id);
   }

@@ -42,6 +42,9 @@ final class Repair {
   /** The stopped repair that this one reverses, or 0. */
   long takesBack;
 
+  /** No action that a person decided about or amended in it is earlier. */
+  long earliestClock;
+
   /** The last repair that took its decisions back, or 0. */
   long reopenedBy;
 

@@ -1,6 +1,8 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
@@ -32,7 +34,8 @@ final class Reversals {
 
   /** Queues the reverse of a stopped repair. Its effects stay withheld until that is done. */
   void takeBack(Repair repair, long now) {
-    List<Ruling> rulings = withoutVerdicts(repair, true);
+    long taken = repair.verdicts() - repair.lastingVerdicts();
+    List<Ruling> rulings = withoutVerdicts(repair, true, taken);
     for (Ruling ruling : repair.rulings) {
       switch (ruling) {
         case Ruling.Revoke revocation ->
@@ -64,7 +67,16 @@ final class Reversals {
 
   /** Queues a repair that takes back another's keeps, undos and amendments. */
   Repair reopen(Repair repair, Control.Author author, long now) {
-    Repair reverse = docket.create(withoutVerdicts(repair, false), "decide", author, now);
+    long all = repair.verdicts() - repair.lastingVerdicts();
+    long horizon = docket.books().horizon;
+    long taken =
+        repair.earliestClock >= horizon ? all : docket.verdicts().recallable(repair, horizon);
+    if (taken == 0) {
+      throw new Refusal(
+          Problem.CONFLICT, "The actions that repair " + repair.id + " decided about have expired");
+    }
+    Repair reverse = docket.create(withoutVerdicts(repair, false, taken), "decide", author, now);
+    reverse.expiredBeforeMicros = taken < all ? horizon : 0;
     if (repair.hasOnlyVerdicts()) {
       reverse.voids.add(repair.id);
     }
@@ -76,11 +88,9 @@ final class Reversals {
   }
 
   /** The rulings that take back all of a repair's verdicts that do not last. */
-  private static List<Ruling> withoutVerdicts(Repair repair, boolean stopped) {
-    long left = repair.lastingVerdicts();
-    long taken = repair.verdicts() - left;
+  private static List<Ruling> withoutVerdicts(Repair repair, boolean stopped, long taken) {
     var rulings = new ArrayList<Ruling>();
-    rulings.add(new Ruling.TakeBack(repair.id, stopped, taken, left));
+    rulings.add(new Ruling.TakeBack(repair.id, stopped, taken, repair.verdicts() - taken));
     if (taken > 0) {
       rulings.addAll(Verdicts.recalls(repair, Ruling.Choice.TAKE_BACK, _ -> true));
     }

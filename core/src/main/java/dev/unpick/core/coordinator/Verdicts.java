@@ -98,6 +98,14 @@ final class Verdicts {
     return recalls;
   }
 
+  /** How many of a repair's verdicts can still be taken back. It holds one page at a time. */
+  long recallable(Repair repair, long horizon) {
+    return recalls(repair, Ruling.Choice.TAKE_BACK, _ -> true).stream()
+        .flatMap(recall -> recalled(recall, _ -> "").stream())
+        .filter(entry -> entry.verdict().action().position().clock() >= horizon)
+        .count();
+  }
+
   /**
    * Those that one of its rulings gives.
    *

@@ -17,6 +17,7 @@ public enum DecisionCause {
   ROW_INCOMPLETE("Brings back a row from before %s was added"),
   TOO_DEEP("Ends a chain of calls that a replay made too deep"),
   CALL_FAILED("Is a call whose handler failed, so it has had no effect"),
+  MAYBE_SLIPPED("May have been made after its principal was revoked"),
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
   COMPENSATION_THREW("Went out wrong, and the service failed to make the compensation"),
@@ -37,6 +38,8 @@ public enum DecisionCause {
   private static final Option KEEP_AS_RESTORED =
       new Option(
           "keep", "You have filled the field in, or the row needs no value. Nothing else changes.");
+  private static final Option KEEP_AS_EARLIER =
+      new Option("keep", "It came before the order, or is sound all the same. Nothing changes.");
   private static final Option UNDO =
       new Option(
           "undo",
@@ -108,6 +111,7 @@ public enum DecisionCause {
           List.of(KEEP, UNDO, REPLACE);
       case NOW_THROWS, CALL_FAILED -> List.of(KEEP, UNDO, REPLACE, RUN_AGAIN);
       case HANDLER_MISSING -> List.of(KEEP, UNDO);
+      case MAYBE_SLIPPED -> List.of(KEEP_AS_EARLIER, UNDO);
       case ROW_INCOMPLETE -> List.of(KEEP_AS_RESTORED);
       case TOO_DEEP -> List.of(RUN, KEEP_UNRUN, UNDO);
       case ROW_MISSING -> List.of(KEEP_WITHOUT_ROW, UNDO);

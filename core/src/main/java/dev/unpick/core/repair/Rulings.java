@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.exec.Patches;
+import dev.unpick.core.history.History;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Deployments;
 import dev.unpick.core.partition.Parts;
@@ -16,6 +17,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The rulings under which one epoch replays, and the queueing of the actions that they name. */
 final class Rulings {
@@ -32,6 +35,7 @@ final class Rulings {
 
   private final Register<Long> verdictCount;
   private final RevocationLog log;
+  private final History history;
   private final String service;
   private final Deployments deployments;
   private Patches patches;
@@ -41,6 +45,7 @@ final class Rulings {
     Staging staging = parts.staging();
     service = parts.service().name();
     log = parts.revocations();
+    history = parts.history();
     deployments = parts.deployments();
     brief =
         staging.register(
@@ -83,7 +88,7 @@ final class Rulings {
         given.add(entry);
         verdicts.put(position, new VerdictLog(given));
         sweeps.indexed(); // Jobs read the verdict from the store.
-        sweeps.add(Sweep.at(position));
+        placesOf(position).forEach(place -> sweeps.add(Sweep.at(place)));
       }
     }
 
@@ -100,6 +105,15 @@ final class Rulings {
             next.patches(),
             next.takenBack()));
     index();
+  }
+
+  /** A call may have moved since an order named it. */
+  private Set<Position> placesOf(Position position) {
+    Revised made = position.isLive() ? null : history.get(position);
+    var places =
+        new TreeSet<>(history.placesOf(made == null ? position : made.action().home().position()));
+    places.add(position);
+    return places;
   }
 
   /** Only a repair that is done changes what is in force, and that ends every open epoch. */

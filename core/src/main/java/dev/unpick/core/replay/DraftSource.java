@@ -305,4 +305,9 @@ final class DraftSource implements Source {
         Cells.gather(
             read.mask(), cell -> remote(read.partition(), read.row(), read.point(), cell)));
   }
+
+  /** Every position that the action has had. */
+  List<Position> places() {
+    return lineage.positions();
+  }
 }

@@ -61,8 +61,8 @@ final class Judge {
     this.stored = stored;
     this.offered = offered;
     action = stored.action();
-    published = stored.standing();
-    given = setting.rulings().given(bench.store, setting.epoch(), action.position());
+    published = Slips.plain(stored.standing());
+    given = setting.rulings().given(bench.store, setting.epoch(), source.places());
     publishedLog = stored.verdicts();
     log = publishedLog.plus(given, setting.rulings().service(), action);
     ruled = log.sum();
@@ -96,6 +96,21 @@ final class Judge {
    * @param takenBack an add that this repair takes back, of which the action added the opposite
    */
   @Nullable Revision judge(@Nullable Revision drafted, Trigger.@Nullable Read takenBack) {
+    Revision outcome = weigh(drafted == null ? null : Slips.plain(drafted), takenBack);
+    Revision standing = Objects.requireNonNullElse(outcome, published);
+    Doubt doubt =
+        standing.doubt() != null
+            ? standing.doubt()
+            : Slips.question(action, standing.run(), ruled, setting);
+    if (outcome != null) {
+      return outcome.withDoubt(doubt);
+    }
+    return standing.doubt() != null || Objects.equals(doubt, stored.standing().doubt())
+        ? null
+        : revision(published.run(), doubt, published.wouldSucceed());
+  }
+
+  private @Nullable Revision weigh(@Nullable Revision drafted, Trigger.@Nullable Read takenBack) {
     // A pairing is not among a draft's reads, so they cannot tell whether it still holds.
     Revision replayed = reconsider(isHandFix(drafted) ? null : RestoredRows.plain(drafted));
     trigger =
@@ -435,7 +450,24 @@ final class Judge {
             ? Run.refused(Run.Status.FAILED, results.input(), detail, reads)
             : results.withReads(results.input(), reads);
     return revision(
-        kept ? KeptWrites.kept(run) : run, new Doubt(cause, subject(), detail, seen, kept), false);
+        kept ? KeptWrites.kept(run) : run,
+        new Doubt(cause, subjectOf(cause, seen), detail, seen, kept),
+        false);
+  }
+
+  /** A question that comes back when a ruling ends is in the group that it had. */
+  private String subjectOf(Doubt.Cause cause, long seen) {
+    if (!log.equals(publishedLog) || !past.voids().isEmpty()) {
+      for (Revision revision : stored.revisions().reversed()) {
+        Doubt asked = revision.doubt();
+        if (asked != null
+            && asked.cause() == cause
+            && (asked.seen() == seen || trigger instanceof Trigger.Ruled)) {
+          return asked.subject();
+        }
+      }
+    }
+    return subject();
   }
 
   /** The reads of a doubt that was kept and has come back, after a run that read other cells. */

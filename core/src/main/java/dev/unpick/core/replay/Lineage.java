@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +31,11 @@ final class Lineage {
   private final @Nullable List<Stay> stays;
 
   private final Revised past;
+  private final List<Position> positions;
   private @Nullable CallPlaces places;
 
-  private Lineage(Revised own, Action first, @Nullable List<Stay> stays) {
+  private Lineage(Revised own, Action first, @Nullable List<Stay> stays, List<Position> positions) {
+    this.positions = positions;
     this.own = own;
     this.first = first;
     this.stays = stays;
@@ -49,7 +52,7 @@ final class Lineage {
 
   /** An action by itself, whether or not it has been elsewhere. */
   static Lineage alone(Revised own) {
-    return new Lineage(own, own.action(), null);
+    return new Lineage(own, own.action(), null, List.of(own.action().position()));
   }
 
   static Lineage of(KeyView view, Revised own) {
@@ -63,11 +66,13 @@ final class Lineage {
       return alone(own);
     }
     Action first = action;
+    var known = new TreeSet<>(List.of(action.position()));
     var byEpoch = new TreeMap<Long, List<Stay>>();
     for (Position position : positions) {
       StoredAction stored = view.stored(position, null);
       Revised other = stored.revised();
       if (other != null && other.action().home().equals(home)) {
+        known.add(position);
         first = position.equals(home.position()) ? other.action() : first;
         for (int index = 0; index < other.revisions().size(); index++) {
           Revision revision = other.revisions().get(index);
@@ -80,7 +85,7 @@ final class Lineage {
         }
       }
     }
-    return new Lineage(own, first, follow(first.position(), byEpoch.values()));
+    return new Lineage(own, first, follow(first.position(), byEpoch.values()), List.copyOf(known));
   }
 
   /** Leaves out the revisions of the positions that the call had left. */
@@ -103,6 +108,11 @@ final class Lineage {
   /** What history has at this position. */
   Revised own() {
     return own;
+  }
+
+  /** Every position that it has had. An order may name any of them. */
+  List<Position> positions() {
+    return positions;
   }
 
   /** The action, as if it had always been at this position. */

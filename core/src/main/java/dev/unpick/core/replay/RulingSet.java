@@ -9,6 +9,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.StoreReader;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -31,10 +32,20 @@ public record RulingSet(
   }
 
   /**
-   * What this repair has ruled about an action, as far as the store has it. Each verdict is
-   * followed by a visit that finds it.
+   * What this repair has ruled about an action at any of its places, as far as the store has it.
+   * Each verdict is followed by a visit that finds it.
    */
-  List<VerdictLog.Entry> given(StoreReader store, long epoch, Position position) {
+  List<VerdictLog.Entry> given(StoreReader store, long epoch, List<Position> places) {
+    if (!hasVerdicts || places.size() == 1) {
+      return given(store, epoch, places.getFirst());
+    }
+    return places.stream()
+        .flatMap(place -> given(store, epoch, place).stream())
+        .sorted(Comparator.comparingInt(VerdictLog.Entry::order))
+        .toList();
+  }
+
+  private List<VerdictLog.Entry> given(StoreReader store, long epoch, Position position) {
     byte[] stored =
         hasVerdicts
             ? store.get(Spaces.ofEpoch(epoch), Staging.tagged(VERDICTS, Keys.of(position)))

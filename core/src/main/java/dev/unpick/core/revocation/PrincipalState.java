@@ -6,6 +6,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What has been ordered about one principal or grant.
@@ -16,6 +17,8 @@ import java.util.List;
  */
 public record PrincipalState(
     String principal, long blockedBy, long blockedMicros, List<InForce> inForce) {
+  private static final int HAS_PRIOR = 1;
+  private static final int HAS_UNSURE = 2;
   private static final Codec<Selector> SELECTOR = Codec.json(Selector.class);
 
   static final Codec<PrincipalState> CODEC =
@@ -57,37 +60,47 @@ public record PrincipalState(
     out.text(state.principal)
         .number(state.blockedBy)
         .number(state.blockedMicros)
-        .list(
-            state.inForce,
-            (o, each) ->
-                o.number(each.repair)
-                    .signed(each.revocation.sinceMicros())
-                    .signed(each.revocation.untilMicros())
-                    .optional(each.revocation.orderedMicros(), Encoder::number)
-                    .optional(
-                        each.revocation.priorClocks(),
-                        (p, clocks) -> p.map(clocks, Encoder::count, Encoder::number))
-                    .optional(each.revocation.only(), SELECTOR.writer())
-                    .optional(each.revocation.lastClock(), Encoder::number));
+        .list(state.inForce, PrincipalState::write);
+  }
+
+  private static void write(Encoder out, InForce each) {
+    Ruling.Revoke revocation = each.revocation;
+    Map<Integer, Long> prior = revocation.priorClocks();
+    Long unsure = revocation.unsureMicros();
+    out.number(each.repair)
+        .signed(revocation.sinceMicros())
+        .signed(revocation.untilMicros())
+        .optional(revocation.orderedMicros(), Encoder::number)
+        .number((prior == null ? 0 : HAS_PRIOR) | (unsure == null ? 0 : HAS_UNSURE));
+    if (prior != null) {
+      out.map(prior, Encoder::count, Encoder::number);
+    }
+    if (unsure != null) {
+      out.number(unsure);
+    }
+    out.optional(revocation.only(), SELECTOR.writer())
+        .optional(revocation.lastClock(), Encoder::number);
   }
 
   private static PrincipalState read(Decoder in) {
     String name = in.text();
     return new PrincipalState(
+        name, in.number(), in.number(), in.list(i -> new InForce(i.number(), read(i, name))));
+  }
+
+  private static Ruling.Revoke read(Decoder in, String name) {
+    long since = in.signed();
+    long until = in.signed();
+    Long ordered = in.optional(Decoder::number);
+    int parts = in.count();
+    return new Ruling.Revoke(
         name,
-        in.number(),
-        in.number(),
-        in.list(
-            i ->
-                new InForce(
-                    i.number(),
-                    new Ruling.Revoke(
-                        name,
-                        i.signed(),
-                        i.signed(),
-                        i.optional(Decoder::number),
-                        i.optional(j -> j.map(Decoder::count, Decoder::number)),
-                        i.optional(SELECTOR.reader()),
-                        i.optional(Decoder::number)))));
+        since,
+        until,
+        ordered,
+        (parts & HAS_PRIOR) == 0 ? null : in.map(Decoder::count, Decoder::number),
+        (parts & HAS_UNSURE) == 0 ? null : in.number(),
+        in.optional(SELECTOR.reader()),
+        in.optional(Decoder::number));
   }
 }

@@ -2,9 +2,11 @@ package dev.unpick.core.revocation;
 
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The state of every principal at one moment. It is immutable, so any thread may ask it. */
 public final class Revocations {
@@ -46,16 +48,25 @@ public final class Revocations {
 
   /** Whether a revocation in force cancels an action. */
   public boolean revokes(String service, Action action) {
-    return action.origin() instanceof Origin.Request request
-        && (revokes(request.principal(), service, action)
-            || (!request.via().isEmpty()
-                && request.via().stream().anyMatch(name -> revokes(name, service, action))));
+    return any(action, revocation -> revocation.covers(service, action));
   }
 
-  private boolean revokes(String name, String service, Action action) {
+  /** Whether it cannot be told if an action came after the order of a revocation in force. */
+  public boolean mayHaveSlipped(Action action) {
+    return any(action, revocation -> revocation.mayHaveSlipped(action));
+  }
+
+  private boolean any(Action action, Predicate<Ruling.Revoke> test) {
+    return action.origin() instanceof Origin.Request request
+        && (any(request.principal(), test)
+            || (!request.via().isEmpty()
+                && request.via().stream().anyMatch(name -> any(name, test))));
+  }
+
+  private boolean any(String name, Predicate<Ruling.Revoke> test) {
     PrincipalState state = states.get(name);
     for (int index = 0; state != null && index < state.inForce().size(); index++) {
-      if (state.inForce().get(index).revocation().covers(service, action)) {
+      if (test.test(state.inForce().get(index).revocation())) {
         return true;
       }
     }

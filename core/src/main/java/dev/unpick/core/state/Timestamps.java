@@ -13,7 +13,7 @@ public final class Timestamps {
   /**
    * Linked nodes differ by less. A longer step back is a wrong clock being set, and is followed.
    */
-  private static final long MAX_SKEW_MICROS = TimeUnit.MINUTES.toMicros(10);
+  public static final long MAX_SKEW_MICROS = TimeUnit.MINUTES.toMicros(10);
 
   private final Register<Long> last;
 

@@ -46,6 +46,7 @@ final class Fallback {
     return !revision.run().isCancelled()
         && (doubt == null
             || doubt.cause() == Doubt.Cause.ROW_INCOMPLETE
+            || doubt.cause() == Doubt.Cause.MAYBE_SLIPPED
             || doubt.cause() == Doubt.Cause.FIXED_BY_HAND);
   }
 

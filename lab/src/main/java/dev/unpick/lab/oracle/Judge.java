@@ -41,6 +41,21 @@ final class Judge {
 
   /** Call it once for each action, in the order of its partition. */
   Judgement judge(Subject subject) {
+    Judgement right = weigh(subject);
+    Orders.Standing orders = orders(subject);
+    if (right.cause() != null
+        || !right.run().isDone()
+        || right.run().changesNothing()
+        || orders.isReplaced()
+        || !rulings.mayHaveSlipped(subject.action())) {
+      return right;
+    }
+    boolean kept = orders.keeps(subject.id().position().hash());
+    return new Judgement(
+        right.run(), Cause.MAYBE_SLIPPED, kept, right.wouldSucceed(), right.executed());
+  }
+
+  private Judgement weigh(Subject subject) {
     boolean suspected = handFixes.isSuspected(subject);
     Judgement replayed = replay(isRecodedSince(subject) ? withoutChange(subject) : subject);
     Orders.Standing orders = orders(subject);
@@ -133,6 +148,7 @@ final class Judge {
     Revision previous = subject.earlier().standing();
     if (previous.doubt() != null
         && !previous.restoresIncompleteRow()
+        && previous.doubt().cause() != Cause.MAYBE_SLIPPED
         && previous.doubt().cause() != Cause.FIXED_BY_HAND
         && !isRecoded(subject)
         && isKept(subject, previous, input)) {
@@ -237,7 +253,7 @@ final class Judge {
     Revision latest = subject.recorded().latest();
     Revision previous = subject.earlier().standing();
     return patches(subject).lastOrder() != 0
-        && previous.doubt() == null
+        && (previous.doubt() == null || previous.doubt().cause() == Cause.MAYBE_SLIPPED)
         && (isRecodedSince(subject)
             || latest == null
             || !rulings.verdicts.isChangedBy(latest.repair(), subject.id()))

@@ -119,6 +119,10 @@ final class Orders {
   private final Map<Long, Set<Long>> takers = new HashMap<>();
 
   private final Map<Long, Ruling.TakeBack> takeBacks = new HashMap<>();
+
+  /** By take-back, the clock value below which history had expired. */
+  private final Map<Long, Long> horizons = new HashMap<>();
+
   private final Set<Long> withOtherRulings = new HashSet<>();
 
   /** Call it for each repair that is done, in the order of publishing. */
@@ -127,7 +131,7 @@ final class Orders {
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
         case Ruling.Amend page -> amendments = page.actions();
-        case Ruling.TakeBack back -> takeBack(repair.id(), back);
+        case Ruling.TakeBack back -> takeBack(repair, back);
         case Ruling.OnPrincipal _, Ruling.OnHandler _ -> withOtherRulings.add(repair.id());
         case Ruling.Verdict verdict -> {
           var order = new Order(repair.id(), verdict, amendments-- > 0);
@@ -141,14 +145,18 @@ final class Orders {
     }
   }
 
-  private void takeBack(long repair, Ruling.TakeBack back) {
-    takeBacks.put(repair, back);
-    takers.computeIfAbsent(back.repair(), _ -> new HashSet<>()).add(repair);
+  private void takeBack(RepairView repair, Ruling.TakeBack back) {
+    takeBacks.put(repair.id(), back);
+    horizons.put(repair.id(), repair.expiredBeforeMicros());
+    takers.computeIfAbsent(back.repair(), _ -> new HashSet<>()).add(repair.id());
   }
 
   private boolean stands(Order order) {
+    long clock = order.verdict.action().position().clock();
     return (order.reruns() && !order.amendment)
-        || takers.getOrDefault(order.repair, Set.of()).stream().allMatch(takers::containsKey);
+        || takers.getOrDefault(order.repair, Set.of()).stream()
+            .allMatch(
+                taker -> takers.containsKey(taker) || clock < horizons.getOrDefault(taker, 0L));
   }
 
   Standing about(ActionId action) {

@@ -105,6 +105,15 @@ final class Rulings {
   }
 
   boolean isRevoked(Action action) {
+    return isNamed(action, false);
+  }
+
+  /** Whether clocks cannot tell if it came after the order of a revocation. */
+  boolean mayHaveSlipped(Action action) {
+    return isNamed(action, true);
+  }
+
+  private boolean isNamed(Action action, boolean unsure) {
     if (action.origin() instanceof Origin.Request request) {
       long clock = action.position().clock();
       for (Revocation revocation : revocations) {
@@ -113,11 +122,12 @@ final class Rulings {
             request.principal().equals(revoke.principal())
                 || request.via().contains(revoke.principal());
         long time = action.wallMicros();
-        boolean inRange = time >= revoke.sinceMicros() && time < revoke.untilMicros();
+        boolean inRange = !unsure && time >= revoke.sinceMicros() && time < revoke.untilMicros();
         Map<Integer, Long> prior = Objects.requireNonNullElse(revoke.priorClocks(), Map.of());
+        Long from = unsure ? revoke.unsureMicros() : revoke.orderedMicros();
         boolean slippedIn =
-            revoke.orderedMicros() != null
-                && time >= revoke.orderedMicros()
+            from != null
+                && time >= from
                 && clock > prior.getOrDefault(action.position().partition(), 0L);
         if (named
             && clock >= revocation.fromClock

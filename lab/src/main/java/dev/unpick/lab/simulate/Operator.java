@@ -141,7 +141,13 @@ final class Operator {
       revocations.add(new Ruling.Revoke(principal, since, until).narrowedTo(selector()));
     }
     boolean apply = appliesAtOnce();
-    order(new Control.Revoke(author(), revocations, apply), repair -> follow(repair, apply));
+    Long slowest =
+        features.contains(Feature.SELECTORS) && dice.percent(30)
+            ? Long.valueOf(cluster.timeline().now() - dice.around(300_000))
+            : null;
+    order(
+        new Control.Revoke(author(), revocations, apply).between(slowest, null),
+        repair -> follow(repair, apply));
   }
 
   private @Nullable Selector selector() {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.lab.scenario.Shop.Amount;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
+import dev.unpick.testkit.Decision;
 import dev.unpick.testkit.Group;
+import dev.unpick.testkit.Network;
 import dev.unpick.testkit.RefusedException;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +62,7 @@ class SelectiveRevocationTest extends Scenario {
     RepairView plan = unpick.order(order.notBefore(time));
     assertThat(unpick.order(order.notBefore(time + 1)).id()).isEqualTo(plan.id());
     unpick.discard(plan);
-    var again = new Control.Revoke(unpick.author(), List.of(revocation), true, time);
+    var again = new Control.Revoke(unpick.author(), List.of(revocation), true).notBefore(time);
     unpick.finish(unpick.order(again));
 
     assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
@@ -74,10 +77,12 @@ class SelectiveRevocationTest extends Scenario {
     a.call(Shop.TAKE, new Amount("tea", 5));
     var all = new Ruling.Revoke("A", 0, Long.MAX_VALUE);
     long time = cluster.timeline().now() + TimeUnit.MINUTES.toMicros(1);
-    unpick.discard(unpick.order(new Control.Revoke(unpick.author(), List.of(all), false, time)));
+    unpick.discard(
+        unpick.order(new Control.Revoke(unpick.author(), List.of(all), false).notBefore(time)));
 
     var narrowed = all.narrowedTo(new Selector("shop", "reprice", null));
-    unpick.finish(unpick.order(new Control.Revoke(unpick.author(), List.of(narrowed), true, time)));
+    unpick.finish(
+        unpick.order(new Control.Revoke(unpick.author(), List.of(narrowed), true).notBefore(time)));
 
     assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
@@ -101,6 +106,32 @@ class SelectiveRevocationTest extends Scenario {
 
     assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keep", "undo"})
+  void whatASlowClockMayHaveDatedBeforeTheOrderIsAskedAbout(String choice) {
+    Group shop = cluster.partitionOf("shop", "tea");
+    a.call(Shop.TAKE, new Amount("tea", 5));
+    unpick.advance(Duration.ofMinutes(5));
+    shop.skew(Duration.ofMinutes(-2));
+    a.call(Shop.TAKE, new Amount("tea", 1));
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+    Network.Hold silence = cluster.network().hold((_, _) -> true);
+    var narrowed =
+        new Ruling.Revoke("A", 0, Long.MAX_VALUE).narrowedTo(new Selector("office", null, null));
+    var order = new Control.Revoke(unpick.author(), List.of(narrowed), true);
+    RepairView repair = unpick.order(order.between(shop.wallClock() - 5_000_000, null));
+    ActionId slip = a.call(Shop.TAKE, new Amount("tea", 30)).action();
+    silence.release();
+    unpick.finish(repair);
+
+    assertThat(unpick.decisions()).extracting(Decision::action).containsExactly(slip);
+    Decision asked = unpick.decisions().getFirst();
+    unpick.decide(choice.equals("keep") ? asked.keep() : asked.undo());
+
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(choice.equals("keep") ? 64 : 94);
   }
 
   @Test

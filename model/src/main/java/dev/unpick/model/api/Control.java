@@ -17,16 +17,26 @@ public sealed interface Control extends Command {
    *
    * @param earliestMicros no action that is dated before this has slipped in, whatever the
    *     coordinator's clock says. A retry may give another
+   * @param unsureMicros if clocks differ, the earliest time that one of them may show
    */
   record Revoke(
-      Author author, List<Ruling.Revoke> revocations, boolean apply, @Nullable Long earliestMicros)
+      Author author,
+      List<Ruling.Revoke> revocations,
+      boolean apply,
+      @Nullable Long earliestMicros,
+      @Nullable Long unsureMicros)
       implements Control {
     public Revoke(Author author, List<Ruling.Revoke> revocations, boolean apply) {
-      this(author, revocations, apply, null);
+      this(author, revocations, apply, null, null);
     }
 
     public Revoke notBefore(@Nullable Long micros) {
-      return new Revoke(author, revocations, apply, micros);
+      return between(null, micros);
+    }
+
+    /** Given while the cluster's clocks show times from one to another. */
+    public Revoke between(@Nullable Long slowest, @Nullable Long fastest) {
+      return new Revoke(author, revocations, apply, fastest, slowest);
     }
 
     /** Its date, if a clock shows this time. */

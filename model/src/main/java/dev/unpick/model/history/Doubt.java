@@ -37,7 +37,9 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
      */
     ROW_INCOMPLETE,
     /** It is a call that fails and has never succeeded. No client has been told of that. */
-    CALL_FAILED
+    CALL_FAILED,
+    /** It may have come after the order to revoke its principal. Its replay's results count. */
+    MAYBE_SLIPPED
   }
 
   /** The results count too: a keep must not cover others than those that the decider saw. */

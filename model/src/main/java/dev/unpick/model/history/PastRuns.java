@@ -55,8 +55,7 @@ public record PastRuns(Revised revised, @Nullable String offered, List<Long> voi
 
   /** The same, but for a run that was asked about as a fix by hand, whose reads say more. */
   public Run lastUnsuspected() {
-    return last(
-        each -> each.isExecuted() && (each.doubt() == null || each.restoresIncompleteRow()));
+    return last(Revision::isPlainRun);
   }
 
   /** A call that was withdrawn, and then made with another input, is a new call. */

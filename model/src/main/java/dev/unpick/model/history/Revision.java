@@ -58,8 +58,14 @@ public record Revision(
 
   /** Whether its handler really ran, so that its results are not those of an earlier run. */
   public boolean isExecuted() {
+    return isPlainRun()
+        || (!run.isCancelled() && doubt != null && doubt.cause() == Doubt.Cause.FIXED_BY_HAND);
+  }
+
+  /** Whether its run is just what its handler read and did, whatever is asked about it. */
+  boolean isPlainRun() {
     return !run.isCancelled()
-        && (doubt == null || restoresIncompleteRow() || doubt.cause() == Doubt.Cause.FIXED_BY_HAND);
+        && (doubt == null || restoresIncompleteRow() || doubt.cause() == Doubt.Cause.MAYBE_SLIPPED);
   }
 
   public Revision withDoubt(@Nullable Doubt other) {

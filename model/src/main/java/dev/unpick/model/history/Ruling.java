@@ -1,10 +1,12 @@
 package dev.unpick.model.history;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An order about recorded actions. A repair applies a list of them on top of all earlier ones. */
@@ -32,6 +34,8 @@ public sealed interface Ruling {
    *     cancelled too. Null if the range covers that anyway
    * @param priorClocks for the partitions whose clock values had passed that time, how far they had
    *     got before the order. What is no later has not slipped in, whatever a wrong clock dated it
+   * @param unsureMicros set if clocks differed or were unknown. A request from this time on that is
+   *     neither prior nor cancelled may have slipped in too
    * @param only narrows the range, but not what has slipped in
    * @param lastClock set once the principal is unblocked. Nothing later is covered
    */
@@ -41,34 +45,59 @@ public sealed interface Ruling {
       long untilMicros,
       @Nullable Long orderedMicros,
       @Nullable Map<Integer, Long> priorClocks,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unsureMicros,
       @Nullable Selector only,
       @Nullable Long lastClock)
       implements OnPrincipal {
     public Revoke(String principal, long sinceMicros, long untilMicros) {
-      this(principal, sinceMicros, untilMicros, null, null, null, null);
+      this(principal, sinceMicros, untilMicros, null, null, null, null, null);
     }
 
     public Revoke narrowedTo(@Nullable Selector selector) {
       return new Revoke(
-          principal, sinceMicros, untilMicros, orderedMicros, priorClocks, selector, lastClock);
+          principal,
+          sinceMicros,
+          untilMicros,
+          orderedMicros,
+          priorClocks,
+          unsureMicros,
+          selector,
+          lastClock);
     }
 
     public Revoke endedAt(long clock) {
       return lastClock != null
           ? this
           : new Revoke(
-              principal, sinceMicros, untilMicros, orderedMicros, priorClocks, only, clock);
+              principal,
+              sinceMicros,
+              untilMicros,
+              orderedMicros,
+              priorClocks,
+              unsureMicros,
+              only,
+              clock);
     }
 
-    public Revoke orderedAt(long micros, @Nullable Map<Integer, Long> prior) {
+    public Revoke orderedAt(
+        long micros, @Nullable Map<Integer, Long> prior, @Nullable Long unsure) {
       boolean covered = sinceMicros <= micros && untilMicros == Long.MAX_VALUE && only == null;
       return new Revoke(
-          principal, sinceMicros, untilMicros, covered ? null : micros, prior, only, lastClock);
+          principal,
+          sinceMicros,
+          untilMicros,
+          covered ? null : micros,
+          prior,
+          unsure,
+          only,
+          lastClock);
     }
 
-    /** It covers nothing before this time. */
+    /** It concerns nothing before this time. */
     public long earliestMicros() {
-      return orderedMicros == null ? sinceMicros : Math.min(sinceMicros, orderedMicros);
+      long ordered = Objects.requireNonNullElse(orderedMicros, sinceMicros);
+      return Math.min(
+          Math.min(sinceMicros, ordered), Objects.requireNonNullElse(unsureMicros, ordered));
     }
 
     /** Whether a time is in its range. */
@@ -83,6 +112,16 @@ public sealed interface Ruling {
           && (lastClock == null || action.position().clock() <= lastClock)
           && ((spans(time) && (only == null || only.matches(service, action)))
               || (orderedMicros != null && orderedMicros <= time && !isPrior(action.position())));
+    }
+
+    /** Whether an action that it does not cover may have come after the order all the same. */
+    public boolean mayHaveSlipped(Action action) {
+      return unsureMicros != null
+          && unsureMicros <= action.wallMicros()
+          && action.origin() instanceof Origin.Request request
+          && request.isBy(principal)
+          && (lastClock == null || action.position().clock() <= lastClock)
+          && !isPrior(action.position());
     }
 
     private boolean isPrior(Position position) {

@@ -48,19 +48,18 @@ public record VerdictLog(List<Entry> entries) {
 
   /** This log, with the whole verdict that a repair left if that is news. */
   VerdictLog following(long repair, Verdict whole) {
-    Verdict last = entries.isEmpty() ? null : entries.getLast().verdict;
-    if (whole.equals(last)) {
-      return this;
-    }
+    boolean keeps = whole.choice() == Choice.KEEP;
+    // A keep only repeated the input that was in force.
+    var own = keeps ? new Verdict(whole.action(), Choice.KEEP, "", whole.seen()) : whole;
     var all = new ArrayList<>(entries);
-    if (whole.choice() == Choice.KEEP
-        && !whole.input().isEmpty()
-        && (last == null || !last.input().equals(whole.input()))) {
+    if (keeps && !whole.input().equals(sum().input(""))) {
       // The same plan had replaced the input, which outlasts the keep.
       all.add(
           new Entry(0, Entry.WHOLE, new Verdict(whole.action(), Choice.REPLACE, whole.input(), 0)));
     }
-    all.add(new Entry(repair, Entry.WHOLE, whole));
+    if (all.isEmpty() || !own.equals(all.getLast().verdict)) {
+      all.add(new Entry(repair, Entry.WHOLE, own));
+    }
     return new VerdictLog(List.copyOf(all));
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.codec.Decoder;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,6 +27,9 @@ final class FastestClock implements Links.Service {
   /** A reading that was delayed is too low, so the highest of this many counts. */
   private static final int READINGS = 10;
 
+  /** Clocks that differ by no more than this are taken to agree. */
+  private static final long AGREEING_MICROS = 1_000_000;
+
   private final String self;
   private final LongSupplier monotonicMicros;
 
@@ -33,6 +38,8 @@ final class FastestClock implements Links.Service {
 
   /** A partition's dates do not go back with a clock that is put right. */
   private long highestMicros;
+
+  private Set<String> members = Set.of();
 
   FastestClock(String self, LongSupplier monotonicMicros) {
     this.self = self;
@@ -61,8 +68,9 @@ final class FastestClock implements Links.Service {
             });
   }
 
-  /** Forgets the nodes that have left the cluster. */
+  /** Notes the cluster's nodes, and forgets those that have left. */
   synchronized void retain(Set<String> nodes) {
+    members = Set.copyOf(nodes);
     leads.keySet().retainAll(nodes);
   }
 
@@ -70,15 +78,26 @@ final class FastestClock implements Links.Service {
     return leads.keySet().stream().mapToLong(this::timeOf).reduce(highestMicros, Math::max);
   }
 
-  /** The commands, with each revocation dated no earlier than this clock. */
+  /** The commands, with each revocation given the span of the cluster's clocks. */
   List<Command> date(List<? extends Command> commands) {
     return commands.stream()
-        .<Command>map(
-            command ->
-                command instanceof Control.Revoke order
-                    ? order.notBefore(order.dateAt(micros()))
-                    : command)
+        .<Command>map(command -> command instanceof Control.Revoke order ? date(order) : command)
         .toList();
+  }
+
+  /** A clock that nobody here has heard may be as far out as that of any node that can link. */
+  private synchronized Control.Revoke date(Control.Revoke order) {
+    LongSummaryStatistics times =
+        leads.keySet().stream().mapToLong(this::timeOf).summaryStatistics();
+    if (times.getCount() == 0) {
+      return order;
+    }
+    long unknown = leads.keySet().containsAll(members) ? 0 : Timestamps.MAX_SKEW_MICROS;
+    long slowest = times.getMin() - unknown;
+    long fastest = times.getMax() + unknown;
+    return order.between(
+        fastest - slowest > AGREEING_MICROS ? slowest : null,
+        order.dateAt(Math.max(micros(), fastest)));
   }
 
   private void note(String node, long micros) {

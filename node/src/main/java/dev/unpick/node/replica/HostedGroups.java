@@ -120,6 +120,7 @@ final class HostedGroups implements Groups {
     hearsay = new Hearsay(links, replicas.values(), WORKERS);
     links.serve(Lane.HEARSAY, hearsay);
     links.serve(Lane.REACH, services.reach());
+    services.fastestClock().retain(Set.copyOf(locator.nodes()));
     links.serve(Lane.CLOCKS, services.fastestClock());
     codeExchange =
         new CodeExchange(links, new KeptCode(config.data()), config.scrubPeriod(), WORKERS);

@@ -2,6 +2,8 @@ package dev.unpick.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Control;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +16,12 @@ final class FastestClockTest {
 
   private FastestClock on(String node) {
     return new FastestClock(node, () -> now - node.length() * SECOND);
+  }
+
+  private Control.Revoke dated() {
+    var _ = coordinator.tell(now);
+    var order = new Control.Revoke(new Control.Author("olga", "Wrong", ""), List.of(), true);
+    return (Control.Revoke) coordinator.date(List.of(order)).getFirst();
   }
 
   private void hearFast(long lead) {
@@ -73,5 +81,24 @@ final class FastestClockTest {
     var _ = coordinator.tell(now);
 
     assertThat(coordinator.micros()).isEqualTo(now);
+  }
+
+  @Test
+  void anOrderSpansTheClocksThatDiffer() {
+    coordinator.retain(Set.of("coordinator", "fast"));
+    hearFast(-120 * SECOND);
+
+    assertThat(dated().unsureMicros()).isEqualTo(now - 120 * SECOND);
+    hearFast(-SECOND / 2);
+    assertThat(dated().unsureMicros()).isNull();
+    assertThat(dated().earliestMicros()).isEqualTo(now);
+  }
+
+  @Test
+  void aClockThatNobodyHasHeardMayBeTenMinutesOutEitherWay() {
+    coordinator.retain(Set.of("coordinator", "fast"));
+
+    assertThat(dated().unsureMicros()).isEqualTo(now - 600 * SECOND);
+    assertThat(dated().earliestMicros()).isEqualTo(now + 600 * SECOND);
   }
 }

@@ -136,9 +136,12 @@ final class OrdersAddUpTest {
     unpick.amend(Depot.change(depot.charge("till", 30), "amount", 300));
     unpick.revoke("lax");
 
+    String group = depot.questions(null).getFirst().group();
+
     depot.reopen(depot.decide("undo"));
 
     depot.assertOwed(300);
+    assertThat(depot.questions(null).getFirst().group()).isEqualTo(group);
     assertThat(depot.asked()).containsExactly("now-rejected");
   }
 

@@ -7,6 +7,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.Decided;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -157,6 +158,21 @@ final class StoppedOrdersTest {
   }
 
   @Test
+  void reopeningCountsWhatHasExpired() {
+    ActionId old = depot.charge("till", 100);
+    age(20);
+    ActionId recent = depot.charge("till", 7);
+    RepairView onlyOld = unpick.amend(Depot.change(old, "note", "second"));
+    RepairView both = unpick.amend(Amendment.undo(old), Amendment.undo(recent));
+    age(15);
+
+    Decided reopened = depot.operator.reopen(both.id(), "a test");
+
+    assertThat(List.of(reopened.count(), reopened.remaining())).containsExactly(1L, 1L);
+    assertThatThrownBy(() -> depot.reopen(onlyOld)).hasMessageContaining("have expired");
+  }
+
+  @Test
   void theCoordinatorsStepsDoNotGrowWithIt() {
     var amendments = new ArrayList<Amendment>();
     for (int index = 0; index < 100; index++) {
@@ -178,6 +194,7 @@ final class StoppedOrdersTest {
     for (int day = 0; day < days; day++) {
       unpick.advance(Duration.ofDays(1));
       unpick.exists(Depot.ITEMS, "any");
+      unpick.exists(Depot.ACCOUNTS, "any");
       unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
     }
   }
