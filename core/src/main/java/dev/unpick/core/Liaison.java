@@ -168,6 +168,12 @@ final class Liaison {
     }
     repairs.follow(directive, now);
     directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
+    // A partition that is new would otherwise record its actions among those that have expired.
+    if (parts.history().firstClock() == Long.MAX_VALUE
+        || Math.max(now, parts.clock().read()) < standing.horizon()) {
+      catchUp(directive.furthestClock(), now);
+      parts.clock().advance(standing.horizon());
+    }
     while (followUpsTaken.get() < directive.followUpsTaken()) {
       followUps.put(followUpsTaken.get(), null);
       followUpsTaken.set(followUpsTaken.get() + 1);

@@ -35,6 +35,30 @@ final class ClocksSetBackTest {
     assertThat(unpick.get(total, "q")).isEqualTo(400);
   }
 
+  @Test
+  void aServiceThatIsAddedAfterwardsKeepsItsHistory() {
+    restart(Duration.ofDays(100));
+    for (int day = 0; day < 35; day++) {
+      unpick.as("ann").upsert(product, "tea", Map.of("price", day));
+      unpick.as("ann").upsert(quote, "q", Map.of("total", day));
+      unpick.advance(Duration.ofDays(1));
+    }
+    restart(Duration.ZERO);
+    unpick.revoke("nobody");
+    Table wallet = Table.of("bank", "wallet");
+    wallet.integer("balance");
+    unpick.deploy(
+        Service.named("shop").tables(product).build(),
+        Service.named("sales").tables(quote).build(),
+        Service.named("bank").tables(wallet).build());
+
+    unpick.as("bot").insert(wallet, "kim", Map.of("balance", 100));
+    unpick.advance(Duration.ofDays(1));
+    unpick.revoke("bot");
+
+    assertThat(unpick.exists(wallet, "kim")).isFalse();
+  }
+
   private void quoteThePrice() {
     Actor ann = unpick.as("ann");
     ann.set(total, "q", ann.read(price, "tea"));

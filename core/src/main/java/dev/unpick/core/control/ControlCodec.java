@@ -131,7 +131,8 @@ public final class ControlCodec {
   private static void writeDirective(Encoder out, Directive directive) {
     VERSION.writer().accept(out, directive.version());
     writeStanding(out.signed(directive.leaderTerm()), directive.standing());
-    out.list(directive.revocations(), RevocationLog.Change.CODEC.writer())
+    out.number(directive.furthestClock())
+        .list(directive.revocations(), RevocationLog.Change.CODEC.writer())
         .number(directive.followUpsTaken())
         .map(directive.changedEffects(), Encoder::number, (o, all) -> o.list(all, Encoder::count))
         .list(directive.withheld(), Encoder::number)
@@ -144,6 +145,7 @@ public final class ControlCodec {
         VERSION.reader().apply(in),
         in.signed(),
         readStanding(in),
+        in.number(),
         in.list(RevocationLog.Change.CODEC.reader()),
         in.number(),
         in.map(Decoder::number, i -> i.list(Decoder::count)),

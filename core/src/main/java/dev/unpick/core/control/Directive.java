@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderTerm of the partition's latest report. An older leader has been replaced, and must
  *     not take a frontier that rests on its successor's work
+ * @param furthestClock of all partitions, as far as they have reported
  * @param revocations the next changes after the version that the partition has reported
  * @param followUpsTaken how many of the partition's verdicts are in a repair
  * @param changedEffects by epoch that has lately been done, the partitions in which it changed
@@ -25,6 +26,7 @@ public record Directive(
     Version version,
     long leaderTerm,
     Standing standing,
+    long furthestClock,
     List<RevocationLog.Change> revocations,
     long followUpsTaken,
     Map<Long, List<Integer>> changedEffects,

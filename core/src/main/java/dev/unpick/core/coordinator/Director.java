@@ -39,6 +39,7 @@ final class Director {
 
   void direct(Books books, RevocationLog revocations, Collection<Course> courses, long now) {
     Directive.Standing standing = books.standing(revocations.version());
+    long furthestClock = reports.furthestClock();
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
       boolean blocks = report != null && report.blockVersion() == revocations.version();
@@ -54,6 +55,7 @@ final class Director {
               new Version(term, count + 1),
               report == null ? 0 : report.version().term(),
               standing,
+              furthestClock,
               report == null ? List.of() : revocations.after(report.blockVersion()),
               books.followUpsTaken.getOrDefault(partition, 0L),
               books.changedEffects,

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** What the coordinator does between repairs: follow-ups, releasing corrections, and retention. */
 final class Upkeep {
   private static final Control.Author AUTOMATIC =
-      new Control.Author("$unpick", "Results of compensations, or code that was missing", "");
+      new Control.Author(
+          "$unpick",
+          "Results of compensations, code that was missing, or calls whose caller was lost",
+          "");
   private static final long FOLLOW_UP_MICROS = 250_000;
 
   /** A follow-up outdates every plan, so they are rarer while somebody may be reading one. */
