@@ -1,5 +1,10 @@
 package dev.unpick.cli.mirror;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.time.Duration;
 import dev.unpick.terminal.CommandFailure;
 import java.sql.Connection;
 import java.sql.Driver;
@@ -12,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The database that a mirror writes to. No message shows the URL, which may hold a password. */
 final class Postgres implements AutoCloseable {
+  private static final Duration LONGEST_STATEMENT = Duration.ofMinutes(10);
+  private static final String SESSIONS = "select pid || ' ' || extract(epoch from pg_postmaster_start_time()) from pg_stat_activity";
+
   static final String NO_KEY = "42P10";
   static final String NO_TABLE = "42P01";
 
@@ -20,18 +28,29 @@ final class Postgres implements AutoCloseable {
 
   /**
    * A lost connection, a rollback, a lack of room, a shutdown or an I/O error, a standby, a lock's
-   * timeout, and a table, key or column that somebody has dropped.
+   * timeout, and a database, table, key or column that somebody has dropped.
    */
   private static final List<String> PASSING_STATES =
-      List.of("08", "40", "53", "57", "58", "25006", "55P03", NO_TABLE, NO_KEY, "42703", "3F000");
+      List.of("08", "40", "53", "57", "58", "25006", "55P03", NO_TABLE, NO_KEY, "42703", "3F000", "3D000");
 
   private final Driver driver;
   private final String url;
   private final Properties properties = new Properties();
-  private final List<Connection> open = new ArrayList<>();
-  private boolean closed;
+  private final Duration patience;
+
+  /** With the server's name for each one's session. */
+  private final Map<Connection, String> open = new ConcurrentHashMap<>();
+
+  private final Thread watch = Thread.ofVirtual().unstarted(this::watch);
+  private volatile boolean closed;
 
   Postgres(String url, @Nullable String password) {
+    this(url, password, Duration.ofSeconds(10));
+  }
+
+  /** A server that does not answer a login within the patience is passed over. */
+  Postgres(String url, @Nullable String password, Duration patience) {
+    this.patience = patience;
     try {
       driver = DriverManager.getDriver(url);
     } catch (SQLException e) {
@@ -41,7 +60,8 @@ final class Postgres implements AutoCloseable {
     this.url = url;
     properties.setProperty("ApplicationName", "unpick mirror");
     properties.setProperty("tcpKeepAlive", "true");
-    properties.setProperty("socketTimeout", "600");
+    properties.setProperty("targetServerType", "primary");
+    properties.setProperty("socketTimeout", Long.toString(patience.toSeconds()));
     if (password != null) {
       properties.setProperty("password", password);
     }
@@ -49,14 +69,53 @@ final class Postgres implements AutoCloseable {
 
   Connection connect() throws SQLException {
     Connection connection = driver.connect(url, properties);
-    synchronized (this) {
-      open.removeIf(Postgres::isClosed);
-      open.add(connection);
-      if (closed) {
-        close();
+    try {
+      String session = new Sql(connection).texts(SESSIONS + " where pid = pg_backend_pid()").getFirst();
+      if (connection.getNetworkTimeout() == patience.toMillis()) {
+        connection.setNetworkTimeout(Runnable::run, (int) LONGEST_STATEMENT.toMillis());
       }
+      register(connection, session);
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
     }
-    return connection;
+  }
+
+  private synchronized void register(Connection connection, String session) throws SQLException {
+    open.keySet().removeIf(Postgres::isClosed);
+    open.put(connection, session);
+    if (closed) {
+      close();
+    } else if (watch.getState() == Thread.State.NEW) {
+      watch.start();
+    }
+  }
+
+  /**
+   * A statement may rightly take minutes, so its silence does not show that its server hangs. A
+   * primary that does not know its session does.
+   */
+  private void watch() {
+    try {
+      while (!closed) {
+        Thread.sleep(patience.dividedBy(2));
+        try (Connection primary = driver.connect(url, properties)) {
+          while (!closed) {
+            var lost = new HashMap<>(open);
+            lost.values().removeAll(new HashSet<>(new Sql(primary).texts(SESSIONS)));
+            for (Connection connection : lost.keySet()) {
+              connection.abort(Runnable::run);
+            }
+            Thread.sleep(patience.dividedBy(2));
+          }
+        } catch (SQLException _) {
+          // There may be another primary next time.
+        }
+      }
+    } catch (InterruptedException _) {
+      // The mirror has ended.
+    }
   }
 
   private static boolean isClosed(Connection connection) {
@@ -83,7 +142,8 @@ final class Postgres implements AutoCloseable {
   @Override
   public synchronized void close() throws SQLException {
     closed = true;
-    for (Connection connection : open) {
+    watch.interrupt();
+    for (Connection connection : open.keySet()) {
       connection.abort(Runnable::run);
     }
   }

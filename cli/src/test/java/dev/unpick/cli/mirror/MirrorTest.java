@@ -1,5 +1,10 @@
 package dev.unpick.cli.mirror;
 
+import java.util.concurrent.Future;
+import java.net.Socket;
+import java.net.ServerSocket;
+import java.net.InetAddress;
+import java.net.URI;
 import static dev.unpick.cli.mirror.TestPostgres.ask;
 import static dev.unpick.client.UnpickClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -355,6 +360,46 @@ class MirrorTest {
       Thread.sleep(50);
     }
     return ask(database, "select _key from " + name).getFirst();
+  }
+
+  @Test
+  void aStandbyIsPassedOver_andADroppedDatabaseIsWaitedFor() throws Exception {
+    try (var postgres = new Postgres(database.replace("?", "_gone?"), null)) {
+      assertThatThrownBy(postgres::connect)
+          .isInstanceOfSatisfying(SQLException.class, e -> assertThat(Postgres.mayPass(e)).isTrue());
+    }
+    String readOnly = database + "&options=-c%20default_transaction_read_only=on";
+    try (var postgres = new Postgres(readOnly, null)) {
+      assertThatThrownBy(postgres::connect).hasMessageContaining("primary");
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aStatementOnAPrimaryThatHangsEndsOnceAnotherAnswers() throws Exception {
+    int port = URI.create(database.substring("jdbc:".length())).getPort();
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (var front = new ServerSocket(0, 50, loopback);
+        var back = new Socket(loopback, port);
+        var postgres =
+            new Postgres(
+                database.replace("//", "//127.0.0.1:" + front.getLocalPort() + ",") + "&sslmode=disable",
+                null,
+                Duration.ofSeconds(2));
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<java.sql.Connection> connecting = threads.submit(postgres::connect);
+      try (Socket first = front.accept()) {
+        var _ = threads.submit(() -> first.getInputStream().transferTo(back.getOutputStream()));
+        var _ = threads.submit(() -> back.getInputStream().transferTo(first.getOutputStream()));
+        var sql = new Sql(connecting.get());
+        back.shutdownInput();
+        back.shutdownOutput();
+
+        assertThatThrownBy(() -> sql.texts("select 1"))
+            .isInstanceOfSatisfying(SQLException.class, e -> assertThat(Postgres.mayPass(e)).isTrue());
+        assertThat(new Sql(postgres.connect()).texts("select 1")).containsExactly("1");
+      }
+    }
   }
 
   @Test
