@@ -94,16 +94,7 @@ public final class Routes {
    * For pages of rows or records, one of which can be megabytes. Only a few are built at once, and
    * the others wait their turn.
    */
-  public void getLarge(String path, Permission permission, Endpoint endpoint) {
-    get(path, permission, large(endpoint));
-  }
-
-  /** The same for a read whose question is too long for a URL. */
-  public void postLarge(String path, Permission permission, Endpoint endpoint) {
-    post(path, permission, large(endpoint));
-  }
-
-  private Endpoint large(Endpoint endpoint) {
+  public Endpoint large(Endpoint endpoint) {
     return exchange -> {
       if (!buildingLarge.tryAcquire(LARGE_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
         throw new RefusedException(Problem.OVERLOADED, "This node is exporting too much");

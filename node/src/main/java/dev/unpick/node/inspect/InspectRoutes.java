@@ -1,5 +1,11 @@
 package dev.unpick.node.inspect;
 
+import dev.unpick.model.view.CellName;
+import dev.unpick.model.api.Reply;
+import dev.unpick.core.inspect.Leaders;
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.Map;
 import static dev.unpick.node.auth.Permission.DECIDE_OWN;
 import static dev.unpick.node.auth.Permission.HISTORY;
 import static dev.unpick.node.auth.Permission.INSPECT;
@@ -32,12 +38,14 @@ public final class InspectRoutes {
   private final Catalog catalog;
   private final Groups groups;
   private final Credentials credentials;
+  private final Silence silence;
 
   private InspectRoutes(Routes routes, Catalog catalog, Groups groups, Credentials credentials) {
     this.credentials = credentials;
     this.routes = routes;
     this.catalog = catalog;
     this.groups = groups;
+    silence = new Silence(groups);
   }
 
   public static void mount(Routes routes, Catalog catalog, Groups groups, Credentials credentials) {
@@ -54,14 +62,17 @@ public final class InspectRoutes {
    */
   public static Inspection inspection(
       Catalog catalog, Groups groups, Credentials credentials, Identity identity) {
+    return inspection(catalog, credentials, identity, ask -> Vouched.ask(groups, ask.group(), identity, ask.command()));
+  }
+
+  private static Inspection inspection(
+      Catalog catalog, Credentials credentials, Identity identity, Function<Leaders.Ask, CompletableFuture<Reply>> leaders) {
     boolean seesAll = identity.may(INSPECT);
     return new Inspection(
         catalog,
         asks -> {
           var answers =
-              asks.stream()
-                  .map(ask -> Vouched.ask(groups, ask.group(), identity, ask.command()))
-                  .toList();
+              asks.stream().map(leaders).toList();
           return answers.stream().map(CompletableFuture::join).toList();
         },
         new Viewer(
@@ -160,25 +171,27 @@ public final class InspectRoutes {
   /** An action's record shows what it read in other services, so a scoped token cannot have it. */
   private void mountHistory() {
     getLarge(
-        "/v1/cells/history", HISTORY, (cluster, in) -> cluster.history(in.cell(), in.paging()));
+        "/v1/cells/history", HISTORY, this::holderOfCell, (cluster, in) -> cluster.history(in.cell(), in.paging()));
     getLarge(
-        "/v1/export/rows",
-        HISTORY,
+        "/v1/export/rows", HISTORY, in -> partitionsOf(in.service()),
         (cluster, in) -> cluster.exportRows(in.service(), in.required("table"), in.paging()));
-    routes.postLarge(
+    routes.post(
         "/v1/feed",
         HISTORY,
-        endpoint(
+        large(
+            in -> {
+              String service = in.exchange().body(FeedRequest.class).service();
+              in.exchange().identity().require(HISTORY, service);
+              return partitionsOf(service);
+            },
             (cluster, in) -> {
               FeedRequest request = in.exchange().body(FeedRequest.class);
-              in.exchange().identity().require(HISTORY, request.service());
               return cluster.feed(request.service(), request.cursor());
             }));
     getLarge(
-        "/v1/export/history",
-        INSPECT,
+        "/v1/export/history", INSPECT, in -> partitionsOf(in.service()),
         (cluster, in) -> cluster.exportHistory(in.service(), in.range(), in.paging()));
-    getLarge("/v1/actions/:id", INSPECT, (cluster, in) -> cluster.action(in.action()));
+    getLarge("/v1/actions/:id", INSPECT, in -> List.of(in.action().partition()), (cluster, in) -> cluster.action(in.action()));
     get(
         "/v1/principals",
         INSPECT,
@@ -195,8 +208,7 @@ public final class InspectRoutes {
         (cluster, in) ->
             cluster.activity(in.required("principal"), in.range(), in.count("buckets", 60)));
     getLarge(
-        "/v1/principals/requests",
-        INSPECT,
+        "/v1/principals/requests", INSPECT, _ -> IntStream.rangeClosed(1, catalog.partitionCount()).boxed().toList(),
         (cluster, in) -> cluster.requests(in.required("principal"), in.range(), in.paging()));
   }
 
@@ -206,8 +218,40 @@ public final class InspectRoutes {
   }
 
   private void getLarge(
-      String path, Permission permission, BiFunction<Inspection, Parameters, Object> answer) {
-    routes.getLarge(path, permission, endpoint(answer));
+      String path, Permission permission, Function<Parameters, List<Integer>> needs, BiFunction<Inspection, Parameters, Object> answer) {
+    routes.get(path, permission, large(needs, answer));
+  }
+
+  /** It takes its turn once it knows which of the groups that it needs are down. */
+  private Routes.Endpoint large(Function<Parameters, List<Integer>> needs, BiFunction<Inspection, Parameters, Object> answer) {
+    return exchange -> {
+      var in = new Parameters(exchange);
+      Identity identity = exchange.identity();
+      Map<Integer, Reply> down = routes.awaitGroup(() -> silence.among(needs.apply(in), identity));
+      Inspection cluster =
+          inspection(
+              catalog,
+              credentials,
+              identity,
+              ask ->
+                  down.containsKey(ask.group())
+                      ? CompletableFuture.completedFuture(down.get(ask.group()))
+                      : Vouched.ask(groups, ask.group(), identity, ask.command())
+                          .thenApply(reply -> silence.note(ask.group(), reply)));
+      return routes.large(_ -> answer.apply(cluster, in)).answer(exchange);
+    };
+  }
+
+  /** None for an unknown service, which its endpoint refuses. */
+  private List<Integer> partitionsOf(String service) {
+    return catalog.find(service).stream()
+        .flatMap(it -> IntStream.range(it.firstPartition(), it.firstPartition() + it.partitions()).boxed())
+        .toList();
+  }
+
+  private List<Integer> holderOfCell(Parameters in) {
+    CellName cell = in.cell();
+    return catalog.find(cell.service()).map(it -> it.partitionOf(cell.key())).stream().toList();
   }
 
   private Routes.Endpoint endpoint(BiFunction<Inspection, Parameters, Object> answer) {
