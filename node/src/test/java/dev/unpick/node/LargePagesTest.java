@@ -21,7 +21,8 @@ class LargePagesTest {
         var _ = Node.start(down.cluster, "n1", Shop.SERVICES, () -> {});
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       String token = down.token("mirror", Role.AUDITOR);
-      Callable<HttpResponse<String>> page = () -> down.send(token, "POST", "/v1/feed", "{\"service\":\"shop\"}");
+      Callable<HttpResponse<String>> page =
+          () -> down.send(token, "POST", "/v1/feed", "{\"service\":\"shop\"}");
 
       assertThat(threads.invokeAll(Collections.nCopies(30, page)))
           .extracting(answer -> answer.resultNow().body())

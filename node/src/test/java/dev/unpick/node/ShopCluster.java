@@ -112,8 +112,8 @@ final class ShopCluster implements AutoCloseable {
 
   /** Asks with no token. */
   int statusOf(String name, String path) throws Exception {
-    var request = HttpRequest.newBuilder(cluster.url(cluster.nodeOrThrow(name)).resolve(path));
-    return http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+    return send(cluster.nodes().indexOf(cluster.nodeOrThrow(name)), null, "GET", path, "")
+        .statusCode();
   }
 
   Node node(String name) {

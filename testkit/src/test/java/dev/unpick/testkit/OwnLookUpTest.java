@@ -2,6 +2,8 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -75,6 +77,17 @@ final class OwnLookUpTest {
     ann.call(day, new Day("a", List.of(0L, 0L, 100L, 0L)));
 
     assertThat(unpick.get(points, "a")).isEqualTo(102);
+  }
+
+  @Test
+  void concurrentRequestsLoseNoUpdate() {
+    var request = new Command.Invoke(Caller.of("ann"), "", "earn", "{\"id\":\"a\"}", List.of());
+    for (int sent = 0; sent < 5; sent++) {
+      unpick.cluster().partitionOf("bank", "a").submit(request, _ -> {});
+    }
+    unpick.settle();
+
+    assertThat(unpick.get(points, "a")).isEqualTo(5);
   }
 
   @Test

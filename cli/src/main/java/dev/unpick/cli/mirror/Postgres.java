@@ -1,24 +1,24 @@
 package dev.unpick.cli.mirror;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.time.Duration;
 import dev.unpick.terminal.CommandFailure;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The database that a mirror writes to. No message shows the URL, which may hold a password. */
 final class Postgres implements AutoCloseable {
   private static final Duration LONGEST_STATEMENT = Duration.ofMinutes(10);
-  private static final String SESSIONS = "select pid || ' ' || extract(epoch from pg_postmaster_start_time()) from pg_stat_activity";
+  private static final String SESSIONS =
+      "select pid || ' ' || extract(epoch from pg_postmaster_start_time()) from pg_stat_activity";
 
   static final String NO_KEY = "42P10";
   static final String NO_TABLE = "42P01";
@@ -31,7 +31,9 @@ final class Postgres implements AutoCloseable {
    * timeout, and a database, table, key or column that somebody has dropped.
    */
   private static final List<String> PASSING_STATES =
-      List.of("08", "40", "53", "57", "58", "25006", "55P03", NO_TABLE, NO_KEY, "42703", "3F000", "3D000");
+      List.of(
+          "08", "40", "53", "57", "58", "25006", "55P03", NO_TABLE, NO_KEY, "42703", "3F000",
+          "3D000");
 
   private final Driver driver;
   private final String url;
@@ -70,7 +72,8 @@ final class Postgres implements AutoCloseable {
   Connection connect() throws SQLException {
     Connection connection = driver.connect(url, properties);
     try {
-      String session = new Sql(connection).texts(SESSIONS + " where pid = pg_backend_pid()").getFirst();
+      String session =
+          new Sql(connection).texts(SESSIONS + " where pid = pg_backend_pid()").getFirst();
       if (connection.getNetworkTimeout() == patience.toMillis()) {
         connection.setNetworkTimeout(Runnable::run, (int) LONGEST_STATEMENT.toMillis());
       }

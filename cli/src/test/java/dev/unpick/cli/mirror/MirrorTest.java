@@ -1,10 +1,5 @@
 package dev.unpick.cli.mirror;
 
-import java.util.concurrent.Future;
-import java.net.Socket;
-import java.net.ServerSocket;
-import java.net.InetAddress;
-import java.net.URI;
 import static dev.unpick.cli.mirror.TestPostgres.ask;
 import static dev.unpick.client.UnpickClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +26,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -40,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -366,7 +366,8 @@ class MirrorTest {
   void aStandbyIsPassedOver_andADroppedDatabaseIsWaitedFor() throws Exception {
     try (var postgres = new Postgres(database.replace("?", "_gone?"), null)) {
       assertThatThrownBy(postgres::connect)
-          .isInstanceOfSatisfying(SQLException.class, e -> assertThat(Postgres.mayPass(e)).isTrue());
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(Postgres.mayPass(e)).isTrue());
     }
     String readOnly = database + "&options=-c%20default_transaction_read_only=on";
     try (var postgres = new Postgres(readOnly, null)) {
@@ -383,7 +384,8 @@ class MirrorTest {
         var back = new Socket(loopback, port);
         var postgres =
             new Postgres(
-                database.replace("//", "//127.0.0.1:" + front.getLocalPort() + ",") + "&sslmode=disable",
+                database.replace("//", "//127.0.0.1:" + front.getLocalPort() + ",")
+                    + "&sslmode=disable",
                 null,
                 Duration.ofSeconds(2));
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -396,7 +398,8 @@ class MirrorTest {
         back.shutdownOutput();
 
         assertThatThrownBy(() -> sql.texts("select 1"))
-            .isInstanceOfSatisfying(SQLException.class, e -> assertThat(Postgres.mayPass(e)).isTrue());
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(Postgres.mayPass(e)).isTrue());
         assertThat(new Sql(postgres.connect()).texts("select 1")).containsExactly("1");
       }
     }

@@ -1,11 +1,5 @@
 package dev.unpick.node.inspect;
 
-import dev.unpick.model.view.CellName;
-import dev.unpick.model.api.Reply;
-import dev.unpick.core.inspect.Leaders;
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import java.util.Map;
 import static dev.unpick.node.auth.Permission.DECIDE_OWN;
 import static dev.unpick.node.auth.Permission.HISTORY;
 import static dev.unpick.node.auth.Permission.INSPECT;
@@ -14,10 +8,13 @@ import static dev.unpick.node.auth.Permission.SIGN_IN;
 import dev.unpick.client.wire.FeedRequest;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Leaders;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.node.auth.Credentials;
@@ -28,9 +25,12 @@ import dev.unpick.node.http.Vouched;
 import dev.unpick.node.replica.Groups;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Offers an {@link Inspection} over HTTP. */
 public final class InspectRoutes {
@@ -62,17 +62,23 @@ public final class InspectRoutes {
    */
   public static Inspection inspection(
       Catalog catalog, Groups groups, Credentials credentials, Identity identity) {
-    return inspection(catalog, credentials, identity, ask -> Vouched.ask(groups, ask.group(), identity, ask.command()));
+    return inspection(
+        catalog,
+        credentials,
+        identity,
+        ask -> Vouched.ask(groups, ask.group(), identity, ask.command()));
   }
 
   private static Inspection inspection(
-      Catalog catalog, Credentials credentials, Identity identity, Function<Leaders.Ask, CompletableFuture<Reply>> leaders) {
+      Catalog catalog,
+      Credentials credentials,
+      Identity identity,
+      Function<Leaders.Ask, CompletableFuture<Reply>> leaders) {
     boolean seesAll = identity.may(INSPECT);
     return new Inspection(
         catalog,
         asks -> {
-          var answers =
-              asks.stream().map(leaders).toList();
+          var answers = asks.stream().map(leaders).toList();
           return answers.stream().map(CompletableFuture::join).toList();
         },
         new Viewer(
@@ -171,9 +177,14 @@ public final class InspectRoutes {
   /** An action's record shows what it read in other services, so a scoped token cannot have it. */
   private void mountHistory() {
     getLarge(
-        "/v1/cells/history", HISTORY, this::holderOfCell, (cluster, in) -> cluster.history(in.cell(), in.paging()));
+        "/v1/cells/history",
+        HISTORY,
+        this::holderOfCell,
+        (cluster, in) -> cluster.history(in.cell(), in.paging()));
     getLarge(
-        "/v1/export/rows", HISTORY, in -> partitionsOf(in.service()),
+        "/v1/export/rows",
+        HISTORY,
+        in -> partitionsOf(in.service()),
         (cluster, in) -> cluster.exportRows(in.service(), in.required("table"), in.paging()));
     routes.post(
         "/v1/feed",
@@ -189,9 +200,15 @@ public final class InspectRoutes {
               return cluster.feed(request.service(), request.cursor());
             }));
     getLarge(
-        "/v1/export/history", INSPECT, in -> partitionsOf(in.service()),
+        "/v1/export/history",
+        INSPECT,
+        in -> partitionsOf(in.service()),
         (cluster, in) -> cluster.exportHistory(in.service(), in.range(), in.paging()));
-    getLarge("/v1/actions/:id", INSPECT, in -> List.of(in.action().partition()), (cluster, in) -> cluster.action(in.action()));
+    getLarge(
+        "/v1/actions/:id",
+        INSPECT,
+        in -> List.of(in.action().partition()),
+        (cluster, in) -> cluster.action(in.action()));
     get(
         "/v1/principals",
         INSPECT,
@@ -208,7 +225,9 @@ public final class InspectRoutes {
         (cluster, in) ->
             cluster.activity(in.required("principal"), in.range(), in.count("buckets", 60)));
     getLarge(
-        "/v1/principals/requests", INSPECT, _ -> IntStream.rangeClosed(1, catalog.partitionCount()).boxed().toList(),
+        "/v1/principals/requests",
+        INSPECT,
+        _ -> IntStream.rangeClosed(1, catalog.partitionCount()).boxed().toList(),
         (cluster, in) -> cluster.requests(in.required("principal"), in.range(), in.paging()));
   }
 
@@ -218,12 +237,17 @@ public final class InspectRoutes {
   }
 
   private void getLarge(
-      String path, Permission permission, Function<Parameters, List<Integer>> needs, BiFunction<Inspection, Parameters, Object> answer) {
+      String path,
+      Permission permission,
+      Function<Parameters, List<Integer>> needs,
+      BiFunction<Inspection, Parameters, Object> answer) {
     routes.get(path, permission, large(needs, answer));
   }
 
   /** It takes its turn once it knows which of the groups that it needs are down. */
-  private Routes.Endpoint large(Function<Parameters, List<Integer>> needs, BiFunction<Inspection, Parameters, Object> answer) {
+  private Routes.Endpoint large(
+      Function<Parameters, List<Integer>> needs,
+      BiFunction<Inspection, Parameters, Object> answer) {
     return exchange -> {
       var in = new Parameters(exchange);
       Identity identity = exchange.identity();
@@ -245,7 +269,9 @@ public final class InspectRoutes {
   /** None for an unknown service, which its endpoint refuses. */
   private List<Integer> partitionsOf(String service) {
     return catalog.find(service).stream()
-        .flatMap(it -> IntStream.range(it.firstPartition(), it.firstPartition() + it.partitions()).boxed())
+        .flatMap(
+            it ->
+                IntStream.range(it.firstPartition(), it.firstPartition() + it.partitions()).boxed())
         .toList();
   }
 

@@ -110,6 +110,9 @@ record Parameters(Exchange exchange) {
     DecisionOrder order = exchange.body(DecisionOrder.class);
     String header = exchange.author(order.reason()).idempotencyKey();
     String key = Objects.requireNonNullElse(order.idempotencyKey(), header);
+    if (!header.isEmpty() && !header.equals(key)) {
+      throw new IllegalArgumentException("idempotencyKey differs from the Idempotency-Key header");
+    }
     if (key.length() > Limits.KEY_CHARS) {
       throw new IllegalArgumentException(
           "idempotencyKey has at most " + Limits.KEY_CHARS + " characters");
