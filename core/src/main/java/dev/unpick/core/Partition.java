@@ -287,7 +287,7 @@ final class Partition implements Machine, Outbox.Host {
   @Override
   public void committed(long batch) {
     parts.staging().committed(batch);
-    parts.history().forgetCommitted();
+    parts.history().forgetCommitted(parts.workers().memory());
   }
 
   @Override

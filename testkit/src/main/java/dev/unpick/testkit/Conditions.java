@@ -1,5 +1,7 @@
 package dev.unpick.testkit;
 
+import dev.unpick.core.partition.Workers;
+
 /** How long things take in a {@link MemoryCluster}, in microseconds. Each is asked anew. */
 public interface Conditions {
   /** A fast network that loses nothing. */
@@ -28,6 +30,11 @@ public interface Conditions {
   /** How many jobs a leader may have under way. */
   default int workers(int group) {
     return 2;
+  }
+
+  /** How many bytes a leader may keep in memory for repairs, and for calls that wait. */
+  default long memory(int group) {
+    return Workers.INLINE.memory();
   }
 
   default long tickDelay(int group) {

@@ -82,6 +82,11 @@ final class Leader {
   /** Runs each job at some later point of the timeline. */
   private final class SeededWorkers implements Workers {
     @Override
+    public long memory() {
+      return cluster.conditions().memory(group.number());
+    }
+
+    @Override
     public int width() {
       return cluster.conditions().workers(group.number());
     }

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Revised;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
@@ -16,7 +21,10 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Shapes of history on which a repair could go round in circles, or work with their square. */
@@ -36,6 +44,7 @@ final class RepairsEndTest {
   private final Endpoint<Job> number = shop("number");
   private final Endpoint<Job> fill = shop("fill");
   private final Endpoint<Job> empty = shop("empty");
+  private final Endpoint<Job> bump = shop("bump");
   private final Endpoint<Job> peek = shop("peek");
   private final Endpoint<Job> adjust = new Endpoint<>("stock", "adjust", Job.class, "key");
   private final Endpoint<Job> weigh = new Endpoint<>("stock", "weigh", Job.class, "key");
@@ -54,6 +63,7 @@ final class RepairsEndTest {
                       .handler(Handler.of(number, 1, this::number))
                       .handler(Handler.of(fill, 1, this::fill))
                       .handler(Handler.of(empty, 1, this::empty))
+                      .handler(Handler.of(bump, 1, this::bump))
                       .handler(Handler.of(peek, 1, this::peek).fact())
                       .build(),
                   2)
@@ -107,6 +117,12 @@ final class RepairsEndTest {
     }
   }
 
+  private void bump(Context context, Job in) {
+    for (Row row : context.scan(line, in.key() + "/", in.count())) {
+      row.set(amount, row.get(amount) + 1);
+    }
+  }
+
   private void empty(Context context, Job in) {
     context.scan(line, in.key() + "/", in.count()).forEach(Row::delete);
   }
@@ -120,6 +136,18 @@ final class RepairsEndTest {
 
   private void adjust(Context context, Job in) {
     context.row(bin, in.key()).upsert().add(held, in.count());
+  }
+
+  private void slowDown(Group slow, long jobMicros) {
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long jobDelay(int group) {
+                return group == slow.number() ? jobMicros : Conditions.super.jobDelay(group);
+              }
+            });
   }
 
   private long storeReads() {
@@ -137,22 +165,58 @@ final class RepairsEndTest {
   void anActionThatReadsOneCounterAtTwoPointsIsRepaired() {
     ann.insert(item, "i0", Map.of("price", 1));
     bot.set(price, "i0", 2L);
-    for (int hop = 1; hop <= 20; hop++) {
+    for (int hop = 1; hop <= 60; hop++) {
       ann.call(copy, new Job("i" + hop, "i" + (hop - 1), 0));
       ann.call(supply, new Job("i" + hop, "tea", 0));
     }
     Receipt early = ann.readRow(bin, "tea").receipt();
     unpick.settleAfterEachWrite(false);
-    for (int add = 0; add < 1500; add++) {
+    for (int add = 0; add < 3000; add++) {
       ann.call(adjust, new Job("tea", "", 1));
     }
     unpick.as("clerk").cite(early).call(count, new Job("total", "tea", 0));
     unpick.as("other").call(adjust, new Job("tea", "", 5));
     unpick.revoke("other");
+    // A second notice about the counter then comes while the first ask is still being answered.
+    slowDown(unpick.cluster().partitionOf("stock", "tea"), 3000);
 
     unpick.revoke("bot");
 
-    assertThat(unpick.get(held, "tea")).isEqualTo(1520);
+    assertThat(unpick.get(held, "tea")).isEqualTo(3060);
+  }
+
+  @Test
+  void aReceiptIsNotStaleWhileItsCounterIsOnlyInDoubt() {
+    Group idle = unpick.cluster().partitionOf("shop", "a");
+    String elsewhere =
+        Stream.of("b", "c", "d", "e", "f")
+            .filter(key -> !unpick.cluster().partitionOf("shop", key).equals(idle))
+            .findFirst()
+            .orElseThrow();
+    ann.call(adjust, new Job("tea", "", 100));
+    ann.cite(ann.readRow(bin, "tea").receipt()).insert(item, "a", Map.of("price", 1));
+    bot.call(adjust, new Job("tea", "", 5));
+    bot.call(adjust, new Job("tea", "", -5));
+    Receipt right = ann.readRow(bin, "tea").receipt();
+    bot.call(fill, new Job(elsewhere, "1", 500));
+    slowDown(unpick.cluster().partitionOf("shop", elsewhere), 300_000);
+    unpick.settleAfterEachWrite(false);
+
+    RepairView repair = unpick.startRevoking("bot");
+    // Until then the partition is still at work, and a request just joins the repair.
+    while (unpick.show(repair).frontierMicros() <= right.clock()) {
+      unpick.cluster().timeline().runFor(Duration.ofMillis(20));
+    }
+    var refusals = new HashSet<String>();
+    while (unpick.show(repair).state() != RepairView.State.DONE) {
+      var edit = new EditInput(EditInput.Kind.UPSERT, "item", "a", null, null);
+      idle.submit(
+          new Command.Edit(Caller.of("clerk"), "", edit, List.of(right)),
+          reply -> refusals.add(reply instanceof Reply.Refused it ? it.problem().name() : ""));
+      unpick.cluster().timeline().runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(refusals).contains("UNDER_REPAIR").doesNotContain("STALE_RECEIPT");
   }
 
   @Test
@@ -228,9 +292,7 @@ final class RepairsEndTest {
     int rows = 2000;
     ann.call(fill, new Job("a", "1", rows));
     bot.call(empty, new Job("a", "", rows));
-    ann.call(fill, new Job("a", "2", rows));
-    ann.call(fill, new Job("a", "3", rows));
-    bot.call(fill, new Job("a", "4", rows));
+    ann.call(bump, new Job("a", "", rows));
     ann.call(fill, new Job("a", "5", rows));
     var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = thread.getCurrentThreadAllocatedBytes();

@@ -176,9 +176,10 @@ public final class History extends HistoryView {
     return expired;
   }
 
-  public void forgetCommitted() {
+  /** Its caches keep within a share of what the machine may hold. */
+  public void forgetCommitted(long memory) {
     log.forgetCommitted();
-    revisions.forgetCommitted();
+    revisions.forgetCommitted(memory / 8);
   }
 
   @Override

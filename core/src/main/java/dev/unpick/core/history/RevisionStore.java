@@ -78,8 +78,8 @@ public final class RevisionStore {
     return recent.get(new BlockId(epoch, block));
   }
 
-  void forgetCommitted() {
-    trimTo(maxRecentBytes);
+  void forgetCommitted(long mostBytes) {
+    trimTo(Math.min(maxRecentBytes, mostBytes));
   }
 
   private void trimTo(long bytes) {

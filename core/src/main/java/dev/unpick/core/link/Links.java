@@ -36,6 +36,7 @@ public final class Links<M> {
   private final long epoch;
   private final Post post;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+  private long arrivedBytes;
   private final Codec<M> codec;
   private final Register<Map<Integer, Peer>> peers;
   private final Shelf<PacketKey, byte[]> packets;
@@ -127,6 +128,7 @@ public final class Links<M> {
     peer.early.put(packet.number(), packet);
     for (Frame.Packet next; (next = peer.early.remove(peer.arrived + 1)) != null; peer.arrived++) {
       arrivals.add(new Arrival(from, next));
+      arrivedBytes += next.messages().length;
     }
   }
 
@@ -156,7 +158,13 @@ public final class Links<M> {
 
   /** The oldest packet. Each must be {@link #taken} in the order that it was handed over. */
   public Arrival nextArrival() {
+    arrivedBytes -= arrivals.element().packet.messages().length;
     return arrivals.remove();
+  }
+
+  /** Of the packets that wait to be handed over. */
+  public long arrivedBytes() {
+    return arrivals.isEmpty() ? 0 : arrivedBytes;
   }
 
   /** Any thread may read a packet's messages. */

@@ -16,6 +16,14 @@ public interface Workers {
         }
       };
 
+  /**
+   * How many bytes the machine may keep in memory just now, for repairs and for calls that wait.
+   * The rest stays in its store.
+   */
+  default long memory() {
+    return 128 << 20;
+  }
+
   /** How many jobs the machine may have under way just now. At least one. */
   int width();
 

@@ -3,9 +3,11 @@ package dev.unpick.core.repair;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Finding;
 import dev.unpick.core.replay.JobStore;
+import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.core.replay.KeyReplay;
 import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
+import dev.unpick.core.replay.Spill;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.replay.Workbench;
 import dev.unpick.model.Position;
@@ -78,7 +80,10 @@ final class Drafter {
 
     /** A key's findings are those of the job up to an index. Its visits are those that are left. */
     private record Outcome(
-        @Nullable Segment segment, int findingsEnd, Map<Position, Visit> visits) {}
+        @Nullable Segment segment,
+        Spill.@Nullable Written spill,
+        int findingsEnd,
+        Map<Position, Visit> visits) {}
 
     DraftJob(Setting setting, List<RepairQueue.Taken> taken, int visits) {
       this.setting = setting;
@@ -92,14 +97,21 @@ final class Drafter {
       int spare = visits - taken.stream().mapToInt(each -> each.entries().size()).sum();
       for (RepairQueue.Taken each : taken) {
         TreeMap<Position, Visit> left = each.visits();
-        var replay = new KeyReplay(bench, each.lease().open(), left);
+        Lease lease = each.lease();
+        KeyDraft draft = lease.open(store);
+        var replay = new KeyReplay(bench, draft, left);
         boolean fresh = !bench.isSpent();
-        spare += each.entries().size();
-        spare -= replay.run(each.end(), spare);
-        each.lease().pinned = fresh && bench.isSpent();
-        Segment segment = replay.segment(each.lease().progress.stagedThrough());
+        int made = replay.run(each.end(), spare + each.entries().size());
+        spare += each.entries().size() - made;
+        lease.pinned = fresh && bench.isSpent();
+        Segment segment = replay.segment(lease.progress.stagedThrough());
+        // A visit that keeps being paused must not lose what it has found so far.
+        Spill.Written spill =
+            made > 0 && draft.weight() > lease.mostBytes
+                ? draft.spill(bench, lease.progress.stagedThrough())
+                : null;
         outcomes.add(
-            new Outcome(segment, bench.findings().size(), left.isEmpty() ? Map.of() : left));
+            new Outcome(segment, spill, bench.findings().size(), left.isEmpty() ? Map.of() : left));
       }
     }
 
@@ -123,6 +135,9 @@ final class Drafter {
       if (segment != null) {
         keys.add(key, segment);
         findings.tellLateReaders(segment, work.entries().getFirst().item().position(), setting);
+      }
+      if (outcome.spill != null) {
+        keys.spilled(key, outcome.spill);
       }
       for (var left : outcome.visits.entrySet()) {
         queue.add(key, left.getKey(), left.getValue().endingBy(present), true);

@@ -8,6 +8,7 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.scout.Signal;
 import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Register;
@@ -35,6 +36,7 @@ public final class Epoch {
 
   private final long number;
   private final Parts parts;
+  private final Allotment allotment;
   private final Register<Boolean> applying;
   private final Register<Position> frontier;
   private final Growth growth = new Growth();
@@ -60,9 +62,11 @@ public final class Epoch {
   private final Surveys surveys;
   private final Drafter drafter;
   private final Publisher publisher;
+  private final Slimming slimming;
   private boolean news = true;
 
-  Epoch(long number, Parts parts, Outbox outbox) {
+  Epoch(long number, Parts parts, Outbox outbox, Allotment allotment) {
+    this.allotment = allotment;
     int space = Spaces.ofEpoch(number);
     Staging staging = parts.staging();
     this.number = number;
@@ -75,8 +79,8 @@ public final class Epoch {
     messenger = new Messenger(parts, space, number);
     drafts = new Drafts(parts, number);
     forecasts = new Forecasts(staging, space, outbox, tallies);
-    keys = new OpenKeys(staging, space, parts.clock(), parts.settings());
-    queue = new RepairQueue(staging, space, keys, parts.settings());
+    keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), allotment);
+    queue = new RepairQueue(staging, space, keys, parts.settings(), allotment);
     sweeps = new Sweeps(parts, space, queue, drafts);
     serials = new ReplaySerials(parts, space, applying);
     previews =
@@ -91,10 +95,11 @@ public final class Epoch {
     heedNewFields(staging.register(space, '6', Codec.NUMBER, 0L));
     patchScan = new PatchScan(parts, space, rulings, queue);
     handFixes = new HandFixes(parts, space, keys, queue);
-    notices = new Notices(parts, space, messenger, tallies, drafts, queue, sweeps);
+    var remote = new RemoteValues();
+    var contexts = new JobContexts(parts, space, number, rulings, remote, handFixes, applying);
+    var said = new Hearsay(parts, space, number, remote, contexts, allotment);
+    notices = new Notices(parts, messenger, tallies, drafts, queue, sweeps, said);
     fence = new Fence(parts, space, keys, frontier);
-    var contexts =
-        new JobContexts(parts, space, number, rulings, notices.remote(), handFixes, applying);
     var signs = new ChainSigns();
     var pace = new Pace(parts.settings().sliceSteps());
     var guesses = new Guesses(parts, space, queue, drafts, signs);
@@ -111,6 +116,13 @@ public final class Epoch {
             parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
             handFixes);
     drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
+    slimming = new Slimming(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
+    List.copyOf(keys.all()).forEach(queue::review);
+  }
+
+  private void review(OpenKey key) {
+    queue.review(key);
+    publisher.review(key);
   }
 
   /** A plan may bring back rows that lack a field which came after it was drafted. */
@@ -198,7 +210,10 @@ public final class Epoch {
   }
 
   void receive(int from, Frame.Packet packet) {
-    messenger.links().receive(from, packet);
+    // Its sender keeps it, and tries again.
+    if (messenger.links().arrivedBytes() <= allotment.arrivals()) {
+      messenger.links().receive(from, packet);
+    }
   }
 
   void receive(int from, Frame.Hint hint, long now) {
@@ -256,8 +271,9 @@ public final class Epoch {
   /** Messages go first: drafting without them would only have to be done again. */
   private Jobs.@Nullable Job nextJob(long now) {
     long through = parts.history().committedThrough(parts.clock().read());
-    boolean full = queue.isFull();
-    Jobs.Job job = full ? null : arrivals.next(through, now);
+    boolean full = queue.isFull(scouting.width() != Pace.FREE || scouting.isUnderway());
+    Jobs.Job job = slimming.next(through);
+    job = job != null || full ? job : arrivals.next(through, now);
     job = job != null ? job : surveys.next(through);
     job = job != null ? job : publisher.next(through);
     if (job != null) {

@@ -40,12 +40,17 @@ final class JobContexts {
     return staging.register(space, 'I', Codec.NUMBER, 0L);
   }
 
-  Setting forJob(long through) {
+  /** A number that no job has had. */
+  long newNumber() {
     lastJob.setLazily(lastJob.get() + 1);
+    return lastJob.get();
+  }
+
+  Setting forJob(long through) {
     return new Setting(
         parts.id(),
         epoch,
-        lastJob.get(),
+        newNumber(),
         through,
         parts.catalog(),
         parts.schema(),

@@ -7,7 +7,6 @@ import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.PendingLog;
-import dev.unpick.core.state.Staging;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
@@ -31,28 +30,27 @@ final class Notices {
   private final RepairQueue queue;
   private final Sweeps sweeps;
   private final RemoteValues remote;
-  private final PendingLog<RemoteValues.Assignment> log;
+  private final Hearsay hearsay;
 
   /** Those that are kept only because a read may still be on its way, oldest first. */
   private final ArrayDeque<PendingLog.Entry<RemoteValues.Assignment>> unread = new ArrayDeque<>();
 
   Notices(
       Parts parts,
-      int space,
       Messenger messenger,
       Tallies tallies,
       Drafts drafts,
       RepairQueue queue,
-      Sweeps sweeps) {
+      Sweeps sweeps,
+      Hearsay hearsay) {
     this.parts = parts;
     this.messenger = messenger;
     this.tallies = tallies;
     this.drafts = drafts;
     this.queue = queue;
     this.sweeps = sweeps;
-    remote = new RemoteValues();
-    log = log(parts.staging(), space);
-    log.recover(entry -> remote.assign(entry.item()));
+    this.hearsay = hearsay;
+    remote = hearsay.remote();
   }
 
   RemoteValues remote() {
@@ -129,9 +127,9 @@ final class Notices {
     boolean read = sweep(from, notice, false, lookedUp || mentioned, through);
     read |= sweep(from, notice, true, cited, through);
     if (read) {
-      assign(said);
+      hearsay.assign(said);
     } else if (!giveUp(said) && !said.last().isBefore(said.first())) {
-      unread.add(assign(said));
+      unread.add(hearsay.assign(said));
     }
   }
 
@@ -168,7 +166,7 @@ final class Notices {
   void receive(int from, Message.Answer answer) {
     for (long rest = answer.cells(); rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
-      assign(
+      hearsay.assign(
           new RemoteValues.Assignment(
               from, answer.row(), cell, answer.point(), answer.until(), answer.values().get(cell)));
     }
@@ -179,7 +177,7 @@ final class Notices {
   void doubt(Reads.Remote read) {
     for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
       Position point = read.point();
-      assign(
+      hearsay.assign(
           new RemoteValues.Assignment(
               read.partition(), read.row(), Cells.first(rest), point, point, null));
     }
@@ -190,25 +188,20 @@ final class Notices {
     long cells = 0;
     for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
-      Value seen = read.values().get(cell);
-      if (!seen.equals(remote.at(read.partition(), read.row(), cell, read.point(), seen))) {
+      if (!read.values().get(cell).equals(hearsay.of(read, cell))) {
         cells |= Cells.bit(cell);
       }
     }
     return cells;
   }
 
+  /** A counter's notice says only that it may differ. */
+  boolean isKnown(Reads.Remote read, int cell) {
+    return hearsay.of(read, cell) != null;
+  }
+
   boolean contradict(Reads.Remote read) {
     return contradicted(read) != 0;
-  }
-
-  private PendingLog.Entry<RemoteValues.Assignment> assign(RemoteValues.Assignment said) {
-    remote.assign(said);
-    return log.add(said);
-  }
-
-  static PendingLog<RemoteValues.Assignment> log(Staging staging, int space) {
-    return new PendingLog<>(staging, space, 'R', RemoteValues.Assignment.CODEC);
   }
 
   /** Call it before each seal. */
@@ -220,9 +213,9 @@ final class Notices {
         left--) {
       var old = unread.removeFirst();
       if (remote.forgetIfUnread(old.item(), () -> giveUp(old.item()))) {
-        log.release(old);
+        hearsay.release(old);
       }
     }
-    log.flush();
+    hearsay.flush();
   }
 }

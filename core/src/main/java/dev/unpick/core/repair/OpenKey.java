@@ -5,6 +5,7 @@ import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.ScanIndex;
 import dev.unpick.core.replay.Segment;
+import dev.unpick.core.replay.Spill;
 import dev.unpick.core.state.PendingLog;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -36,6 +37,12 @@ final class OpenKey {
   /** The batch that last switched it. No job may see the store before that. */
   long switchedIn;
 
+  /** The batch that last spilled its draft. No job may see the store before that either. */
+  long spilledIn;
+
+  /** What lies in the store beneath its segments. */
+  @Nullable Spill spill;
+
   /** The last batch that indexed one of its drafts, and the last draft that has been. */
   long indexedIn;
 
@@ -58,7 +65,10 @@ final class OpenKey {
   /** Those after the stored ones, as they are logged. */
   final List<PendingLog.Entry<byte[]>> segments = new ArrayList<>(1);
 
-  /** Null while its draft is one small segment, and nobody has asked about its rows. */
+  /**
+   * Those of its segments. Null while its draft is one small segment, and nobody has asked about
+   * its rows.
+   */
   @Nullable Map<RowRef, OpenKeys.Marked> marks;
 
   Segment.@Nullable Status status;
@@ -71,6 +81,7 @@ final class OpenKey {
   @Nullable KeyDraft draft;
 
   int draftSize;
+  long draftBytes;
 
   /** The rows that live actions have inserted or deleted after a clock value, oldest first. */
   @Nullable ArrayDeque<ScanIndex.Replaced> replaced;

@@ -3,10 +3,10 @@ package dev.unpick.core.repair;
 import dev.unpick.core.Settings;
 import dev.unpick.core.history.Schema;
 import dev.unpick.core.history.Terms;
-import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.ScanIndex;
 import dev.unpick.core.replay.Segment;
+import dev.unpick.core.replay.Spill;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.PendingLog;
 import dev.unpick.core.state.Shelf;
@@ -18,6 +18,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Write;
+import dev.unpick.model.store.StoreReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,11 +32,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that an epoch has queued or drafted, and which of their cells differ from history. The
- * segments of their drafts are logged, so a new leader finds all of it again. Past a share of the
- * heap, keys that only wait for the frontier leave for {@link StoredDrafts}.
+ * segments of their drafts are logged, so a new leader finds all of it again. A heavy draft is
+ * spilled to the store. Past the epoch's {@link Allotment} light ones are too, and keys that only
+ * wait for the frontier leave for {@link StoredDrafts}.
  */
 final class OpenKeys {
-  private static final int CACHED_PER_CACHE_ENTRY = 32;
+  /** What a draft may weigh before it is spilled, if memory is ample and if it is short. */
+  static final int HEAVY_BYTES = 2 << 20;
+
+  private static final int HEAVY_BYTES_IF_SHORT = 16 << 10;
 
   /** A smaller draft is built again sooner than it is kept, and a larger one is never dropped. */
   private static final int LEAST_CACHED = 24;
@@ -61,63 +66,38 @@ final class OpenKeys {
   private final Map<String, OpenKey> keys = new HashMap<>();
 
   private final ArrayDeque<OpenKey> switched = new ArrayDeque<>();
+  private final ArrayDeque<OpenKey> spilled = new ArrayDeque<>();
 
   /** Those whose drafts may be dropped, least recently used first. */
   private final SequencedSet<OpenKey> cached = new LinkedHashSet<>();
 
-  private final long maxCachedSize;
+  private final Allotment allotment;
+  private final Settings settings;
   private final StoredDrafts stored;
 
   /** Those that were loaded since the last drain, perhaps only to be looked at. */
   private final List<OpenKey> loaded = new ArrayList<>();
 
-  private final long maxWeight;
   private long weight;
 
   /** The last batch that indexed a draft of a key that has left memory. */
   private long storedIndexedIn;
 
-  private long cachedSize;
+  private long cachedBytes;
+
+  /** Of the drafts that are too dear to drop. */
+  private long keptBytes;
+
   private int drafted;
 
   /** How a row differs from history, and whose it is. Nothing does if it has switched early. */
   record Marked(OpenKey key, long wrong, long changed) {}
 
-  /** A key's draft, on its way to a job. */
-  static final class Lease {
-    final OpenKey key;
-    final Publication.Progress progress;
-    private final List<byte[]> segments;
-    private final @Nullable List<ScanIndex.Replaced> replaced;
-    private @Nullable KeyDraft draft;
-
-    /** Whether the draft holds a search that was paused, or anything else that would be missed. */
-    boolean pinned;
-
-    private Lease(OpenKey key, @Nullable List<ScanIndex.Replaced> replaced) {
-      this.key = key;
-      this.replaced = replaced;
-      progress = key.progress;
-      draft = key.draft;
-      segments = draft != null || key.status == null ? List.of() : key.allSegments();
-    }
-
-    /** For the job's thread, once. */
-    KeyDraft open() {
-      if (draft == null) {
-        draft = new KeyDraft(key.name, segments);
-      }
-      draft.catchUp(replaced);
-      return draft;
-    }
-  }
-
-  OpenKeys(Staging staging, int space, Clock clock, Settings settings) {
+  OpenKeys(Staging staging, int space, Clock clock, Settings settings, Allotment allotment) {
     this.staging = staging;
     this.clock = clock;
-    maxCachedSize = (long) CACHED_PER_CACHE_ENTRY * settings.cacheEntries();
-    // 32 MB as a rule. The square makes the tiny caches of tests store nearly every key.
-    maxWeight = 8L * settings.cacheEntries() * settings.cacheEntries();
+    this.settings = settings;
+    this.allotment = allotment;
     stored = new StoredDrafts(staging, space);
     progress =
         staging.shelf(
@@ -129,6 +109,14 @@ final class OpenKeys {
           file(open(segment.key()), segment, entry);
         });
     keys.values().forEach(this::loadProgress);
+  }
+
+  static int pageSteps(Settings settings) {
+    return 4 * settings.sliceSteps();
+  }
+
+  StoreReader store() {
+    return staging.store();
   }
 
   OpenKey open(String name) {
@@ -165,9 +153,6 @@ final class OpenKeys {
 
   private void loadProgress(OpenKey key) {
     key.progress = Objects.requireNonNullElse(progress.get(key.name), Publication.Progress.NONE);
-    if (key.progress.lastRow() != null) {
-      marksOf(key).keySet().removeIf(row -> !Terms.isRange(row) && key.progress.hasSwitched(row));
-    }
   }
 
   /** Some of the stored keys that the frontier has passed. */
@@ -182,11 +167,20 @@ final class OpenKeys {
 
   /** Whether a key that waits for the frontier should do so in the store. */
   boolean shouldStore(OpenKey key) {
-    return weight > maxWeight
+    return isShort()
         && key.weight <= MOST_STORED_BYTES
         && (key.weight <= LIGHT_BYTES || 4 * key.weight >= 5 * key.storedWeight)
         && !key.overdue
         && isIdle(key);
+  }
+
+  private boolean isShort() {
+    return weight + keptBytes > allotment.openKeys();
+  }
+
+  /** Whether a key's segments weigh more than a job of this leader would have left. */
+  boolean isOverweight(OpenKey key) {
+    return key.weight > (isShort() ? MOST_STORED_BYTES : HEAVY_BYTES);
   }
 
   /** It must not be used again, but opened afresh. */
@@ -219,13 +213,22 @@ final class OpenKeys {
 
   @Nullable Marked mark(RowRef row) {
     OpenKey key = hasDrafts() ? find(Terms.keyOf(row)) : null;
-    Marked mark = key == null || key.status == null ? null : marksOf(key).get(row);
+    if (key == null
+        || key.status == null
+        || (!Terms.isRange(row) && key.progress.hasSwitched(row))) {
+      return null;
+    }
+    Marked mark = marksOf(key).get(row);
+    if (mark == null && key.spill != null) {
+      Segment.RowMark older = key.spill.mark(row, staging.store());
+      return older == null ? null : new Marked(key, older.wrong(), older.changed());
+    }
     return mark == null || mark.changed == 0 ? null : mark;
   }
 
   /** Whether a row has switched ahead of its turn. */
   boolean hasSwitchedEarly(OpenKey key, RowRef row) {
-    Marked mark = key.marks == null ? null : key.marks.get(row);
+    Marked mark = marksOf(key).get(row);
     return mark != null && mark.changed == 0;
   }
 
@@ -259,9 +262,9 @@ final class OpenKeys {
     return mark == null || mark.key.progress.hasSwitched(row) ? null : mark.key.progress;
   }
 
-  /** Whether the store has all of a key's history. */
+  /** Whether the store has all of a key's history, and all that it has spilled. */
   boolean isSettled(OpenKey key) {
-    return key.switchedIn <= staging.committedBatch();
+    return Math.max(key.switchedIn, key.spilledIn) <= staging.committedBatch();
   }
 
   /** Hands a key to a job that sees the actions up to a clock value. */
@@ -275,7 +278,8 @@ final class OpenKeys {
         replaced.add(key.replaced.removeFirst());
       }
     }
-    var lease = new Lease(key, key.scansAreStale ? null : replaced);
+    long mostBytes = isShort() ? Math.min(HEAVY_BYTES_IF_SHORT, allotment.openKeys()) : HEAVY_BYTES;
+    var lease = new Lease(key, key.scansAreStale ? null : replaced, pageSteps(settings), mostBytes);
     key.scansAreStale = through < key.replacedAfter;
     return lease;
   }
@@ -286,12 +290,15 @@ final class OpenKeys {
     key.busy = false;
     key.draftSize = lease.draft == null ? 0 : lease.draft.size();
     boolean wanted = key.queue != null || (key.status != null && key.draftSize >= LEAST_CACHED);
-    key.draft = wanted && isSettled(key) ? lease.draft : null;
+    key.draft = wanted && key.switchedIn <= staging.committedBatch() ? lease.draft : null;
+    key.draftBytes = key.draft == null ? 0 : key.draft.bytes();
     if (key.draft != null && !lease.pinned && key.draftSize <= MOST_DROPPED) {
       cached.add(key);
-      cachedSize += key.draftSize;
+      cachedBytes += key.draftBytes;
+    } else {
+      keptBytes += key.draftBytes;
     }
-    while (cachedSize > maxCachedSize) {
+    while (cachedBytes > allotment.cachedDrafts()) {
       OpenKey coldest = cached.getFirst();
       uncache(coldest);
       coldest.draft = null;
@@ -301,8 +308,41 @@ final class OpenKeys {
 
   private void uncache(OpenKey key) {
     if (key.draft != null && cached.remove(key)) {
-      cachedSize -= key.draftSize;
+      cachedBytes -= key.draftBytes;
+    } else {
+      keptBytes -= key.draftBytes;
     }
+    key.draftBytes = 0;
+  }
+
+  /** A job has spilled all of a key's draft. */
+  void spilled(OpenKey key, Spill.Written spill) {
+    var _ = marksOf(key);
+    releaseSegments(key);
+    key.stored = null;
+    key.storedWeight = 0;
+    weight -= key.weight - KEY_BYTES;
+    key.weight = KEY_BYTES;
+    write(key, spill);
+    spilled.add(key);
+  }
+
+  /** A job has spilled some of a key's first segments, but not all. */
+  void spilled(OpenKey key, Spill.Written spill, int segments) {
+    var _ = marksOf(key);
+    for (PendingLog.Entry<byte[]> entry : key.segments.subList(0, segments)) {
+      log.release(entry);
+      key.weight -= SEGMENT_BYTES + entry.item().length;
+      weight -= SEGMENT_BYTES + entry.item().length;
+    }
+    key.segments.subList(0, segments).clear();
+    write(key, spill);
+  }
+
+  private void write(OpenKey key, Spill.Written spill) {
+    spill.puts().forEach(put -> staging.put(put.space(), put.key(), put.value()));
+    add(key, spill.base());
+    key.spilledIn = staging.openBatch();
   }
 
   void add(OpenKey key, Segment segment) {
@@ -312,7 +352,7 @@ final class OpenKeys {
 
   private void file(OpenKey key, Segment segment, PendingLog.Entry<byte[]> entry) {
     take(key, segment);
-    key.segments.add(entry);
+    key.segments.add(segment.spill() == null ? key.segments.size() : 0, entry);
   }
 
   private void take(OpenKey key, Segment segment) {
@@ -323,7 +363,8 @@ final class OpenKeys {
     key.weight += more;
     weight += more;
     drafted += key.status == null ? 1 : 0;
-    key.status = segment.status();
+    key.status = segment.spill() == null || key.status == null ? segment.status() : key.status;
+    key.spill = segment.spill() == null ? key.spill : segment.spill();
   }
 
   private void releaseSegments(OpenKey key) {
@@ -342,6 +383,7 @@ final class OpenKeys {
     key.weight = 0;
     key.storedWeight = 0;
     key.stored = null;
+    key.spill = null;
     key.marks = null;
     key.status = null;
   }
@@ -405,6 +447,9 @@ final class OpenKeys {
       }
     }
     loaded.clear();
+    while (!spilled.isEmpty() && isSettled(spilled.getFirst())) {
+      spilled.removeFirst().marks = null; // The store can now answer for most of them.
+    }
     while (!switched.isEmpty() && isSettled(switched.getFirst())) {
       closeIfIdle(switched.removeFirst());
     }

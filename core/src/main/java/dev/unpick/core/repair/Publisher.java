@@ -16,6 +16,7 @@ import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -52,6 +53,14 @@ final class Publisher {
 
   private final Register<Boolean> published;
 
+  /** The keys whose spills are not committed yet, oldest first. */
+  private final ArrayDeque<OpenKey> unsettled = new ArrayDeque<>();
+
+  /** Those that earlier leaders left in memory, and that may have to leave it. */
+  private final ArrayDeque<OpenKey> inherited;
+
+  private long reviewedIn;
+
   Publisher(
       Parts parts,
       long epoch,
@@ -80,6 +89,7 @@ final class Publisher {
     began = Position.before(opened.get());
     published = parts.staging().register(Spaces.ofEpoch(epoch), 'H', Epoch.FLAG, false);
     keys.all().forEach(this::place);
+    inherited = new ArrayDeque<>(keys.all());
   }
 
   /** Whether history points into the epoch's blocks. */
@@ -92,14 +102,37 @@ final class Publisher {
     if (key.status == null) {
       return;
     }
-    if (keys.shouldStore(key) && !dueAt(key, key.status).isBefore(frontier.get())) {
-      if (key.dueAt != null) {
-        due.remove(key.dueAt, key);
-        key.dueAt = null;
-      }
+    if (!keys.isSettled(key)) {
+      unplace(key);
+      unsettled.add(key);
+    } else if (keys.shouldStore(key) && !dueAt(key, key.status).isBefore(frontier.get())) {
+      unplace(key);
       keys.store(key, dueAt(key, key.status));
     } else {
       place(key);
+    }
+  }
+
+  private void reviewWaiting() {
+    while (!unsettled.isEmpty() && keys.isSettled(unsettled.getFirst())) {
+      review(unsettled.removeFirst());
+    }
+    if (!inherited.isEmpty() && reviewedIn <= parts.staging().committedBatch()) {
+      var quota = Quota.ofBytes(Quota.PAGE_BYTES);
+      while (!inherited.isEmpty() && !quota.isSpent()) {
+        OpenKey key = inherited.removeFirst();
+        long weight = key.weight;
+        review(key);
+        quota.spend(weight - key.weight);
+      }
+      reviewedIn = parts.staging().openBatch();
+    }
+  }
+
+  private void unplace(OpenKey key) {
+    if (key.dueAt != null) {
+      due.remove(key.dueAt, key);
+      key.dueAt = null;
     }
   }
 
@@ -132,12 +165,13 @@ final class Publisher {
 
   /** A job for the keys that the frontier has passed, if there are any. */
   Jobs.@Nullable Job next(long through) {
+    reviewWaiting();
     Position frontier = this.frontier.get();
     int items = ITEMS_PER_SLICE_STEP * parts.settings().sliceSteps();
     if (!due.hasAnyBefore(frontier)) {
       keys.loadDue(frontier, items / 2).forEach(this::place);
     }
-    var leases = new ArrayList<OpenKeys.Lease>();
+    var leases = new ArrayList<Lease>();
     var steps = new ArrayList<Publication.Progress>();
     for (int expected = 0; expected < items && due.hasAnyBefore(frontier); ) {
       OpenKey key = due.removeFirst();
@@ -160,7 +194,7 @@ final class Publisher {
       leases.add(keys.lend(key, through));
       key.progress = steps.getLast();
       queue.review(key);
-      expected += Math.max(2, key.draftSize);
+      expected += key.spill != null ? items / 4 : Math.max(2, key.draftSize);
     }
     return leases.isEmpty()
         ? null
@@ -174,7 +208,7 @@ final class Publisher {
     var quota = Quota.ofBytes(Quota.PAGE_BYTES);
     var switched = new ArrayList<RowRef>();
     for (var each = rows.iterator(); each.hasNext() && !quota.isSpent(); ) {
-      Publication.RowPatch patch = rest.patch(each.next(), parts.history());
+      Publication.RowPatch patch = rest.patch(each.next(), parts.history(), keys.store());
       switchRow(patch, true, status.last());
       quota.spend(patch.chars());
       switched.add(patch.row());
@@ -202,7 +236,7 @@ final class Publisher {
   private final class PublishJob implements Jobs.Job {
     private final Setting setting;
     private final Position frontier;
-    private final List<OpenKeys.Lease> leases;
+    private final List<Lease> leases;
     private final List<Publication.Progress> steps;
     private final int items;
     private final List<Publication> publications = new ArrayList<>();
@@ -213,7 +247,7 @@ final class Publisher {
     PublishJob(
         Setting setting,
         Position frontier,
-        List<OpenKeys.Lease> leases,
+        List<Lease> leases,
         List<Publication.Progress> steps,
         int items) {
       this.setting = setting;
@@ -234,7 +268,7 @@ final class Publisher {
       // It is a little more than was expected, so that few keys need a second step.
       var quota = Quota.page(items + items / 4);
       for (int index = 0; index < leases.size(); index++) {
-        var view = new KeyView(bench, leases.get(index).open());
+        var view = new KeyView(bench, leases.get(index).open(store));
         if (!quota.isSpent()) {
           FinalRows known = leases.get(index).key.finalRows;
           publications.add(Publication.of(view, steps.get(index), known, frontier, quota));
@@ -250,7 +284,7 @@ final class Publisher {
         publish(entry, now);
       }
       for (int index = 0; index < leases.size(); index++) {
-        OpenKeys.Lease lease = leases.get(index);
+        Lease lease = leases.get(index);
         OpenKey key = lease.key;
         key.progress = lease.progress;
         if (index < publications.size()) {

@@ -20,13 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class RepairQueue {
   private static final Codec<Queued> CODEC = new Codec<>(Queued::write, Queued::read);
 
-  /** Past this weight, the queue is worked off before anything more is put on it. */
-  private static final long FULL_BYTES = 48 << 20;
-
+  private static final long MOST_BYTES = 48 << 20;
   private static final int AMPLE_PER_SLICE_STEP = 64;
 
   private final Staging staging;
   private final OpenKeys keys;
+  private final Allotment allotment;
   private final PendingLog<Queued> log;
   private final int ample;
 
@@ -63,7 +62,7 @@ final class RepairQueue {
    *
    * @param end where the visits begin that it has not been given
    */
-  record Taken(OpenKeys.Lease lease, List<PendingLog.Entry<Queued>> entries, Position end) {
+  record Taken(Lease lease, List<PendingLog.Entry<Queued>> entries, Position end) {
     /** For the job's thread. */
     TreeMap<Position, Visit> visits() {
       var visits = new TreeMap<Position, Visit>();
@@ -74,7 +73,8 @@ final class RepairQueue {
     }
   }
 
-  RepairQueue(Staging staging, int space, OpenKeys keys, Settings settings) {
+  RepairQueue(Staging staging, int space, OpenKeys keys, Settings settings, Allotment allotment) {
+    this.allotment = allotment;
     this.staging = staging;
     this.keys = keys;
     ample = AMPLE_PER_SLICE_STEP * settings.sliceSteps();
@@ -210,7 +210,7 @@ final class RepairQueue {
       entries = new ArrayList<>(queue.subList(0, count));
       queue.subList(0, count).clear();
     }
-    OpenKeys.Lease lease = keys.lend(key, through);
+    Lease lease = keys.lend(key, through);
     review(key);
     return new Taken(lease, entries, given);
   }
@@ -244,8 +244,13 @@ final class RepairQueue {
     return pending.size() >= times * ample;
   }
 
-  boolean isFull() {
-    return weight >= FULL_BYTES;
+  /**
+   * It is then worked off before anything more is put on it.
+   *
+   * @param paced running ahead is mostly wasted, so working it off would only fill it again
+   */
+  boolean isFull(boolean paced) {
+    return weight >= (paced ? MOST_BYTES : Math.min(MOST_BYTES, allotment.queuedVisits()));
   }
 
   static PendingLog<Queued> log(Staging staging, int space) {

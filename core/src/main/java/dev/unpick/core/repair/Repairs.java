@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class Repairs {
   private final Parts parts;
   private final Outbox outbox;
+  private final Allotment allotment;
   private final Register<Directive.Standing> standing;
   private final Register<List<Long>> epochs;
   private final Map<Long, Epoch> open = new TreeMap<>();
@@ -42,6 +43,7 @@ public final class Repairs {
   public Repairs(Parts parts, Outbox outbox) {
     this.parts = parts;
     this.outbox = outbox;
+    allotment = new Allotment(parts, open::size);
     standing =
         parts.staging().register(Spaces.META, 'S', ControlCodec.STANDING, Directive.Standing.NONE);
     epochs =
@@ -53,7 +55,7 @@ public final class Repairs {
                 new Codec<>(
                     (out, list) -> out.list(list, Encoder::number), in -> in.list(Decoder::number)),
                 List.of());
-    epochs.get().forEach(epoch -> open.put(epoch, new Epoch(epoch, parts, outbox)));
+    epochs.get().forEach(epoch -> open.put(epoch, new Epoch(epoch, parts, outbox, allotment)));
   }
 
   public Directive.Standing standing() {
@@ -70,7 +72,7 @@ public final class Repairs {
     if (epoch > standing.get().lastEpoch() && !open.containsKey(epoch)) {
       parts.staging().begin(Spaces.ofEpoch(epoch));
       parts.staging().begin(Spaces.ofRevisions(epoch));
-      open.put(epoch, new Epoch(epoch, parts, outbox));
+      open.put(epoch, new Epoch(epoch, parts, outbox, allotment));
       epochs.set(List.copyOf(open.keySet()));
     }
     return open.get(epoch);

@@ -43,7 +43,8 @@ final class Retrial implements Source {
 
   /** Whether the answer is no on the draft too. False if that cannot be told just now. */
   static boolean failsToo(Parts parts, OpenKey key, Run first, Function<Source, Run> again) {
-    KeyDraft draft = key.busy ? null : draftOf(key);
+    KeyDraft draft =
+        key.busy || key.spilledIn > parts.staging().committedBatch() ? null : draftOf(key, parts);
     try {
       return draft != null
           && !again.apply(new Retrial(parts, draft, key.queue == null, first.reads())).isDone();
@@ -52,13 +53,17 @@ final class Retrial implements Source {
     }
   }
 
-  private static @Nullable KeyDraft draftOf(OpenKey key) {
-    if (key.draft != null) {
+  private static @Nullable KeyDraft draftOf(OpenKey key, Parts parts) {
+    if (key.draft != null && key.finalRows == null) {
+      key.draft.readFrom(parts.staging().store());
       return key.draft;
     }
     List<byte[]> segments = key.allSegments();
     long bytes = segments.stream().mapToLong(segment -> segment.length).sum();
-    return bytes > MAX_BYTES ? null : new KeyDraft(key.name, segments);
+    return bytes > MAX_BYTES
+        ? null
+        : new KeyDraft(
+            key.name, segments, parts.staging().store(), OpenKeys.pageSteps(parts.settings()));
   }
 
   @Override

@@ -95,7 +95,7 @@ final class Surveys {
       OpenKey key = keys.open(survey.key);
       if (!key.busy && keys.isSettled(key) && !key.progress.switching()) {
         rest.remove();
-        OpenKeys.Lease lease = keys.lend(key, through);
+        Lease lease = keys.lend(key, through);
         queue.review(key);
         return new SurveyJob(survey, lease, contexts.forJob(through));
       }
@@ -105,10 +105,10 @@ final class Surveys {
 
   private final class SurveyJob implements Jobs.Job {
     private final Survey survey;
-    private final OpenKeys.Lease lease;
+    private final Lease lease;
     private final Setting setting;
 
-    SurveyJob(Survey survey, OpenKeys.Lease lease, Setting setting) {
+    SurveyJob(Survey survey, Lease lease, Setting setting) {
       this.survey = survey;
       this.lease = lease;
       this.setting = setting;
@@ -116,7 +116,7 @@ final class Surveys {
 
     @Override
     public void run(JobStore store) {
-      var view = new KeyView(new Workbench(setting, store), lease.open());
+      var view = new KeyView(new Workbench(setting, store), lease.open(store));
       survey.search.accept(new Surveyor(view, survey.found));
     }
 

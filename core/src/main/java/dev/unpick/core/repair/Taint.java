@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How a live action stands against one epoch. */
 final class Taint {
-  /** How many rows a scan has switched at a time. */
-  private static final int MAX_SCANNED = 64;
-
   private final OpenKeys keys;
   private final Fence fence;
   private final Notices notices;
@@ -126,18 +123,14 @@ final class Taint {
       read(range, Cells.EXISTENCE);
       return;
     }
-    var rows = rest.replacedFrom(new RowRef(scan.table(), scan.from()), mark.key().progress);
-    for (int met = 0; met < MAX_SCANNED && rows.hasNext(); ) {
-      RowRef row = rows.next();
-      // Once a row is in its way, its next run may get further.
-      if (row.table() != scan.table() || (met == 0 && row.key().compareTo(scan.to()) >= 0)) {
-        return;
-      }
-      if (touches(row, Cells.EXISTENCE)) {
-        met++;
-      } else {
-        rows.remove();
-      }
+    OpenKey switching = mark.key();
+    List<RowRef> rows =
+        rest.inTheWayOf(
+            scan, switching.progress, row -> !keys.hasSwitchedEarly(switching, row), keys.store());
+    if (rows == null) {
+      key = switching;
+    } else {
+      rows.forEach(row -> touches(row, Cells.EXISTENCE));
     }
   }
 
@@ -164,6 +157,7 @@ final class Taint {
       misreadElsewhere = true;
       staleReceipt |=
           read.cited()
+              && notices.isKnown(read, Cells.first(rest))
               && notices
                   .remote()
                   .isFinal(read.partition(), read.row(), Cells.first(rest), read.point(), frontier);

@@ -21,12 +21,12 @@ public final class BlockWriter {
   private long sealedBytes;
 
   /** Each job of an epoch has a number of its own. */
-  BlockWriter(long job) {
+  public BlockWriter(long job) {
     firstBlock = job << INDEX_BITS;
   }
 
   /** Returns the address. */
-  long add(Consumer<Encoder> writer) {
+  public long add(Consumer<Encoder> writer) {
     long address = RevisionRef.address(firstBlock + sealed.size(), open.size());
     writer.accept(open);
     if (open.size() >= BLOCK_BYTES) {

@@ -3,74 +3,142 @@ package dev.unpick.core.replay;
 import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.Terms;
 import dev.unpick.model.Position;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The versions that a draft gives one cell, as steps away from published history. */
+/**
+ * The versions that a draft gives one cell, as steps away from published history. They lie in
+ * pages, and of a draft that has been spilled only the last is sure to be in memory.
+ */
 final class Chain {
-  // Most cells have one step, and a large key has millions of cells, so the map comes with a
-  // second.
+  private static final int PAGE_CHARS = 32 << 10;
+
+  private final KeyDraft draft;
+
+  // Most cells have one step, so the pages come with a second.
   private Position onlyAt = Position.END;
   private @Nullable Step only;
-  private @Nullable TreeMap<Position, Link> steps;
 
-  /** The running sums up to here are right. They are worked out only when somebody asks. */
+  /** By their first steps. None is empty. */
+  private @Nullable NavigableMap<Position, Page> pages;
+
+  /** The pages up to here know the shift before them. That is worked out when somebody asks. */
   private Position summedThrough = Position.START;
 
   private long swing;
 
-  private static final class Link {
-    final Step step;
-    long shift;
+  /** What some steps make of a counter's shift: they add to it, or replace it. */
+  private record Sum(long number, boolean resets) {
+    static final Sum NONE = new Sum(0, false);
 
-    Link(Step step) {
-      this.step = step;
+    Sum then(Step step) {
+      return step.kind() == Step.Kind.ADD
+          ? new Sum(number + step.number(), resets)
+          : new Sum(step.number(), true);
     }
+
+    long after(long shift) {
+      return resets ? number : shift + number;
+    }
+  }
+
+  private static final class Page {
+    /** Null while it is only in the store. */
+    @Nullable NavigableMap<Position, Step> steps;
+
+    /** Its number in the store, or 0 if it has changed since it was there. */
+    long number;
+
+    @Nullable Sum sum;
+    long shiftBefore;
+
+    /** At least those of its values. */
+    long chars;
+
+    Page(@Nullable NavigableMap<Position, Step> steps) {
+      this.steps = steps;
+      chars = steps == null ? 0 : charsOf(steps);
+    }
+  }
+
+  Chain(KeyDraft draft) {
+    this.draft = draft;
   }
 
   /** The step that is in force just before a position. */
   @Nullable Step before(Position position) {
-    if (steps == null) {
+    if (pages == null) {
       return onlyAt.isBefore(position) ? only : null;
     }
-    var entry = steps.lowerEntry(position);
-    return entry == null ? null : entry.getValue().step;
+    var page = pages.lowerEntry(position);
+    return page == null ? null : stepsOf(page.getValue()).lowerEntry(position).getValue();
+  }
+
+  /** There must be one. */
+  Step at(Position position) {
+    return Objects.requireNonNull(before(position.successor()));
   }
 
   @Nullable Position stepFrom(Position position) {
-    if (steps == null) {
+    if (pages == null) {
       return only == null || onlyAt.isBefore(position) ? null : onlyAt;
     }
-    return steps.ceilingKey(position);
+    var page = pages.floorEntry(position);
+    Position found = page == null ? null : stepsOf(page.getValue()).ceilingKey(position);
+    return found != null ? found : pages.higherKey(position);
   }
 
   @Nullable Position stepAfter(Position position) {
-    if (steps == null) {
-      return only != null && position.isBefore(onlyAt) ? onlyAt : null;
-    }
-    return steps.higherKey(position);
+    return stepFrom(position.successor());
   }
 
   /** By how much a counter differs from history just before a position. */
   long shiftBefore(Position position) {
-    if (steps == null) {
+    if (pages == null) {
       return only != null && onlyAt.isBefore(position) ? only.number() : 0;
     }
-    var last = steps.lowerEntry(position);
+    var last = pages.lowerEntry(position);
     if (last == null) {
       return 0;
     }
     if (summedThrough.isBefore(last.getKey())) {
-      var from = steps.floorEntry(summedThrough);
-      long shift = from == null ? 0 : from.getValue().shift;
-      for (Link link : steps.subMap(summedThrough, false, last.getKey(), true).values()) {
-        shift = link.step.number() + (link.step.kind() == Step.Kind.ADD ? shift : 0);
-        link.shift = shift;
+      var from = pages.floorEntry(summedThrough);
+      Page previous = from == null ? null : from.getValue();
+      for (Page page : pages.subMap(summedThrough, false, last.getKey(), true).values()) {
+        page.shiftBefore = previous == null ? 0 : sumOf(previous).after(previous.shiftBefore);
+        previous = page;
       }
       summedThrough = last.getKey();
     }
-    return last.getValue().shift;
+    Page page = last.getValue();
+    NavigableMap<Position, Step> steps = stepsOf(page);
+    Sum sum = steps.lastKey().isBefore(position) ? sumOf(page) : sumOf(steps.headMap(position));
+    return sum.after(page.shiftBefore);
+  }
+
+  private Sum sumOf(Page page) {
+    if (page.sum == null) {
+      page.sum = sumOf(stepsOf(page));
+    }
+    return page.sum;
+  }
+
+  private static Sum sumOf(Map<Position, Step> steps) {
+    Sum sum = Sum.NONE;
+    for (Step step : steps.values()) {
+      sum = sum.then(step);
+    }
+    return sum;
+  }
+
+  private static long charsOf(Map<Position, Step> steps) {
+    return steps.values().stream().mapToLong(step -> step.value().chars()).sum();
   }
 
   /** A bound on how far any draft so far has moved a counter, anywhere. */
@@ -80,22 +148,115 @@ final class Chain {
 
   /** Sets or removes the step at a position. */
   void put(Position position, @Nullable Step step) {
-    if (steps == null) {
+    if (pages == null) {
       if (only == null || onlyAt.equals(position)) {
         swing = CounterMarks.widen(swing, distance(only, step));
         only = step;
         onlyAt = position;
         return;
       }
-      steps = new TreeMap<>();
-      steps.put(onlyAt, new Link(only));
+      pages = new TreeMap<>(Map.of(onlyAt, new Page(new TreeMap<>(Map.of(onlyAt, only)))));
       only = null;
     }
-    Link old = step == null ? steps.remove(position) : steps.put(position, new Link(step));
-    swing = CounterMarks.widen(swing, distance(old == null ? null : old.step, step));
     if (!summedThrough.isBefore(position)) {
-      summedThrough = Objects.requireNonNullElse(steps.lowerKey(position), Position.START);
+      summedThrough = Objects.requireNonNullElse(pages.lowerKey(position), Position.START);
     }
+    swing = CounterMarks.widen(swing, distance(put(pages, position, step), step));
+  }
+
+  /** Returns the step that was there. */
+  private @Nullable Step put(
+      NavigableMap<Position, Page> all, Position position, @Nullable Step step) {
+    var found = all.floorEntry(position);
+    found = found != null ? found : all.firstEntry();
+    Page page =
+        found == null
+            ? new Page(new TreeMap<>())
+            : Objects.requireNonNull(all.remove(found.getKey()));
+    NavigableMap<Position, Step> steps = stepsOf(page);
+    Step old = step == null ? steps.remove(position) : steps.put(position, step);
+    boolean appended = step != null && old == null && steps.lastKey().equals(position);
+    page.number = 0;
+    page.sum = step != null && appended && page.sum != null ? page.sum.then(step) : null;
+    page.chars += step == null ? 0 : step.value().chars();
+    if (steps.size() > draft.pageSteps || (steps.size() > 1 && page.chars > PAGE_CHARS)) {
+      var upper = new TreeMap<Position, Step>();
+      for (int moved = appended ? 1 : steps.size() / 2; moved > 0; moved--) {
+        var last = steps.pollLastEntry();
+        upper.put(last.getKey(), last.getValue());
+      }
+      all.put(upper.firstKey(), new Page(upper));
+      page.sum = null;
+      page.chars = charsOf(steps);
+    }
+    if (!steps.isEmpty()) {
+      all.put(steps.firstKey(), page);
+    } else if (!all.isEmpty()) {
+      var _ = stepsOf(all.lastEntry().getValue());
+    }
+    return old;
+  }
+
+  private NavigableMap<Position, Step> stepsOf(Page page) {
+    if (page.steps == null) {
+      page.steps = readSteps(new Decoder(draft.loadPage(page.number)));
+      page.chars = charsOf(page.steps);
+    }
+    return page.steps;
+  }
+
+  /** The function stores a page that has changed, and returns its number. */
+  void write(Encoder out, ToLongFunction<byte[]> store) {
+    out.number(swing);
+    if (pages == null || pages.isEmpty()) {
+      writeSteps(out.number(0), only == null ? Map.of() : Map.of(onlyAt, only));
+      return;
+    }
+    out.number(pages.size() - 1);
+    for (var earlier : pages.headMap(pages.lastKey()).entrySet()) {
+      Page page = earlier.getValue();
+      if (page.number == 0) {
+        page.number = store.applyAsLong(writeSteps(new Encoder(), stepsOf(page)).toBytes());
+      }
+      Sum sum = sumOf(page);
+      out.position(earlier.getKey()).number(page.number).signed(sum.number).flag(sum.resets);
+    }
+    writeSteps(out, stepsOf(pages.lastEntry().getValue()));
+  }
+
+  static Chain read(Decoder in, KeyDraft draft) {
+    var chain = new Chain(draft);
+    chain.swing = in.number();
+    var pages = new TreeMap<Position, Page>();
+    for (int left = in.count(); left > 0; left--) {
+      var page = new Page(null);
+      pages.put(in.position(), page);
+      page.number = in.number();
+      page.sum = new Sum(in.signed(), in.flag());
+    }
+    NavigableMap<Position, Step> last = readSteps(in);
+    if (!pages.isEmpty() || last.size() > 1) {
+      pages.put(last.firstKey(), new Page(last));
+      chain.pages = pages;
+    } else if (!last.isEmpty()) {
+      chain.onlyAt = last.firstKey();
+      chain.only = last.firstEntry().getValue();
+    }
+    return chain;
+  }
+
+  private static Encoder writeSteps(Encoder out, Map<Position, Step> steps) {
+    out.number(steps.size());
+    steps.forEach((position, step) -> Step.CODEC.writer().accept(out.position(position), step));
+    return out;
+  }
+
+  private static NavigableMap<Position, Step> readSteps(Decoder in) {
+    var steps = new TreeMap<Position, Step>();
+    for (int left = in.count(); left > 0; left--) {
+      steps.put(in.position(), Step.CODEC.reader().apply(in));
+    }
+    return steps;
   }
 
   private static long distance(@Nullable Step one, @Nullable Step other) {

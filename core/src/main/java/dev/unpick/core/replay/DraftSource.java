@@ -166,7 +166,7 @@ final class DraftSource implements Source {
   @Override
   public Value remote(int partition, RowRef row, Position point, int cell) {
     Value recorded = published.remote(partition, row, point, cell);
-    Value value = remotes().at(partition, row, cell, point, recorded);
+    Value value = remotes().at(partition, row, cell, point, recorded, view::valueAt);
     if (value == null) {
       pauseIfGuessed();
       var ask = new Message.Ask(position, row, Cells.bit(cell), point);
@@ -197,7 +197,7 @@ final class DraftSource implements Source {
     @SuppressWarnings("ReferenceEquality") // Only a shortcut.
     boolean asPublished = reads.rows() == hints.rows();
     for (Reads.Local read : reads.rows()) {
-      KeyDraft.Row drafted = view.draft.find(read.row());
+      DraftRow drafted = view.draft.find(read.row());
       long suspect =
           read.mask() & (!asPublished ? Cells.ALL : drafted == null ? 0 : drafted.changed);
       for (; suspect != 0; suspect &= suspect - 1) {
@@ -273,7 +273,15 @@ final class DraftSource implements Source {
             cell -> {
               Value recorded = read.values().get(cell);
               return Objects.requireNonNullElse(
-                  setting.remote().at(read.partition(), read.row(), cell, read.point(), recorded),
+                  setting
+                      .remote()
+                      .at(
+                          read.partition(),
+                          read.row(),
+                          cell,
+                          read.point(),
+                          recorded,
+                          view::valueAt),
                   recorded);
             }));
   }

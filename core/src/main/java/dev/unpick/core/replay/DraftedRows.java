@@ -1,7 +1,6 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.exec.Suspended;
-import dev.unpick.core.history.Terms;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
@@ -37,15 +36,20 @@ public final class DraftedRows {
     };
   }
 
-  /** The first keys in a range. The function gives a number of the first live ones. */
+  /**
+   * The first keys in a range. The function gives a number of the first live ones. Suspends if the
+   * draft is too large to search.
+   */
   public List<String> keys(
       int table, String from, String to, int limit, IntFunction<List<String>> live) {
+    if (draft.isSpilled()) {
+      throw new Suspended();
+    }
     List<RowRef> changed =
         draft
             .changedRows()
             .map(row -> row.ref)
             .filter(row -> row.table() == table && differs(row, 0))
-            .filter(row -> !Terms.isRange(row))
             .filter(row -> row.key().compareTo(from) >= 0 && row.key().compareTo(to) < 0)
             .toList();
     var keys =

@@ -9,12 +9,14 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Write;
-import java.util.Iterator;
+import dev.unpick.model.store.StoreReader;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a key whose entries are all history, and that takes several jobs to switch. Its draft
@@ -22,33 +24,62 @@ import java.util.TreeSet;
  * job goes through the rest.
  */
 public final class FinalRows {
+  /** How many rows a scan has switched at a time, and how many it looks at for those. */
+  private static final int MAX_SWITCHED = 64;
+
+  private static final int MAX_SEARCHED = 1024;
+
   private final KeyDraft draft;
   private final Setting setting;
 
-  /** Those that a scan would find otherwise. After the first job, only the partition's thread. */
-  private final NavigableSet<RowRef> replaced = new TreeSet<>(Publication.ROW_ORDER);
+  // No row from the one to the other is still to be inserted or deleted. For the partition's
+  // thread.
+  private RowRef clearFrom = new RowRef(0, "");
+  private RowRef clearTo = clearFrom;
 
   FinalRows(KeyDraft draft, Setting setting) {
     this.draft = draft;
     this.setting = setting;
-    draft
-        .changedRows()
-        .filter(row -> setting.schema().isScannable(row.ref.table()) && !Terms.isRange(row.ref))
-        .filter(row -> Cells.has(row.changed, 0))
-        .filter(row -> Step.differs(row.chain(0).before(Position.END)))
-        .forEach(row -> replaced.add(row.ref));
+    var _ = draft.sortRows();
   }
 
   /**
-   * The rows that the switch has yet to insert or delete, from one on. The caller may remove them.
+   * The first rows that the switch has yet to insert or delete, if a scan has met one. Its next run
+   * may get further, so they go on past its end.
+   *
+   * @param waits whether a row has not switched ahead of its turn
+   * @return null if there are too many rows to tell at once. Asking again gets further
    */
-  public Iterator<RowRef> replacedFrom(RowRef from, Publication.Progress progress) {
-    RowRef start = progress.hasSwitched(from) ? Objects.requireNonNull(progress.lastRow()) : from;
-    return replaced.tailSet(start, true).iterator();
+  public @Nullable List<RowRef> inTheWayOf(
+      Reads.Scan scan, Publication.Progress progress, Predicate<RowRef> waits, StoreReader store) {
+    var start = new RowRef(scan.table(), scan.from());
+    start = progress.hasSwitched(start) ? progress.nextRow() : start;
+    if (Publication.ROW_ORDER.compare(start, clearFrom) < 0
+        || Publication.ROW_ORDER.compare(start, clearTo) > 0) {
+      clearFrom = start;
+      clearTo = start;
+    }
+    var found = new ArrayList<RowRef>();
+    int searched = 0;
+    for (DraftRow row : draft.finalRowsFrom(clearTo, store)) {
+      if (row.ref.table() != scan.table()
+          || found.size() == MAX_SWITCHED
+          || (found.isEmpty() && row.ref.key().compareTo(scan.to()) >= 0)) {
+        break;
+      }
+      if (++searched > MAX_SEARCHED) {
+        return found.isEmpty() ? null : found;
+      }
+      clearTo = found.isEmpty() ? row.ref : clearTo;
+      if (!Terms.isRange(row.ref) && Cells.has(row.mark().wrong(), 0) && waits.test(row.ref)) {
+        found.add(row.ref);
+      }
+    }
+    return found;
   }
 
-  public RowPatch patch(RowRef row, HistoryView history) {
-    return patch(Objects.requireNonNull(draft.find(row)), setting, history);
+  public RowPatch patch(RowRef row, HistoryView history, StoreReader store) {
+    return patch(draft.finalRow(row, store), setting, history);
   }
 
   /** Says for a new leader that some rows have switched out of their turn. */
@@ -57,7 +88,7 @@ public final class FinalRows {
     return Segment.of(draft.key, status, marks, new Encoder(), new Encoder());
   }
 
-  static RowPatch patch(KeyDraft.Row row, Setting setting, HistoryView history) {
+  static RowPatch patch(DraftRow row, Setting setting, HistoryView history) {
     long counters = row.changed & setting.schema().counters(row.ref.table());
     long wrong = row.mark().wrong();
     Cells values;

@@ -65,7 +65,7 @@ final class Footprint {
   }
 
   private void addSteps(RowRef row, @Nullable Write old, @Nullable Write write) {
-    KeyDraft.Row known = view.draft.find(row);
+    DraftRow known = view.draft.find(row);
     long sets = (old == null ? 0 : old.setMask()) | (write == null ? 0 : write.setMask());
     long cells = Write.differences(old, write) | (known == null ? 0 : known.changed & sets);
     for (long rest = cells & schema.cells(row.table()); rest != 0; rest &= rest - 1) {

@@ -1,47 +1,67 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.core.history.CounterMarks;
+import dev.unpick.core.history.CommittedHistory;
+import dev.unpick.core.history.Rows;
 import dev.unpick.core.history.Terms;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.store.RevisionEntry;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.RevisionRef;
+import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One epoch's draft of one key, since the key last switched: an entry for each action that it
  * changes, and a chain for each cell. One thread at a time has it. It can be dropped whenever no
- * job has, and be built again from its segments.
+ * job has, and be built again from its segments. Once it is heavy it goes to a {@link Spill}, from
+ * which it loads what it needs.
  */
 public final class KeyDraft {
+  private static final int BYTES_PER_ITEM = 200;
+
+  /** Hides an entry that has been spilled. */
+  private static final Entry REMOVED = new Entry(Entry.NO_ADDRESS, 0, List.of());
+
   final String key;
-  final TreeMap<Position, Entry> entries = new TreeMap<>();
-  private final Map<RowRef, Row> rows = new HashMap<>(4);
-
+  final int pageSteps;
   final PastCache past = new PastCache();
-
-  /** By table. */
-  private final Map<Integer, ScanIndex> scans = new HashMap<>(0);
 
   /** The addresses of the large values that have been written, by their hashes. */
   final Map<Long, Long> largeValues = new HashMap<>(0);
 
+  /** Those that have changed since the last spill. */
+  private final TreeMap<Position, Entry> entries = new TreeMap<>();
+
+  private Map<RowRef, DraftRow> rows = new HashMap<>(4);
+
+  /** By table. */
+  private final Map<Integer, ScanIndex> scans = new HashMap<>(0);
+
+  private StoreReader store;
+  private @Nullable Spill spill;
+  private long weight;
   private Position last = Position.START;
   private Position first = Position.END;
   private boolean counters;
-  private @Nullable List<Row> sorted;
+  private @Nullable List<DraftRow> sorted;
 
   /**
    * What the draft makes of one action.
@@ -77,53 +97,33 @@ public final class KeyDraft {
     }
   }
 
-  /** The chains of a row that the draft changes, or whose counters it has looked into. */
-  static final class Row {
-    final RowRef ref;
-    @Nullable Chain[] chains = {};
+  /** An entry that may lack its steps, and how many bytes were loaded for it. */
+  record Placed(Position position, Entry entry, int bytes) {}
 
-    /** The cells that have had a step. */
-    long changed;
-
-    CounterMarks.@Nullable Mark counterMark;
-
-    Row(RowRef ref) {
-      this.ref = ref;
-    }
-
-    @Nullable Chain find(int cell) {
-      return cell < chains.length ? chains[cell] : null;
-    }
-
-    Chain chain(int cell) {
-      if (cell >= chains.length) {
-        chains = Arrays.copyOf(chains, cell + 1);
-      }
-      Chain chain = chains[cell];
-      if (chain == null) {
-        chain = new Chain();
-        chains[cell] = chain;
-      }
-      return chain;
-    }
-
-    Segment.RowMark mark() {
-      long wrong = 0;
-      for (long rest = changed; rest != 0; rest &= rest - 1) {
-        int cell = Cells.first(rest);
-        wrong |= Step.differs(chain(cell).before(Position.END)) ? Cells.bit(cell) : 0;
-      }
-      return new Segment.RowMark(ref, wrong, changed);
+  /**
+   * Builds it from its segments.
+   *
+   * @param pageSteps how many steps of a chain are stored together
+   */
+  public KeyDraft(String key, List<byte[]> segments, StoreReader store, int pageSteps) {
+    this.key = key;
+    this.store = store;
+    this.pageSteps = pageSteps;
+    for (byte[] bytes : segments) {
+      Segment.readEntries(bytes, this::begin, this::put);
     }
   }
 
-  public KeyDraft(String key, List<byte[]> segments) {
-    this.key = key;
-    for (byte[] segment : segments) {
-      for (var in = Segment.entries(segment); in.hasMore(); ) {
-        put(in.position(), in.optional(Entry.CODEC.reader()));
-      }
-    }
+  private void begin(Spill base, Segment.Status status) {
+    spill = base;
+    first = status.first();
+    last = status.last();
+    counters = status.counters();
+  }
+
+  /** Each thread that takes it over brings its own way to the store. */
+  public void readFrom(StoreReader reader) {
+    store = reader;
   }
 
   /** How many things it holds, each of a few hundred bytes. */
@@ -132,46 +132,93 @@ public final class KeyDraft {
     return entries.size() + rows.size() + past.size() + indexed;
   }
 
-  int rowCount() {
-    return rows.size();
+  /** About how many bytes it has taken in since the last spill. */
+  public long weight() {
+    return weight;
   }
 
-  @Nullable Row find(RowRef row) {
-    return rows.get(row);
+  /** About how much memory all of it takes. */
+  public long bytes() {
+    return weight + (long) BYTES_PER_ITEM * size();
   }
 
-  Row row(RowRef row) {
-    return rows.computeIfAbsent(row, Row::new);
+  public boolean isSpilled() {
+    return spill != null;
+  }
+
+  boolean hasMoreRowsThan(int count) {
+    return spill != null || rows.size() > count;
+  }
+
+  @Nullable DraftRow find(RowRef row) {
+    return spill == null ? rows.get(row) : row(row);
+  }
+
+  DraftRow row(RowRef ref) {
+    DraftRow row = rows.get(ref);
+    if (row == null) {
+      byte[] bytes = spill == null ? null : store.get(spill.space(), spill.rowKey(ref));
+      row = bytes == null ? new DraftRow(ref, this) : DraftRow.decode(ref, bytes, this);
+      // A long chain's list of pages does not count, since spilling would not shorten it.
+      weight +=
+          spill == null
+              ? 0
+              : BYTES_PER_ITEM
+                  + (bytes == null ? 0 : Math.min(bytes.length, Footprint.LARGE_BYTES));
+      rows.put(ref, row);
+    }
+    return row;
+  }
+
+  /** A row that has had a step, for any thread once the draft no longer changes. */
+  DraftRow finalRow(RowRef ref, StoreReader reader) {
+    DraftRow row = rows.get(ref);
+    if (row != null) {
+      return row;
+    }
+    Spill base = Objects.requireNonNull(spill);
+    return DraftRow.decode(
+        ref, Objects.requireNonNull(reader.get(base.space(), base.rowKey(ref))), this);
+  }
+
+  byte[] loadPage(long number) {
+    Spill base = Objects.requireNonNull(spill);
+    byte[] page = Objects.requireNonNull(store.get(base.space(), base.pageKey(number)));
+    weight += page.length + (long) BYTES_PER_ITEM * pageSteps;
+    return page;
   }
 
   /** The chain of a cell that has had a step. */
   @Nullable Chain changed(RowRef row, int cell) {
-    Row known = rows.get(row);
+    DraftRow known = find(row);
     return known == null || !Cells.has(known.changed, cell) ? null : known.find(cell);
   }
 
-  Stream<Row> changedRows() {
-    return rows.values().stream().filter(row -> row.changed != 0);
+  /** The real rows that it has changed, but for those that are only in the spill. */
+  Stream<DraftRow> changedRows() {
+    return rows.values().stream().filter(row -> row.changed != 0 && !Terms.isRange(row.ref));
   }
 
-  /** The real rows that it has changed, after one in an order. It must not change any more. */
-  List<Row> rowsAfter(@Nullable RowRef after, Comparator<RowRef> order) {
+  /** The draft must not change any more. Afterwards any thread may use its final rows. */
+  List<DraftRow> sortRows() {
     if (sorted == null) {
-      sorted = new ArrayList<>(2);
-      for (Row row : rows.values()) {
-        if (row.changed != 0 && !Terms.isRange(row.ref)) {
-          sorted.add(row);
-        }
-      }
-      sorted.sort((one, other) -> order.compare(one.ref, other.ref));
+      sorted = changedRows().sorted(DraftRow.ORDER).toList();
     }
-    int from =
-        after == null
-            ? 0
-            : 1
-                + Collections.binarySearch(
-                    sorted, new Row(after), (a, b) -> order.compare(a.ref, b.ref));
-    return sorted.subList(from, sorted.size());
+    return sorted;
+  }
+
+  /** The rows that it has changed, from one on. Those of the spill include pretend rows. */
+  Iterable<DraftRow> finalRowsFrom(RowRef from, StoreReader reader) {
+    List<DraftRow> held = sortRows();
+    int found = Collections.binarySearch(held, new DraftRow(from, this), DraftRow.ORDER);
+    List<DraftRow> rest = held.subList(found < 0 ? ~found : found, held.size());
+    return spill == null
+        ? rest
+        : Overlay.of(
+            rest.iterator(),
+            spill.rowsFrom(from, reader),
+            stored -> DraftRow.decode(Spill.rowOf(stored), stored.value(), this),
+            DraftRow.ORDER);
   }
 
   ScanIndex scans(int table) {
@@ -182,8 +229,13 @@ public final class KeyDraft {
                 table,
                 changedRows()
                     .filter(row -> row.ref.table() == table && Cells.has(row.changed, 0))
-                    .filter(row -> !Terms.isRange(row.ref))
                     .map(row -> row.ref.key())));
+  }
+
+  /** A page of the keys that are rows at some position, in history or in the spill. */
+  Rows.Candidates pastKeys(CommittedHistory history, int table, String from, String to, int limit) {
+    Rows.Candidates page = history.pastKeys(table, from, to, limit);
+    return spill == null ? page : spill.plus(page, table, from, limit, store);
   }
 
   /** Live actions have inserted or deleted rows since the last job. Null if they are not known. */
@@ -200,9 +252,65 @@ public final class KeyDraft {
     }
   }
 
+  @Nullable Entry entry(Position position) {
+    return entry(position, true);
+  }
+
+  @Nullable RevisionRef ref(Position position, long epoch) {
+    Entry entry = entry(position, false);
+    return entry == null ? null : entry.ref(epoch);
+  }
+
+  private @Nullable Entry entry(Position position, boolean withSteps) {
+    Entry held = entries.get(position);
+    if (held != null || spill == null || spill.lastEntry().isBefore(position)) {
+      return REMOVED.equals(held) ? null : held;
+    }
+    byte[] bytes = store.get(spill.space(), spill.entryKey(position));
+    return bytes == null ? null : decode(bytes, withSteps ? position : null);
+  }
+
+  /** A spilled entry names its steps' cells, whose chains have them at its position. */
+  private Entry decode(byte[] bytes, @Nullable Position stepsAt) {
+    var in = new Decoder(bytes);
+    return new Entry(
+        in.signed(),
+        in.count(),
+        stepsAt == null ? List.of() : in.list(i -> row(i.row()).chain(i.count()).at(stepsAt)));
+  }
+
+  private static byte[] encode(Entry entry) {
+    return new Encoder()
+        .signed(entry.address)
+        .number(entry.flags)
+        .list(entry.steps, (out, step) -> out.row(step.row()).number(step.cell()))
+        .toBytes();
+  }
+
+  /** In position order. Some may be empty. */
+  Iterable<Placed> entriesAfter(Position position) {
+    Iterator<Placed> held =
+        entries.tailMap(position, false).entrySet().stream()
+            .map(each -> new Placed(each.getKey(), each.getValue(), 0))
+            .iterator();
+    return Overlay.of(
+        held,
+        spill == null ? Collections.emptyIterator() : spill.entriesAfter(position, store),
+        stored ->
+            new Placed(
+                Spill.positionOf(stored), decode(stored.value(), null), stored.value().length),
+        Comparator.comparing(Placed::position));
+  }
+
   /** Sets or removes the entry at a position, and with it the steps of its cells. */
   void put(Position position, @Nullable Entry entry) {
-    Entry old = entry == null ? entries.remove(position) : entries.put(position, entry);
+    Entry old = entry(position);
+    if (entry == null && spill == null) {
+      entries.remove(position);
+    } else {
+      entries.put(position, entry == null ? REMOVED : entry);
+    }
+    weight += BYTES_PER_ITEM + position.suffix().length();
     List<Step> steps = entry == null ? List.of() : entry.steps;
     if (old != null && !old.steps.isEmpty()) {
       var kept = new HashSet<Cell>();
@@ -223,9 +331,11 @@ public final class KeyDraft {
   }
 
   private void put(Position position, Step of, @Nullable Step step) {
-    Row row = row(of.row());
+    DraftRow row = row(of.row());
     row.changed |= Cells.bit(of.cell());
+    row.dirty = true;
     row.chain(of.cell()).put(position, step);
+    weight += BYTES_PER_ITEM + of.row().key().length() + of.value().chars();
     counters |= of.kind() == Step.Kind.ADD || of.kind() == Step.Kind.RESET;
     ScanIndex index = of.cell() == 0 && !scans.isEmpty() ? scans.get(of.row().table()) : null;
     if (index != null && !Terms.isRange(of.row())) {
@@ -236,13 +346,53 @@ public final class KeyDraft {
   /** With a number of entries after those that are staged being a job's worth. */
   Segment.Status status(Position stagedThrough, int stageEntries) {
     Position stageAt = Position.END;
-    if (entries.size() > stageEntries) {
-      var unstaged = entries.tailMap(stagedThrough, false).keySet().iterator();
-      for (int passed = 0; passed < stageEntries && unstaged.hasNext(); passed++) {
-        unstaged.next();
+    if (spill != null || entries.size() > stageEntries) {
+      var quota = Quota.page(stageEntries);
+      for (Placed next : entriesAfter(stagedThrough)) {
+        if (quota.isSpent()) {
+          stageAt = next.position;
+          break;
+        }
+        quota.spend(next.bytes);
       }
-      stageAt = unstaged.hasNext() ? unstaged.next() : Position.END;
     }
     return new Segment.Status(first, last, stageAt, counters);
+  }
+
+  /**
+   * Writes out what has changed, and lets go of it. It must not be used again until that is
+   * committed.
+   */
+  public Spill.Written spill(Workbench bench, Position stagedThrough) {
+    Segment.Status status = status(stagedThrough, bench.setting.stageEntries());
+    Spill old = spill != null ? spill : bench.newSpill();
+    var puts = new ArrayList<Batch.Put>();
+    BiConsumer<byte[], byte @Nullable []> put =
+        (name, bytes) -> {
+          puts.add(new Batch.Put(old.space(), name, bytes));
+          bench.spend(bytes == null ? 0 : bytes.length);
+        };
+    entries.forEach(
+        (position, entry) ->
+            put.accept(old.entryKey(position), REMOVED.equals(entry) ? null : encode(entry)));
+    long[] lastPage = {old.lastPage()};
+    ToLongFunction<byte[]> pages =
+        page -> {
+          put.accept(old.pageKey(++lastPage[0]), page);
+          return lastPage[0];
+        };
+    rows.values().stream()
+        .filter(row -> row.dirty)
+        .sorted(DraftRow.ORDER)
+        .forEach(row -> put.accept(old.rowKey(row.ref), row.encode(pages)));
+    Position lastEntry =
+        entries.isEmpty() ? old.lastEntry() : Position.max(old.lastEntry(), entries.lastKey());
+    spill = new Spill(old.space(), old.number(), lastEntry, lastPage[0]);
+    entries.clear();
+    rows = new HashMap<>(4);
+    largeValues.clear();
+    past.trim();
+    weight = 0;
+    return new Spill.Written(Segment.base(key, status, spill), puts);
   }
 }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyReplay {
   private static final long[] NO_POSTINGS = {};
 
+  /** An answer has no longer value that was not asked for. */
+  private static final int UNASKED_CHARS = 256;
+
   private final KeyView view;
   private final Workbench bench;
   private final Setting setting;
@@ -100,6 +103,11 @@ public final class KeyReplay {
     RowRef row = ask.row();
     long cells = ask.answered(setting.schema());
     Cells values = Cells.gather(cells, cell -> view.value(row, cell, ask.point()));
+    for (long unasked = cells & ~ask.cells(); unasked != 0; unasked &= unasked - 1) {
+      int cell = Cells.first(unasked);
+      cells &= values.get(cell).chars() > UNASKED_CHARS ? ~Cells.bit(cell) : Cells.ALL;
+    }
+    values = values.only(cells);
     bench.spend(values.chars());
     Position until = view.steadyUntil(row, cells, ask.point());
     return new Finding.Send(
@@ -131,7 +139,7 @@ public final class KeyReplay {
     }
     Revision was = earlier != null ? earlier.revision() : visit.inherited();
     String offered = offer != null ? offer.input() : offered(stored, earlier);
-    KeyDraft.Entry old = draft.entries.get(position);
+    KeyDraft.Entry old = draft.entry(position);
     boolean previewed = old != null && old.is(KeyDraft.Entry.PREVIEWS);
     // An earlier release's plan is judged afresh. Once approved, others may have built on it.
     boolean inherited = old == null ? was != null : old.is(KeyDraft.Entry.INHERITED);
@@ -209,7 +217,9 @@ public final class KeyReplay {
                     | (inherited && waiting != null ? KeyDraft.Entry.INHERITED : 0),
                 footprint.steps);
     if (!Objects.equals(next, old)) {
+      long weight = draft.weight();
       draft.put(position, next);
+      bench.drafted(draft.weight() - weight);
       changes.position(position).optional(next, KeyDraft.Entry.CODEC.writer());
     }
     bench.findings.addAll(notices);

@@ -85,8 +85,7 @@ public final class KeyView implements PastValues.Basis {
   }
 
   @Nullable RevisionRef ref(Position position) {
-    KeyDraft.Entry entry = draft.entries.get(position);
-    return entry == null ? null : entry.ref(setting.epoch());
+    return draft.ref(position, setting.epoch());
   }
 
   @Override
@@ -150,11 +149,15 @@ public final class KeyView implements PastValues.Basis {
   /** It cannot change while the key is drafted, since only the key's switch changes it. */
   @Override
   public CounterMarks.Mark counterMark(RowRef row) {
-    KeyDraft.Row known = draft.row(row);
+    DraftRow known = draft.row(row);
     if (known.counterMark == null) {
       known.counterMark = bench.history.counterMark(row);
     }
     return known.counterMark;
+  }
+
+  Value valueAt(long address) {
+    return bench.history.blocks().value(setting.epoch(), address);
   }
 
   Value valueOf(Step step) {
@@ -165,7 +168,7 @@ public final class KeyView implements PastValues.Basis {
   long storeLarge(Value value) {
     long hash = (long) value.textBytes() << Integer.SIZE ^ value.hashCode();
     for (Long known; (known = draft.largeValues.get(hash)) != null; hash++) {
-      if (bench.history.blocks().value(setting.epoch(), known).equals(value)) {
+      if (valueAt(known).equals(value)) {
         return known;
       }
     }

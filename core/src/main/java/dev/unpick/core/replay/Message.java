@@ -45,8 +45,8 @@ public sealed interface Message {
   /** The action at the position needs some cells at a read point. */
   record Ask(Position position, RowRef row, long cells, Position point) implements Message {
     /**
-     * The answer has every cell that is cheap to find, to save a round trip for each. A counter
-     * comes alone, since it is asked for again after each change.
+     * The answer may have every cell that is cheap to find, to save a round trip for each. A
+     * counter comes alone, since it is asked for again after each change.
      */
     public long answered(Schema schema) {
       long plain = schema.cells(row.table()) & ~schema.counters(row.table());

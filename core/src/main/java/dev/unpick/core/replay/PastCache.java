@@ -20,13 +20,17 @@ final class PastCache {
     PastValues known = cells.get(key);
     if (known == null) {
       if (cells.size() >= most) {
-        cells.values().removeIf(past -> !past.isDear());
-        most = RECENT + 2 * cells.size();
+        trim();
       }
       known = new PastValues(row, cell);
       cells.put(key, known);
     }
     return known;
+  }
+
+  void trim() {
+    cells.values().removeIf(past -> !past.isDear());
+    most = RECENT + 2 * cells.size();
   }
 
   int size() {

@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.CounterMarks;
+import dev.unpick.core.history.Terms;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
@@ -63,6 +64,13 @@ public record Publication(
       return new Progress(stagedThrough, leastAddress, switches, lastRow);
     }
 
+    /** The least row that has not had its turn. */
+    RowRef nextRow() {
+      return lastRow == null
+          ? new RowRef(0, "")
+          : new RowRef(lastRow.table(), lastRow.key() + "\0");
+    }
+
     public boolean hasSwitched(RowRef row) {
       return lastRow != null && ROW_ORDER.compare(row, lastRow) <= 0;
     }
@@ -113,23 +121,27 @@ public record Publication(
     Position through = from.stagedThrough;
     long leastAddress = from.leastAddress;
     boolean complete = from.switching;
-    for (var next : view.draft.entries.tailMap(through, false).entrySet()) {
-      if (quota.isSpent() || !(from.switching || next.getKey().isBefore(frontier))) {
+    for (KeyDraft.Placed next : view.draft.entriesAfter(through)) {
+      if (quota.isSpent() || !(from.switching || next.position().isBefore(frontier))) {
         complete = false;
         break;
       }
-      through = next.getKey();
-      RevisionRef ref = next.getValue().ref(view.setting.epoch());
+      through = next.position();
+      RevisionRef ref = next.entry().ref(view.setting.epoch());
       leastAddress = ref == null ? leastAddress : Math.min(leastAddress, ref.address());
-      quota.spend(ref == null ? 0 : publish(view, through, next.getValue(), ref, entries));
+      quota.spend(
+          next.bytes() + (ref == null ? 0 : publish(view, through, next.entry(), ref, entries)));
     }
     var rows = new ArrayList<RowPatch>();
     RowRef lastRow = from.lastRow;
     boolean staged = complete;
     // Live actions wait for the first step, so it does not sort many rows.
-    complete &= known != null || view.draft.rowCount() <= view.setting.stageEntries();
+    complete &= known != null || !view.draft.hasMoreRowsThan(view.setting.stageEntries());
     if (complete) {
-      for (KeyDraft.Row row : view.draft.rowsAfter(lastRow, ROW_ORDER)) {
+      for (DraftRow row : view.draft.finalRowsFrom(from.nextRow(), view.bench.store)) {
+        if (Terms.isRange(row.ref)) {
+          continue;
+        }
         if (quota.isSpent()) {
           complete = false;
           break;

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,30 +24,68 @@ import org.jspecify.annotations.Nullable;
  * a {@link Steady}.
  */
 public final class RemoteValues {
-  private static final Said UNCHANGED = new Said(false, null);
+  private static final long IN_MEMORY = -1;
+  private static final Said UNCHANGED = new Said(false, null, IN_MEMORY);
 
   private final Map<Key, Steps> steps = new ConcurrentHashMap<>();
 
-  /** A cell has a value at the read points from one to another, both included. Null is unknown. */
+  /**
+   * A cell has a value at the read points from one to another, both included.
+   *
+   * @param value null if it is unknown, or has an address
+   * @param address among the epoch's blocks
+   */
   public record Assignment(
-      int partition, RowRef row, int cell, Position first, Position last, @Nullable Value value) {
-    public static final Codec<Assignment> CODEC =
-        new Codec<>(
-            (out, a) ->
-                out.number(a.partition)
-                    .row(a.row)
-                    .number(a.cell)
-                    .position(a.first)
-                    .position(a.last)
-                    .optional(a.value, Encoder::value),
-            in ->
-                new Assignment(
-                    in.count(),
-                    in.row(),
-                    in.count(),
-                    in.position(),
-                    in.position(),
-                    in.optional(Decoder::value)));
+      int partition,
+      RowRef row,
+      int cell,
+      Position first,
+      Position last,
+      @Nullable Value value,
+      long address) {
+    /** Added to the cell's number if an address follows. */
+    private static final int ADDRESSED = Long.SIZE;
+
+    public static final Codec<Assignment> CODEC = new Codec<>(Assignment::write, Assignment::read);
+
+    public Assignment(
+        int partition, RowRef row, int cell, Position first, Position last, @Nullable Value value) {
+      this(partition, row, cell, first, last, value, IN_MEMORY);
+    }
+
+    public Assignment storedAt(long other) {
+      return new Assignment(partition, row, cell, first, last, null, other);
+    }
+
+    public Assignment unknown() {
+      return storedAt(IN_MEMORY);
+    }
+
+    private static void write(Encoder out, Assignment a) {
+      out.number(a.partition)
+          .row(a.row)
+          .number(a.cell + (a.address == IN_MEMORY ? 0 : ADDRESSED))
+          .position(a.first)
+          .position(a.last)
+          .optional(a.value, Encoder::value);
+      if (a.address != IN_MEMORY) {
+        out.number(a.address);
+      }
+    }
+
+    private static Assignment read(Decoder in) {
+      int partition = in.count();
+      RowRef row = in.row();
+      int cell = in.count();
+      return new Assignment(
+          partition,
+          row,
+          cell % ADDRESSED,
+          in.position(),
+          in.position(),
+          in.optional(Decoder::value),
+          cell < ADDRESSED ? IN_MEMORY : in.number());
+    }
   }
 
   /** One cell's function. Its own lock guards it. */
@@ -56,9 +95,9 @@ public final class RemoteValues {
     boolean read;
   }
 
-  private record Said(boolean changed, @Nullable Value value) {
-    @Nullable Value or(@Nullable Value recorded) {
-      return changed ? value : recorded;
+  private record Said(boolean changed, @Nullable Value value, long address) {
+    @Nullable Value or(@Nullable Value recorded, LongFunction<Value> blocks) {
+      return address != IN_MEMORY ? blocks.apply(address) : changed ? value : recorded;
     }
   }
 
@@ -96,7 +135,12 @@ public final class RemoteValues {
 
     /** See {@link RemoteValues#at}. */
     @Nullable Value at(
-        int partition, RowRef row, int cell, Position point, @Nullable Value recorded) {
+        int partition,
+        RowRef row,
+        int cell,
+        Position point,
+        @Nullable Value recorded,
+        LongFunction<Value> blocks) {
       var key = new Key(partition, row, cell);
       var read = new Read(key, point);
       Said said = seen.get(read);
@@ -104,7 +148,7 @@ public final class RemoteValues {
         said = said(key, point);
         seen.put(read, said);
       }
-      return said.or(recorded);
+      return said.or(recorded, blocks);
     }
   }
 
@@ -116,10 +160,16 @@ public final class RemoteValues {
    * The value at a read point, or null if its source must be asked.
    *
    * @param recorded what a published run saw there, which holds unless a notice says otherwise
+   * @param blocks loads the value at an address
    */
   public @Nullable Value at(
-      int partition, RowRef row, int cell, Position point, @Nullable Value recorded) {
-    return said(new Key(partition, row, cell), point).or(recorded);
+      int partition,
+      RowRef row,
+      int cell,
+      Position point,
+      @Nullable Value recorded,
+      LongFunction<Value> blocks) {
+    return said(new Key(partition, row, cell), point).or(recorded, blocks);
   }
 
   private Said said(Key key, Position point) {
@@ -150,7 +200,7 @@ public final class RemoteValues {
     synchronized (cell) {
       var beyond = cell.byPoint.floorEntry(end);
       cell.byPoint.put(end, beyond == null ? UNCHANGED : beyond.getValue());
-      cell.byPoint.put(next.first, new Said(true, next.value));
+      cell.byPoint.put(next.first, new Said(true, next.value, next.address));
       cell.byPoint.subMap(next.first, false, end, false).clear();
       cell.assignments++;
     }

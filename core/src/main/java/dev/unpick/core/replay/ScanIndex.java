@@ -132,7 +132,7 @@ public final class ScanIndex {
       boolean joins = following != null && following.compareTo(to) <= 0;
       String gapEnd = following != null && joins ? following : to;
       int size = Math.clamp(Math.max(limit, looks.size()), LEAST_PAGE, LARGEST_PAGE);
-      Rows.Candidates page = view.history().pastKeys(table, start, gapEnd, size);
+      Rows.Candidates page = view.draft.pastKeys(view.history(), table, start, gapEnd, size);
       page.keys().forEach(key -> candidates.putIfAbsent(key, false));
       end =
           joins && page.until().equals(gapEnd)

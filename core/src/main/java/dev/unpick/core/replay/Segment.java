@@ -6,15 +6,19 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one job changed in the draft of one key. A key's segments, in order, give all of its draft.
  *
  * @param rows those whose steps changed
+ * @param spill only in a base, which stands for the segments that were spilled, and comes first
  * @param bytes all of it as it is logged. The changed entries are last, and only workers read them
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Segment(String key, Status status, List<RowMark> rows, byte[] bytes) {
+public record Segment(
+    String key, Status status, List<RowMark> rows, @Nullable Spill spill, byte[] bytes) {
 
   /**
    * When the key can be published.
@@ -45,18 +49,38 @@ public record Segment(String key, Status status, List<RowMark> rows, byte[] byte
         .flag(status.counters)
         .list(rows, (o, mark) -> o.row(mark.row).mask(mark.wrong).mask(mark.changed))
         .append(entries);
-    return new Segment(key, status, rows, out.toBytes());
+    return new Segment(key, status, rows, null, out.toBytes());
+  }
+
+  /** It has the end where another has the position of its first entry. */
+  static Segment base(String key, Status status, Spill spill) {
+    var rest = new Encoder().position(Position.END);
+    Spill.CODEC.writer().accept(rest, spill);
+    return read(of(key, status, List.of(), rest, new Encoder()).bytes);
   }
 
   public static Segment read(byte[] bytes) {
-    return read(bytes, new Decoder(bytes));
+    var in = new Decoder(bytes);
+    Segment head = read(bytes, in);
+    return in.hasMore() && in.position().equals(Position.END)
+        ? new Segment(head.key, head.status, head.rows, Spill.CODEC.reader().apply(in), bytes)
+        : head;
   }
 
-  /** Where a logged segment's entries begin. */
-  static Decoder entries(byte[] bytes) {
+  static void readEntries(
+      byte[] bytes,
+      BiConsumer<Spill, Status> base,
+      BiConsumer<Position, KeyDraft.@Nullable Entry> entry) {
     var in = new Decoder(bytes);
-    var _ = read(bytes, in);
-    return in;
+    Status status = read(bytes, in).status;
+    while (in.hasMore()) {
+      Position position = in.position();
+      if (position.equals(Position.END)) {
+        base.accept(Spill.CODEC.reader().apply(in), status);
+      } else {
+        entry.accept(position, in.optional(KeyDraft.Entry.CODEC.reader()));
+      }
+    }
   }
 
   private static Segment read(byte[] bytes, Decoder in) {
@@ -70,6 +94,7 @@ public record Segment(String key, Status status, List<RowMark> rows, byte[] byte
             Objects.requireNonNullElse(in.optional(Decoder::position), Position.END),
             in.flag()),
         in.list(i -> new RowMark(i.row(), i.mask(), i.mask())),
+        null,
         bytes);
   }
 }

@@ -28,7 +28,7 @@ final class Spread {
   private final Setting setting;
   private final List<Finding> findings;
   private final NavigableMap<Position, Visit> queue;
-  private final Set<KeyDraft.Row> changedRows = new LinkedHashSet<>(2);
+  private final Set<DraftRow> changedRows = new LinkedHashSet<>(2);
 
   /** The counters that have changed, and from where. One notice covers all of one's changes. */
   private final Map<Cell, Position> counters = new LinkedHashMap<>(0);

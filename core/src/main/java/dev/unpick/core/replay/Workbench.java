@@ -3,15 +3,20 @@ package dev.unpick.core.replay;
 import dev.unpick.core.history.CommittedHistory;
 import dev.unpick.core.history.RevisionStore;
 import dev.unpick.core.state.Growth;
+import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.RevisionBlocks;
+import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What the keys of one job share: its view of history, its blocks, and its limits. */
 public final class Workbench {
   private static final int WALK_STEPS_PER_SLICE_STEP = 64;
+
+  /** Enough to number the keys of one job. */
+  private static final int SPILL_BITS = 20;
 
   final Setting setting;
   final JobStore store;
@@ -27,6 +32,7 @@ public final class Workbench {
   private final Quota output = Quota.ofBytes(Growth.LIMIT);
   private long countedBytes;
   private int stepsLeft;
+  private int spills;
   long executions;
 
   /** The longest text that this job has drafted, if history knows of none as long. */
@@ -82,6 +88,19 @@ public final class Workbench {
   void spend(long bytes) {
     output.spend(bytes);
     store.hold(bytes);
+  }
+
+  /** Counts what a key's draft has gained. */
+  void drafted(long bytes) {
+    output.spend(bytes);
+  }
+
+  Spill newSpill() {
+    return new Spill(
+        Spaces.ofEpoch(setting.epoch()),
+        (setting.job() << SPILL_BITS) + spills++,
+        Position.START,
+        0);
   }
 
   /** Counts a step of a search, and returns whether the search may go on. */

@@ -31,11 +31,11 @@ final class LeftoverBytesTest {
     revisions.put(1, 1, new byte[1 << 20]);
     revisions.put(1, 2, new byte[16 << 10]);
     long batch = Objects.requireNonNull(staging.seal()).id();
-    revisions.forgetCommitted();
+    revisions.forgetCommitted(Long.MAX_VALUE);
     assertThat(revisions.recent(1, 1)).isNotNull();
 
     staging.committed(batch);
-    revisions.forgetCommitted();
+    revisions.forgetCommitted(Long.MAX_VALUE);
 
     assertThat(revisions.recent(1, 1)).isNull();
     assertThat(revisions.recent(1, 2)).isNotNull();

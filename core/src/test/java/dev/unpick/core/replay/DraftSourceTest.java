@@ -114,6 +114,6 @@ final class DraftSourceTest {
             true);
     return new KeyView(
         new Workbench(setting, new JobStore(store, Workers.INLINE)),
-        new KeyDraft("line", List.of()));
+        new KeyDraft("line", List.of(), store, 4));
   }
 }

@@ -32,7 +32,7 @@ class RemoteValuesTest {
 
     long wrong = 0;
     do {
-      wrong += OLD.equals(values.at(1, ROW, 1, Position.after(20), null)) ? 0 : 1;
+      wrong += OLD.equals(values.at(1, ROW, 1, Position.after(20), null, Value::ofCount)) ? 0 : 1;
     } while (!writer.isDone());
 
     writer.join();
@@ -52,13 +52,14 @@ class RemoteValuesTest {
     Function<String, RemoteValues.Assignment> said =
         key -> new RemoteValues.Assignment(1, new RowRef(0, key), 1, point, point, Value.Flag.TRUE);
     List.of("unread", "read", "twice", "twice").forEach(key -> values.assign(said.apply(key)));
-    var _ = values.at(1, new RowRef(0, "read"), 1, point, null);
+    var _ = values.at(1, new RowRef(0, "read"), 1, point, null, Value::ofCount);
 
     assertThat(values.forgetIfUnread(said.apply("read"), () -> true)).isFalse();
     assertThat(values.forgetIfUnread(said.apply("twice"), () -> true)).isFalse();
     assertThat(values.forgetIfUnread(said.apply("unread"), () -> false)).isFalse();
     assertThat(values.forgetIfUnread(said.apply("unread"), () -> true)).isTrue();
-    assertThat(values.at(1, new RowRef(0, "unread"), 1, point, null)).isNull();
-    assertThat(values.at(1, new RowRef(0, "read"), 1, point, null)).isEqualTo(Value.Flag.TRUE);
+    assertThat(values.at(1, new RowRef(0, "unread"), 1, point, null, Value::ofCount)).isNull();
+    assertThat(values.at(1, new RowRef(0, "read"), 1, point, null, Value::ofCount))
+        .isEqualTo(Value.Flag.TRUE);
   }
 }

@@ -17,6 +17,7 @@ final class Weather implements Conditions {
   private final long[][] lastArrivals;
   private final Timeline timeline;
   private final boolean reorders;
+  private final boolean shortOfMemory;
   private final int lossPercent;
   private boolean healed;
 
@@ -24,6 +25,7 @@ final class Weather implements Conditions {
     this.dice = dice;
     timeline = cluster.timeline();
     reorders = features.contains(Feature.REORDERING);
+    shortOfMemory = features.contains(Feature.TINY_CACHES);
     int groups = cluster.groups().size();
     lastArrivals = new long[groups][groups];
     boolean slow = features.contains(Feature.SLOW_LINKS);
@@ -40,6 +42,12 @@ final class Weather implements Conditions {
       workers[from] = dice.oneOf(1, 2, 4);
     }
     lossPercent = features.contains(Feature.LOSS) ? dice.oneOf(2, 10, 25) : 0;
+  }
+
+  /** Every other leader has room for a few visits, and for next to nothing that it is told. */
+  @Override
+  public long memory(int group) {
+    return shortOfMemory && group % 2 == 1 ? 16 << 10 : Conditions.super.memory(group);
   }
 
   void worsen() {

@@ -20,6 +20,7 @@ final class HeapRoom {
   private final int actionBytes;
   private final Semaphore free;
   private final Executor afterPatience;
+  private final Set<Share> owners = ConcurrentHashMap.newKeySet();
 
   /** Beside the largest action there is room for half as much. */
   HeapRoom(long actionBytes, Duration patience) {
@@ -28,10 +29,19 @@ final class HeapRoom {
     afterPatience = CompletableFuture.delayedExecutor(patience.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** How many shares have not been abandoned. */
+  int owners() {
+    return owners.size();
+  }
+
   /** The claims of one machine or replica. */
   final class Share {
     private final Set<Claim> finished = ConcurrentHashMap.newKeySet();
     private volatile boolean abandoned;
+
+    Share() {
+      owners.add(this);
+    }
 
     /** For work whose size is not known until it has run. */
     Workers.Room await() {
@@ -52,6 +62,7 @@ final class HeapRoom {
     /** Its owner has gone, and will release nothing more. */
     void abandon() {
       abandoned = true;
+      owners.remove(this);
       finished.forEach(Claim::release);
     }
 

@@ -24,6 +24,10 @@ final class RepairWorkers implements AutoCloseable {
 
   private final RepairBudget budget;
   private final HeapRoom room;
+
+  /** What all leaders together may keep in memory. The stores take another third of the heap. */
+  private final long memory = Runtime.getRuntime().maxMemory() / 5;
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition added = lock.newCondition();
   private final Queue<Runnable> urgent = new ArrayDeque<>();
@@ -54,6 +58,11 @@ final class RepairWorkers implements AutoCloseable {
       @Override
       public int width() {
         return (int) Math.ceil(budget.cores()) + 2;
+      }
+
+      @Override
+      public long memory() {
+        return memory / Math.max(1, room.owners());
       }
 
       @Override

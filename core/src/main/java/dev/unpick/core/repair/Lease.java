@@ -1,0 +1,45 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.replay.KeyDraft;
+import dev.unpick.core.replay.Publication;
+import dev.unpick.core.replay.ScanIndex;
+import dev.unpick.model.store.StoreReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A key's draft, on its way to a job. */
+final class Lease {
+  final OpenKey key;
+  final Publication.Progress progress;
+
+  /** What the draft may weigh before it is spilled. */
+  final long mostBytes;
+
+  private final List<byte[]> segments;
+  private final @Nullable List<ScanIndex.Replaced> replaced;
+  private final int pageSteps;
+  @Nullable KeyDraft draft;
+
+  /** Whether the draft holds a search that was paused, or anything else that would be missed. */
+  boolean pinned;
+
+  Lease(OpenKey key, @Nullable List<ScanIndex.Replaced> replaced, int pageSteps, long mostBytes) {
+    this.key = key;
+    this.replaced = replaced;
+    this.pageSteps = pageSteps;
+    this.mostBytes = mostBytes;
+    progress = key.progress;
+    draft = key.draft;
+    segments = draft != null || key.status == null ? List.of() : key.allSegments();
+  }
+
+  /** For the job's thread, once. */
+  KeyDraft open(StoreReader store) {
+    if (draft == null) {
+      draft = new KeyDraft(key.name, segments, store, pageSteps);
+    }
+    draft.readFrom(store);
+    draft.catchUp(replaced);
+    return draft;
+  }
+}
