@@ -2,6 +2,7 @@ package dev.unpick.connectors;
 
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
+import java.util.function.BooleanSupplier;
 
 /** The way to one receiver. Many threads call it at once, and each blocks until it knows. */
 interface Connector extends AutoCloseable {
@@ -16,7 +17,7 @@ interface Connector extends AutoCloseable {
   /**
    * Makes the request at most once. A reason has the receiver's words uncut: see {@link Reasons}.
    */
-  Outcome carryOut(Attempt attempt) throws InterruptedException;
+  Outcome carryOut(Attempt attempt, BooleanSupplier leads) throws InterruptedException;
 
   @Override
   void close();

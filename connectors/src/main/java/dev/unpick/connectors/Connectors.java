@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,15 @@ public final class Connectors implements AutoCloseable {
    * made once, from any thread.
    */
   public void dispatch(Attempt attempt, Consumer<OutboxCommand.Attempted> report) {
+    dispatch(attempt, () -> true, report);
+  }
+
+  /**
+   * The same, for a leader. Once it no longer leads, a person may be asked about the attempt, so
+   * what can still be held back is.
+   */
+  public void dispatch(
+      Attempt attempt, BooleanSupplier leads, Consumer<OutboxCommand.Attempted> report) {
     String name = ((Attempt.Outside) attempt.target()).connector();
     Gate gate = gates.get(name);
     if (gate == null) {
@@ -133,13 +143,13 @@ public final class Connectors implements AutoCloseable {
       threads.execute(
           () ->
               report.accept(
-                  attempt.ended(Reasons.fitToShow(carryOut(gate, attempt), gate.secret()))));
+                  attempt.ended(Reasons.fitToShow(carryOut(gate, attempt, leads), gate.secret()))));
     } catch (RejectedExecutionException _) {
       report.accept(attempt.ended(Outcome.notSent("The node was stopping", 0)));
     }
   }
 
-  private Outcome carryOut(Gate gate, Attempt attempt) {
+  private Outcome carryOut(Gate gate, Attempt attempt, BooleanSupplier leads) {
     var taken = new ArrayList<Semaphore>();
     boolean admitted = false;
     try {
@@ -149,8 +159,11 @@ public final class Connectors implements AutoCloseable {
         }
         taken.add(permits);
       }
+      if (!leads.getAsBoolean()) {
+        return Outcome.notSent("Its sender lost the lead before it could start", 0);
+      }
       admitted = true;
-      return microsLeft(attempt) >= 0 ? gate.connector().carryOut(attempt) : TOO_LATE;
+      return microsLeft(attempt) >= 0 ? gate.connector().carryOut(attempt, leads) : TOO_LATE;
     } catch (InterruptedException _) {
       String reason = "The node was stopping";
       return admitted ? Outcome.unknown(reason) : Outcome.notSent(reason, 0);

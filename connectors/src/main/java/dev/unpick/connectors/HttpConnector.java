@@ -17,6 +17,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -119,7 +120,7 @@ final class HttpConnector implements Connector {
   }
 
   @Override
-  public Outcome carryOut(Attempt attempt) {
+  public Outcome carryOut(Attempt attempt, BooleanSupplier leads) {
     HttpUriRequestBase request = request(attempt);
     var context = HttpClientContext.create();
     var deadline = new CompletableFuture<Boolean>();

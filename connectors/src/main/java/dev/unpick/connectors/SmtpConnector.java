@@ -77,7 +77,7 @@ class SmtpConnector implements Connector {
   }
 
   @Override
-  public Outcome carryOut(Attempt attempt) {
+  public Outcome carryOut(Attempt attempt, BooleanSupplier leads) {
     if (attempt.verb() != Attempt.Verb.SEND) {
       return Outcome.notSent("Mail cannot be voided or looked up", 0);
     }
@@ -94,14 +94,14 @@ class SmtpConnector implements Connector {
     }
     Connection reused = session.equals(ascii) ? takeIdle(attempt) : null;
     Connection connection = reused == null ? new Connection(session) : reused;
-    Outcome outcome = connection.send(attempt, message, to);
+    Outcome outcome = connection.send(attempt, leads, message, to);
     // Servers close idle connections. That is no news about this mail, so it gets a fresh one.
     if (reused != null
         && outcome.kind() == Outcome.Kind.NOT_SENT
         && reused.stage == Stage.NAMING_SENDER
         && microsLeft.applyAsLong(attempt) >= 0) {
       connection = new Connection(session);
-      outcome = connection.send(attempt, message, to);
+      outcome = connection.send(attempt, leads, message, to);
     }
     // This comes last: from here on the connection, and all it has noted, is another thread's.
     if (connection.open && session.equals(ascii)) {
@@ -154,10 +154,13 @@ class SmtpConnector implements Connector {
       this.limit = limit;
     }
 
-    Outcome send(Attempt attempt, MimeMessage message, InternetAddress to) {
+    Outcome send(Attempt attempt, BooleanSupplier leads, MimeMessage message, InternetAddress to) {
       stage = Stage.CONNECTING;
       limit.beginMail();
-      isGivenUp = () -> microsLeft.applyAsLong(attempt) < -Attempt.MAX_DURATION_MICROS;
+      isGivenUp =
+          () ->
+              !leads.getAsBoolean()
+                  || microsLeft.applyAsLong(attempt) < -Attempt.MAX_DURATION_MICROS;
       try {
         if (!open) {
           connect(config.host(), config.port(), config.username(), password);
@@ -224,7 +227,7 @@ class SmtpConnector implements Connector {
     protected synchronized void finishData() throws IOException, MessagingException {
       if (isGivenUp.getAsBoolean()) {
         // A person may have been asked by now, and may have sent it again or dropped it.
-        throw new IOException("The server took too long");
+        throw new IOException("The server took too long, or its sender lost the lead");
       }
       stage = Stage.DOT_SENT;
       super.finishData();

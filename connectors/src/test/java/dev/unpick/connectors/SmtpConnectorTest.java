@@ -242,12 +242,12 @@ class SmtpConnectorTest {
           void handBack(Connection connection) {
             super.handBack(connection);
             if (handedBack.incrementAndGet() == 2) {
-              assertThat(carryOut(late).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
+              assertThat(carryOut(late, () -> true).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
             }
           }
         }) {
-      connector.carryOut(timely);
-      connector.carryOut(timely);
+      connector.carryOut(timely, () -> true);
+      connector.carryOut(timely, () -> true);
     }
 
     assertThat(SERVER.getReceivedMessages()).hasSize(2);
@@ -283,8 +283,8 @@ class SmtpConnectorTest {
   void aSlowGreetingCostsOneAttempt_notEveryOne() throws IOException {
     try (var server = new Scripted("none", "", Integer.MAX_VALUE);
         SmtpConnector connector = server.connector(_ -> server.connections.get() * SECOND * 12)) {
-      assertThat(connector.carryOut(due(10)).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
-      assertThat(connector.carryOut(due(22)).kind()).isEqualTo(Outcome.Kind.DONE);
+      assertThat(connector.carryOut(due(10), () -> true).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
+      assertThat(connector.carryOut(due(22), () -> true).kind()).isEqualTo(Outcome.Kind.DONE);
     }
   }
 
@@ -293,7 +293,17 @@ class SmtpConnectorTest {
     try (var server = new Scripted("none", "", Integer.MAX_VALUE);
         SmtpConnector connector =
             server.connector(heard -> heard.contains("DATA") ? 71 * SECOND : 0)) {
-      assertThat(connector.carryOut(due(10)).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
+      assertThat(connector.carryOut(due(10), () -> true).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
+      assertThat(server.mails).hasValue(0);
+    }
+  }
+
+  @Test
+  void aMailIsNotFinishedOnceItsSenderHasLostTheLead() throws IOException {
+    try (var server = new Scripted("none", "", Integer.MAX_VALUE);
+        SmtpConnector connector = server.connector(_ -> 0)) {
+      assertThat(connector.carryOut(due(10), () -> !server.heard.contains("DATA")).kind())
+          .isEqualTo(Outcome.Kind.NOT_SENT);
       assertThat(server.mails).hasValue(0);
     }
   }
@@ -303,9 +313,9 @@ class SmtpConnectorTest {
     var now = new AtomicLong();
     try (var server = new Scripted("none", "", Integer.MAX_VALUE);
         SmtpConnector connector = server.connector(_ -> now.get())) {
-      connector.carryOut(due(10));
+      connector.carryOut(due(10), () -> true);
       now.set(590 * SECOND);
-      assertThat(connector.carryOut(due(600)).kind()).isEqualTo(Outcome.Kind.DONE);
+      assertThat(connector.carryOut(due(600), () -> true).kind()).isEqualTo(Outcome.Kind.DONE);
       assertThat(server.connections).hasValue(2);
     }
   }

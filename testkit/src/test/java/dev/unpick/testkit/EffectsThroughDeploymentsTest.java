@@ -13,6 +13,8 @@ import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Paging;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -172,6 +174,35 @@ final class EffectsThroughDeploymentsTest {
     unpick.revoke("bot");
 
     assertThat(heard(unpick)).containsExactly("bank 100", "bank -100", "bank 10");
+  }
+
+  @Test
+  void aRepairsEffectsStayListedOnceTheirServiceHasNoKindLeft() {
+    var unpick = start(shop(pay("bank", "pay")));
+    sell(unpick, "ann");
+    long repair = unpick.revoke("bot").id();
+
+    unpick.deploy(Service.named("shop").tables(menu).build(), ledger);
+
+    var olga = unpick.cluster().inspector(Viewer.operator("olga"));
+    assertThat(olga.outside(repair, EffectFilter.ALL, new Paging(null, 9)).items()).hasSize(1);
+  }
+
+  @Test
+  void onlyARebookingHasAResultIfItsKindHasGainedOneSince() {
+    var unpick = start(shop(pay("bank", "pay")));
+    sell(unpick, "ann");
+    var kind = pay("bank", "pay").onResult(paid);
+    unpick.deploy(shop(kind), ledger);
+    unpick.receivers().behave(kind, _ -> Outcome.pending(0));
+    unpick.startRevoking("bot");
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+
+    unpick.receivers().behave(kind, _ -> Outcome.done("{\"receipt\":\"R\"}"));
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(unpick.get(receipt, "ann")).isEqualTo("R");
+    assertThat(questions(unpick)).isEmpty();
   }
 
   @Test

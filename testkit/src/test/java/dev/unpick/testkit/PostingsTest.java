@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.Reply;
@@ -13,6 +14,7 @@ import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Paging;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -23,6 +25,7 @@ import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A posting is taken back in one way only: its sender reverses it. */
@@ -84,5 +87,50 @@ final class PostingsTest {
     var list = new AuditCommand.ListEntries(Long.MAX_VALUE, 9);
     var trail = (Reply.Audit) unpick.cluster().call(unpick.cluster().coordinator(), list);
     assertThat(trail.entries()).map(AuditEntry::reason).containsExactly("She has left");
+  }
+
+  /** Its sender is in the shop's first or second partition. Returns the id of its question. */
+  private String refusedIn(int partition) {
+    List<String> before = open();
+    String key =
+        IntStream.range(0, 99)
+            .mapToObj(n -> "k" + n)
+            .filter(it -> Catalog.shard(it, 2) == partition)
+            .findFirst()
+            .orElseThrow();
+    unpick.as("ann").call(charge, new Entry(key, -99));
+    return open().stream().filter(id -> !before.contains(id)).findFirst().orElseThrow();
+  }
+
+  private List<String> open() {
+    return olga
+        .decisions(new DecisionFilter(null, null, null), new Paging(null, 99))
+        .items()
+        .stream()
+        .map(dev.unpick.model.view.Decision::id)
+        .toList();
+  }
+
+  @Test
+  void anOrderThatOnePartitionRefusesSettlesNothingInAnother() {
+    List<String> ids = List.of(refusedIn(0), refusedIn(1));
+    olga.decide(DecisionOrder.of("leave", "a colleague", ids.subList(0, 1)));
+
+    assertThatThrownBy(() -> olga.decide(DecisionOrder.of("happened", "both", ids)))
+        .hasMessageContaining("does not await");
+
+    assertThat(open()).containsExactly(ids.getLast());
+  }
+
+  @Test
+  void anOrderForAGroupThatIsRepeatedTakesNoneThatCameLater() {
+    refusedIn(0);
+    DecisionOrder order =
+        DecisionOrder.ofGroup("happened", "by hand", question().id()).withKey("once");
+    olga.decide(order);
+    List<String> later = List.of(refusedIn(0), refusedIn(1));
+
+    assertThat(olga.decide(order).repeated()).isTrue();
+    assertThat(open()).isEqualTo(later);
   }
 }

@@ -213,9 +213,16 @@ public final class DecisionCommand {
         description = "With happened, what the receiver answered.")
     private @Nullable String answer;
 
+    @Option(
+        names = "--repair",
+        paramLabel = "ID",
+        description = "With failed, whose compensation, if several repairs have made one.")
+    private @Nullable Long repair;
+
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
-      return decide(terminal, connection, choice, answer);
+      return decide(
+          terminal, connection, choice, repair == null ? answer : "{\"repair\":" + repair + "}");
     }
   }
 

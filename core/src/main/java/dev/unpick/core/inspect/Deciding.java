@@ -116,10 +116,12 @@ final class Deciding {
     require(
         !choice.equals("replace") || (order.input() != null && !order.input().isEmpty()),
         "replace needs an input: the members to change");
-    boolean oneAnswer = choice.equals("happened") && ids != null && ids.size() == 1;
+    boolean oneAnswer =
+        List.of("happened", "failed").contains(choice) && ids != null && ids.size() == 1;
     require(
         order.input() == null || choice.equals("replace") || oneAnswer,
-        "Only replace takes an input, and happened for one effect: its receiver's answer");
+        "Only replace takes an input, and happened for one effect: its receiver's answer. That of"
+            + " failed names a repair");
     require(
         !outside || order.plan() == null, "Outside effects are resolved after the plan is applied");
     require(
@@ -302,9 +304,19 @@ final class Deciding {
   /** A question can change after it was read here, so its outbox is told which one was seen. */
   private Decided resolve(List<String> ids, Map<String, Long> seen) {
     String answer = order.input() == null ? "" : Json.write(order.input());
+    Map<Integer, List<String>> shares = byPartition(ids);
+    Set<Integer> done = Set.of();
+    if (order.group() != null && !author.idempotencyKey().isEmpty()) {
+      // Every holder notes the order, so that a retry takes none that have joined the group since.
+      List<Integer> holders = inbox.holders(order.group());
+      holders.forEach(holder -> shares.putIfAbsent(holder, List.of()));
+      done = whereSaved(holders);
+      shares.keySet().removeAll(done);
+    }
     var asks = new ArrayList<Leaders.Ask>();
+    var checks = new ArrayList<Leaders.Ask>();
     int count = 0;
-    for (var own : byPartition(ids).entrySet()) {
+    for (var own : shares.entrySet()) {
       List<EffectId> effects =
           own.getValue().stream()
               .limit(OutboxCommand.Resolve.MAX_EFFECTS)
@@ -315,15 +327,39 @@ final class Deciding {
               .map(EffectId::toString)
               .filter(seen::containsKey)
               .collect(Collectors.toMap(id -> id, seen::get));
-      asks.add(
-          new Leaders.Ask(
-              own.getKey(),
-              new OutboxCommand.Resolve(author, effects, resolution(), answer, ownSeen)));
+      var share = new OutboxCommand.Resolve(author, effects, resolution(), answer, ownSeen);
+      asks.add(new Leaders.Ask(own.getKey(), share));
+      if (!effects.isEmpty()) {
+        checks.add(new Leaders.Ask(own.getKey(), new OutboxCommand.Check(share)));
+      }
       count += effects.size();
+    }
+    // No partition acts on an order that another would refuse. One that is down stops no other.
+    for (Reply reply : asks.size() > 1 ? partitions.tryAll(checks) : List.<Reply>of()) {
+      if (reply instanceof Reply.Refused refused && !refused.problem().retryable()) {
+        throw new Refusal(refused.problem(), refused.detail());
+      }
     }
     partitions.askAll(asks, Reply.Accepted.class);
     putOnRecord();
-    return new Decided(count, null, ids.size() - count, false);
+    return new Decided(count, null, ids.size() - count, !done.isEmpty());
+  }
+
+  /** Those of some partitions that an earlier try of this order has reached. */
+  private Set<Integer> whereSaved(List<Integer> holders) {
+    var check =
+        new OutboxCommand.Check(
+            new OutboxCommand.Resolve(author, List.of(), resolution(), "", Map.of()));
+    var replies = partitions.tryAll(Partitions.asks(holders, _ -> check)).iterator();
+    var saved = new HashSet<Integer>();
+    for (int holder : holders) {
+      if (!(replies.next() instanceof Reply.Refused refused)) {
+        saved.add(holder);
+      } else if (refused.problem() != Problem.NOT_FOUND) {
+        throw new Refusal(refused.problem(), refused.detail());
+      }
+    }
+    return saved;
   }
 
   /** For an order whose effects are not open as it describes them, perhaps through its own work. */
@@ -331,18 +367,7 @@ final class Deciding {
     List<String> ids = order.ids();
     List<Integer> holders =
         ids == null ? inbox.holders(order.group()) : List.copyOf(byPartition(ids).keySet());
-    boolean saved = false;
-    for (Reply reply :
-        partitions.tryAll(
-            Partitions.asks(
-                holders,
-                _ -> new OutboxCommand.Resolve(author, List.of(), resolution(), "", Map.of())))) {
-      if (reply instanceof Reply.Refused refused && refused.problem() != Problem.NOT_FOUND) {
-        throw new Refusal(refused.problem(), refused.detail());
-      }
-      saved |= reply instanceof Reply.Accepted;
-    }
-    if (!saved) {
+    if (whereSaved(holders).isEmpty()) {
       throw notOpen();
     }
     putOnRecord();

@@ -88,9 +88,7 @@ public final class Inspection implements Inspector {
   public Page<OutsideEffect> outside(long repair, EffectFilter filter, Paging paging) {
     RepairView view = partitions.repair(repair);
     return partitions.page(
-        affected(view, filter, tally -> tally.actionCount() > 0).stream()
-            .filter(each -> !partitions.catalog.ofPartition(each).service().effects().isEmpty())
-            .toList(),
+        affected(view, filter, tally -> tally.actionCount() > 0),
         paging,
         (partition, part) ->
             partitions.ask(

@@ -169,24 +169,13 @@ final class Book {
     }
   }
 
-  /** Notes the correction that an entry has shared with others, or with an empty key, none. */
-  void corrected(Entry entry, String key) {
-    if (!entry.sharedCorrection.isEmpty()) {
-      corrections.remove(entry.sharedCorrection, entry.id);
-    }
-    entry.sharedCorrection = key;
-    if (!key.isEmpty()) {
-      corrections.add(key, entry.id);
-    }
+  /** Notes that several effects were compensated by the one message with this key. */
+  void corrected(List<Entry> group, String key) {
+    group.forEach(member -> corrections.add(key, member.id));
   }
 
-  /**
-   * The entries that were last compensated by the same message as this one, which is among them.
-   */
-  List<Entry> correctedWith(Entry entry) {
-    return entry.sharedCorrection.isEmpty()
-        ? List.of(entry)
-        : retained(corrections.page(entry.sharedCorrection, null, Integer.MAX_VALUE));
+  List<Entry> correctedBy(String key) {
+    return retained(corrections.page(key, null, Integer.MAX_VALUE));
   }
 
   /** Without those that have expired. */

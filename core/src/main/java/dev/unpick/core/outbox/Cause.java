@@ -19,5 +19,7 @@ public enum Cause {
   /** No release that this node has declares its kind. */
   KIND_MISSING,
   /** It is right, but a person has left the wrong one standing that it was to replace. */
-  REPLACES_LEFT
+  REPLACES_LEFT,
+  /** A person had decided against its last step, and a repair has changed it since. */
+  LEFT_BEFORE
 }

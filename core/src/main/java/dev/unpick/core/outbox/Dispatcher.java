@@ -233,11 +233,7 @@ final class Dispatcher {
             entry.key(settings.cluster(), operation.number),
             operation.subject.reference(),
             operation.payload(),
-            operation.step == Operation.Step.SEND
-                ? List.of()
-                : reconciler.groupOf(entry).stream()
-                    .map(one -> one.sendKey(settings.cluster(), one.heldOperation))
-                    .toList(),
+            operations.amends(entry),
             clock.toWall(deadline)));
     lane.started(entry.id, entry.stage, chars, deadline + Attempt.MAX_DURATION_MICROS, now);
     reconciler.launch(entry);
@@ -284,7 +280,7 @@ final class Dispatcher {
     }
     Operation operation = Objects.requireNonNull(entry.operation);
     Kinds.Declared declared = kinds.of(entry);
-    boolean isInside = declared != null && declared.kind().route() instanceof EffectKind.Inside;
+    boolean isInside = declared != null && declared.isInside();
     Retries.learn(operation, outcome, isInside, now);
     if (reconciler.causeOf(entry) == null) {
       Retries.choose(reconciler.kindOrThrow(entry), operation, clock, now);

@@ -24,6 +24,8 @@ final class Entry {
    * @param subject the effect before the repair, or after it if it is new
    * @param takenBack what the receiver has confirmed a compensation of, if anything
    * @param takenBackOperation the operation that had sent that
+   * @param takenBackRelease its {@link Entry#release}
+   * @param sharedCorrection the key of that compensation, if other effects shared it; or else empty
    */
   record Listing(
       long repair,
@@ -31,22 +33,32 @@ final class Entry {
       Run.Effect subject,
       Run.@Nullable Effect right,
       Run.@Nullable Effect takenBack,
-      int takenBackOperation) {
+      int takenBackOperation,
+      @Nullable Long takenBackRelease,
+      String sharedCorrection) {
     boolean isOpen() {
       return status == Status.PENDING || status == Status.AWAITING_DECISION;
     }
 
     Listing with(Status next) {
-      return new Listing(repair, next, subject, right, takenBack, takenBackOperation);
+      return new Listing(
+          repair,
+          next,
+          subject,
+          right,
+          takenBack,
+          takenBackOperation,
+          takenBackRelease,
+          sharedCorrection);
     }
 
     boolean mayBeCompensated() {
       return isOpen() && takenBack == null;
     }
 
-    Listing compensating(Run.Effect sent, int operation) {
+    Listing compensating(Run.Effect sent, int operation, @Nullable Long release, String shared) {
       return mayBeCompensated()
-          ? new Listing(repair, status, subject, right, sent, operation)
+          ? new Listing(repair, status, subject, right, sent, operation, release, shared)
           : this;
     }
   }
@@ -86,18 +98,12 @@ final class Entry {
    */
   @Nullable Long release;
 
-  /** The same for what was last taken back. */
-  @Nullable Long takenBackRelease;
-
-  /** The key of the last correction that it shared with other effects, or empty. */
-  String sharedCorrection = "";
-
   /** The receiver's answer to what is held, until a child action has it. */
   String answer = "";
 
   int operations;
 
-  /** By number, the keys of the operations that it has taken over from other effects. */
+  /** By number, the keys that do not follow from its id: those of twins, and all but the first. */
   Map<Integer, String> inherited = Map.of();
 
   /** What people are told of its last handover, if its latest repair made one. */
@@ -154,9 +160,14 @@ final class Entry {
     return id.action().position();
   }
 
-  /** The id of the effect that a late failure of its latest compensation opens. */
-  EffectId linkedId() {
-    return new EffectId(id.action(), id.name() + "#failed-" + listings.getLast().repair());
+  /** The id of the effect that a late failure of one repair's compensation opens. */
+  EffectId linkedId(long repair) {
+    return new EffectId(id.action(), id.name() + "#failed-" + repair);
+  }
+
+  /** The id of the effect that holds what a person has left standing, by so many words. */
+  EffectId leftId(int words) {
+    return new EffectId(id.action(), id.name() + "#left-" + words);
   }
 
   /** The idempotency key of one of its operations. */
@@ -170,6 +181,18 @@ final class Entry {
     return linkedTo == null || inherited.containsKey(number)
         ? key(cluster, number)
         : new EffectId(id.action(), linkedTo).key(cluster, number);
+  }
+
+  /** Gives an operation a key that is only ever used for the request that has this digest. */
+  void bind(String cluster, int number, long digest) {
+    inherited = new TreeMap<>(inherited);
+    inherited.put(number, id.key(cluster + " " + digest, number));
+  }
+
+  /** Whether what it holds was sent for another effect. */
+  boolean holdsAnothers() {
+    String foreign = inherited.get(heldOperation);
+    return held != null && foreign != null && !EffectId.tokenOf(foreign).equals(id.token());
   }
 
   /** Returns the number under which it knows another effect's key from now on. */
@@ -239,14 +262,18 @@ final class Entry {
    *
    * @param credited the listings in which that counts
    */
-  void compensated(Run.@Nullable Effect now, Predicate<Listing> credited) {
+  void compensated(Run.@Nullable Effect now, String sharedCorrection, Predicate<Listing> credited) {
     Run.Effect sent = Objects.requireNonNull(held);
     listings =
         listings.stream()
-            .map(one -> credited.test(one) ? one.compensating(sent, heldOperation) : one)
+            .map(
+                one ->
+                    credited.test(one)
+                        ? one.compensating(sent, heldOperation, release, sharedCorrection)
+                        : one)
             .toList();
     held = now;
-    takenBackRelease = release;
+
     leftOld = false;
   }
 

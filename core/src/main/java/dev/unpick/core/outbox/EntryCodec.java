@@ -77,10 +77,8 @@ final class EntryCodec {
     out.optional(entry.recipient, Encoder::text);
     out.flag(entry.countsAsUnanswered).flag(entry.countsAsAwaited);
     out.map(entry.inherited, Encoder::count, Encoder::text).text(entry.moved);
-    out.count(entry.listingsServed).text(entry.sharedCorrection).flag(entry.leftOld);
-    out.optional(entry.takenBackRelease, Encoder::fixed)
-        .number(entry.movedBy)
-        .number(entry.slowFor);
+    out.count(entry.listingsServed).flag(entry.leftOld);
+    out.number(entry.movedBy).number(entry.slowFor);
     out.flag(entry.operation != null && entry.operation.mayResend);
   }
 
@@ -110,7 +108,7 @@ final class EntryCodec {
     entry.left = in.flag();
     entry.holder = in.number();
     entry.epoch = in.number();
-    entry.listings = in.list(this::listing);
+    entry.listings = in.list(i -> listing(i, format));
     entry.decisions =
         in.list(
             i ->
@@ -128,9 +126,9 @@ final class EntryCodec {
       entry.listingsServed = in.count();
     }
     if (format > SECOND_FORMAT) {
-      entry.sharedCorrection = in.text();
+
       entry.leftOld = in.flag();
-      entry.takenBackRelease = in.optional(Decoder::fixed);
+
       entry.movedBy = in.number();
       entry.slowFor = in.number();
       if (in.flag()) {
@@ -174,16 +172,19 @@ final class EntryCodec {
     out.number(listing.repair()).constant(listing.status());
     effect(effect(effect(out, listing.subject()), listing.right()), listing.takenBack());
     out.number(listing.takenBackOperation());
+    out.optional(listing.takenBackRelease(), Encoder::fixed).text(listing.sharedCorrection());
   }
 
-  private Entry.Listing listing(Decoder in) {
+  private Entry.Listing listing(Decoder in, int format) {
     return new Entry.Listing(
         in.number(),
         in.constant(STATUSES),
         Objects.requireNonNull(effect(in)),
         effect(in),
         effect(in),
-        in.count());
+        in.count(),
+        format > SECOND_FORMAT ? in.optional(Decoder::fixed) : null,
+        format > SECOND_FORMAT ? in.text() : "");
   }
 
   /** 0 is none, n is the nth effect of this entry, and the first mention spells it out. */

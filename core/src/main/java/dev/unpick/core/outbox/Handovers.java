@@ -46,6 +46,11 @@ final class Handovers {
 
   /** What an entry has and does not want, if anything. */
   Run.@Nullable Effect surplus(Entry entry, Round round, boolean byPayload) {
+    // What a person is asked about goes only to a twin that keeps it, not to one that takes it
+    // back.
+    if (!byPayload && entry.linkedTo != null && entry.question != null) {
+      return null;
+    }
     Run.Effect had = had(entry, byPayload);
     return entry.left || fits(had, wanted(entry, round), byPayload) ? null : had;
   }
@@ -191,7 +196,8 @@ final class Handovers {
 
   /** What nobody wants becomes an effect of its own, which is listed and taken back. */
   private void setAside(Entry holding, Entry origin, Round round, long now) {
-    Entry spare = spare(holding, origin, "#replaced-" + round.pass(), round.repair);
+    var id = new EffectId(origin.id.action(), origin.id.name() + "#replaced-" + round.pass());
+    Entry spare = spare(holding, origin, id, round.repair);
     spare.epoch = round.epoch;
     reconciler.reconcile(spare, now);
   }
@@ -200,15 +206,19 @@ final class Handovers {
    * What a person has left standing becomes an effect of its own, to make way for the right one.
    */
   void leaveAside(Entry entry, long now) {
-    String suffix = "#left-" + entry.decisions.size();
-    Entry spare = spare(strip(entry), entry, suffix, entry.listings.getLast().repair());
+    Entry spare =
+        spare(
+            strip(entry),
+            entry,
+            entry.leftId(entry.decisions.size()),
+            entry.listings.getLast().repair());
     spare.left = true;
     spare.decisions = entry.decisions;
     reconciler.reconcile(spare, now);
   }
 
-  private Entry spare(Entry holding, Entry origin, String suffix, long repair) {
-    var spare = new Entry(new EffectId(origin.id.action(), origin.id.name() + suffix));
+  private Entry spare(Entry holding, Entry origin, EffectId id, long repair) {
+    var spare = new Entry(id);
     spare.key = origin.key;
     spare.linkedTo = origin.id.name();
     install(holding, spare);

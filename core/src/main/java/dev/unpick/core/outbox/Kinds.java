@@ -27,7 +27,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Kinds {
   /** A kind as one release declares it. */
-  record Declared(Catalog release, EffectKind<?> kind) {}
+  record Declared(Catalog release, EffectKind<?> kind) {
+    boolean isInside() {
+      return kind.route() instanceof EffectKind.Inside;
+    }
+
+    /** A handler knows no void. It would take one for the same posting again. */
+    Compensation<?> compensation() {
+      return isInside() && kind.compensation() instanceof Compensation.Voiding
+          ? new Compensation.None<Record>()
+          : kind.compensation();
+    }
+  }
 
   private final Catalog catalog;
   private final int partition;
@@ -131,7 +142,7 @@ final class Kinds {
   /** How what an entry holds would be taken back, or null if that is not known. */
   @Nullable Compensation<?> compensationOf(Entry entry) {
     Declared declared = entry.held == null ? null : of(entry);
-    return declared == null ? null : declared.kind.compensation();
+    return declared == null ? null : declared.compensation();
   }
 
   /** The last declaration of a kind that was ever active here. */

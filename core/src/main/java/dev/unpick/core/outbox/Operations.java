@@ -5,6 +5,7 @@ import dev.unpick.core.exec.Inputs;
 import dev.unpick.core.outbox.Operation.Step;
 import dev.unpick.core.state.Growth;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.EffectId;
@@ -48,6 +49,13 @@ final class Operations {
   private <P extends Record> Operation open(
       Catalog release, EffectKind<P> kind, Entry entry, long now) {
     Run.Effect subject = entry.subject();
+    if (entry.linkedTo != null
+        && entry.held != null
+        && !entry.inherited.containsKey(entry.heldOperation)) {
+      // That number is its origin's, and may be the very one that its own operation is about to
+      // get.
+      entry.heldOperation = entry.inherit(entry.sendKey(settings.cluster(), entry.heldOperation));
+    }
     int number = entry.operations++;
     Operation operation =
         entry.held == null
@@ -68,7 +76,26 @@ final class Operations {
     operation.startedMicros = now;
     operation.firstSeenMicros = now;
     entry.operation = operation;
+    // A restore winds numbers back. Only a live effect's first send is certain to come out the
+    // same.
+    if (number > 0 || !entry.listings.isEmpty()) {
+      long digest =
+          Hashes.of(Hashes.of(0, operation.step + " " + entry.addressee()), operation.payload());
+      for (String key : amends(entry)) {
+        digest = Hashes.of(digest, key);
+      }
+      entry.bind(settings.cluster(), number, digest);
+    }
     return operation;
+  }
+
+  /** The keys of the sends that a carrier's operation takes back. */
+  List<String> amends(Entry carrier) {
+    return Objects.requireNonNull(carrier.operation).step == Step.SEND
+        ? List.of()
+        : reconciler.groupOf(carrier).stream()
+            .map(one -> one.sendKey(settings.cluster(), one.heldOperation))
+            .toList();
   }
 
   /** One correction for all of the recipient's effects that are ready for it, oldest first. */

@@ -90,6 +90,7 @@ public final class Outbox {
   private final Dispatcher dispatcher;
   private final Questions questions;
   private final Resolver resolver;
+  private final Offshoots offshoots;
   private final SteadyClock clock;
   private final Rounds rounds;
   private final Mailboxes mailboxes;
@@ -132,7 +133,8 @@ public final class Outbox {
     clock = new SteadyClock(staging);
     dispatcher = new Dispatcher(settings, book, lanes, kinds, reconciler, clock, host);
     questions = new Questions(book, reconciler);
-    resolver = new Resolver(staging, book, listings, reconciler, questions, handovers, kinds);
+    offshoots = new Offshoots(book, listings, reconciler);
+    resolver = new Resolver(staging, book, offshoots, reconciler, questions, handovers, kinds);
   }
 
   /** The outbox in a store that nothing else is using, for its listings and counts alone. */
@@ -199,6 +201,9 @@ public final class Outbox {
     entry.wanted = after;
     entry.epoch = epoch;
     entry.holder = 0;
+    if (entry.left && entry.question == null) {
+      entry.question = Cause.LEFT_BEFORE;
+    }
     entry.left = false;
     entry.leftOld = false;
     entry.moved = "";
@@ -206,6 +211,7 @@ public final class Outbox {
       entry.question = Cause.LATE;
     }
     listings.open(entry, repair, subject);
+    offshoots.reopen(entry, repair, clock.read(now));
     reconciler.reconcile(entry, clock.read(now));
   }
 
@@ -232,6 +238,9 @@ public final class Outbox {
     }
     if (Objects.equals(held, after)) {
       return new Tally.Outside(1, 0, 0, 0);
+    }
+    if (entry != null && entry.left) {
+      return new Tally.Outside(0, 0, 0, 1);
     }
     if (held == null) {
       boolean late =
@@ -268,6 +277,7 @@ public final class Outbox {
         dispatcher.attempted(report, clock.read(now));
         yield new Reply.Accepted();
       }
+      case OutboxCommand.Check check -> resolver.check(check.order());
       case OutboxCommand.Resolve resolve -> resolver.resolve(resolve, now, clock.read(now));
     };
   }

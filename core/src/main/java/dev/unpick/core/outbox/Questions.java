@@ -93,6 +93,7 @@ final class Questions {
           case UNREACHABLE -> "Every attempt" + (step.isEmpty() ? "" : " at" + step) + " failed";
           case FAILED_LATER -> "The compensation failed after it was confirmed";
           case KIND_MISSING -> "No release on this node declares its kind and receiver";
+          case LEFT_BEFORE -> "A person had left it as it is, and a repair has changed it since";
           case REPLACES_LEFT ->
               "The right one has not been sent, and the wrong one was left standing";
           case null ->
@@ -125,12 +126,16 @@ final class Questions {
     if (carrier.operation != null && carrier.operation.pending && !entry.left) {
       return List.of(HAPPENED);
     }
-    boolean compensated =
-        entry.stage == Stage.SETTLED
-            && !entry.listings.isEmpty()
-            && entry.listings.getLast().status() == Status.COMPENSATED
-            && book.find(entry.linkedId()) == null;
-    return compensated ? List.of(FAILED) : List.of();
+    return mayHaveFailed(entry).isEmpty() ? List.of() : List.of(FAILED);
+  }
+
+  /** The listings whose compensation was confirmed, and has not been said to have failed. */
+  List<Entry.Listing> mayHaveFailed(Entry entry) {
+    return entry.listings.stream()
+        .filter(
+            it ->
+                it.status() == Status.COMPENSATED && book.find(entry.linkedId(it.repair())) == null)
+        .toList();
   }
 
   /** Whether a parked entry has only ever asked what it asks now. */

@@ -125,13 +125,15 @@ final class Reconciler {
     List<Entry> group = groupOf(carrier);
     int number = Objects.requireNonNull(carrier.operation).number;
     String shared = group.size() > 1 ? carrier.key(cluster, number) : "";
+    if (!shared.isEmpty()) {
+      book.corrected(group, shared);
+    }
     for (Entry member : group) {
       Operation operation = Objects.requireNonNull(member.operation);
       if (operation.step == Operation.Step.SEND) {
         member.received(operation.subject, operation.number, answer);
       } else {
-        member.compensated(operation.target, creditedBy(member));
-        book.corrected(member, shared);
+        member.compensated(operation.target, shared, creditedBy(member));
       }
       member.operation = null;
       member.left = false;
@@ -251,15 +253,16 @@ final class Reconciler {
     if (declared == null) {
       return Cause.KIND_MISSING;
     }
+    boolean isFinal = carrier.held != null && declared.compensation() instanceof Compensation.None;
     if (carrier.operation != null) {
-      return null;
+      return isFinal && carrier.operation.step == Operation.Step.VOID && declared.isInside()
+          ? Cause.NO_COMPENSATION
+          : null;
     }
-    if (carrier.held == null || carrier.question == Cause.FAILED_LATER) {
-      return carrier.question;
+    if (isFinal) {
+      return Cause.NO_COMPENSATION;
     }
-    return declared.kind().compensation() instanceof Compensation.None
-        ? Cause.NO_COMPENSATION
-        : null;
+    return carrier.held != null && carrier.question == Cause.LATE ? null : carrier.question;
   }
 
   /** Whether what an entry holds is taken back by a correction. */

@@ -13,19 +13,20 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.OutboxCommand.Resolve;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Encoder;
-import dev.unpick.model.history.Run;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a person's word about effects, and carries it out. */
 final class Resolver {
   private final Book book;
-  private final Listings listings;
+  private final Offshoots offshoots;
   private final Reconciler reconciler;
   private final Questions questions;
   private final Handovers handovers;
@@ -37,7 +38,7 @@ final class Resolver {
   Resolver(
       Staging staging,
       Book book,
-      Listings listings,
+      Offshoots offshoots,
       Reconciler reconciler,
       Questions questions,
       Handovers handovers,
@@ -48,66 +49,141 @@ final class Resolver {
         staging.shelf(
             Book.QUEUES, 'k', key -> new Encoder().text(key).toBytes(), Timelines.NO_VALUE);
     this.book = book;
-    this.listings = listings;
+    this.offshoots = offshoots;
     this.reconciler = reconciler;
     this.questions = questions;
   }
 
-  Reply resolve(Resolve command, long wallMicros, long now) {
-    if (command.effects().size() > Resolve.MAX_EFFECTS) {
-      return Reply.refuse(
-          Problem.TOO_LARGE, "One command resolves at most " + Resolve.MAX_EFFECTS + " effects");
-    }
-    String order = command.author().principal() + " " + command.author().idempotencyKey();
+  /** What an order would settle. */
+  private record Plan(Map<EffectId, Entry> carriers, Map<EffectId, Entry.Listing> failures) {}
+
+  /** Answers as {@link #resolve} would. With no effects, says whether the order has been here. */
+  Reply check(Resolve command) {
     if (command.effects().isEmpty()) {
-      return orders.get(order) != null
+      return orders.get(keyOf(command)) != null
           ? new Reply.Accepted()
           : Reply.refuse(Problem.NOT_FOUND, "No order with this key has resolved anything here");
     }
-    var carriers = new LinkedHashMap<EffectId, Entry>();
+    try {
+      var _ = plan(command);
+      return new Reply.Accepted();
+    } catch (Refusal e) {
+      return e.refusal();
+    }
+  }
+
+  Reply resolve(Resolve command, long wallMicros, long now) {
+    Plan plan;
+    try {
+      plan = plan(command);
+    } catch (Refusal e) {
+      return e.refusal();
+    }
+    Control.Author author = command.author();
+    var decision =
+        new EffectView.Decision(
+            command.resolution(),
+            author.principal(),
+            author.reason(),
+            author.idempotencyKey(),
+            wallMicros);
+    plan.carriers.values().forEach(carrier -> settle(carrier, decision, command.answer(), now));
+    plan.failures.forEach(
+        (id, listing) -> {
+          Entry failed = book.get(id);
+          failed.decisions = Entry.plus(failed.decisions, decision);
+          book.save(failed);
+          offshoots.openFailed(failed, listing, now);
+        });
+    if (!author.idempotencyKey().isEmpty()) {
+      orders.put(keyOf(command), true);
+    }
+    return new Reply.Accepted();
+  }
+
+  private static String keyOf(Resolve command) {
+    return command.author().principal() + " " + command.author().idempotencyKey();
+  }
+
+  private Plan plan(Resolve command) {
+    if (command.effects().size() > Resolve.MAX_EFFECTS) {
+      throw new Refusal(
+          Problem.TOO_LARGE, "One command resolves at most " + Resolve.MAX_EFFECTS + " effects");
+    }
+    var plan = new Plan(new LinkedHashMap<>(), new LinkedHashMap<>());
     for (EffectId id : new LinkedHashSet<>(command.effects())) {
       Entry entry = book.find(id);
       if (entry == null || entry.implied) {
-        return Reply.refuse(Problem.NOT_FOUND, "No effect " + id + " awaits a decision");
+        throw new Refusal(Problem.NOT_FOUND, "No effect " + id + " awaits a decision");
       }
       Resolution earlier = earlierWord(entry, command.author());
       if (earlier != null && earlier != command.resolution()) {
-        return Reply.refuse(Problem.KEY_REUSED, "This key already resolved " + id + " otherwise");
+        throw new Refusal(Problem.KEY_REUSED, "This key already resolved " + id + " otherwise");
       }
-      if (earlier == null) {
-        List<Resolution> allowed = questions.resolutions(entry);
-        if (!allowed.contains(command.resolution())) {
-          String detail = allowed.isEmpty() ? "does not await a decision" : "takes only " + allowed;
-          return Reply.refuse(Problem.CONFLICT, "The effect " + id + " " + detail);
-        }
-        Long seen = command.seen().get(id.toString());
-        if (seen != null && seen != questions.view(entry).seen()) {
-          return Reply.refuse(
-              Problem.CONFLICT,
-              "The effect " + id + " has changed since it was shown. List the decisions again");
-        }
-        if (seen == null && entry.stage == Stage.PARKED && !Questions.isFirst(entry)) {
-          return Reply.refuse(
-              Problem.CONFLICT,
-              "The question about "
-                  + id
-                  + " is not its first. List the decisions, and pass back its seen");
-        }
-        if (command.resolution() != FAILED) {
-          Entry carrier = reconciler.carrierOf(entry);
-          carriers.put(carrier.id, carrier);
-        } else if (!carriers.containsKey(id)) {
-          book.correctedWith(entry).stream()
-              .filter(member -> questions.resolutions(member).contains(FAILED))
-              .forEach(member -> carriers.put(member.id, member));
-        }
+      if (earlier == null && command.resolution() != FAILED) {
+        requireOpen(entry, command);
+        Entry carrier = reconciler.carrierOf(entry);
+        plan.carriers.put(carrier.id, carrier);
+      } else if (earlier == null && !plan.failures.containsKey(id)) {
+        addFailures(entry, Results.parse(command.answer()).path("repair").asLong(), plan);
       }
     }
-    carriers.values().forEach(carrier -> settle(carrier, command, wallMicros, now));
-    if (!command.author().idempotencyKey().isEmpty()) {
-      orders.put(order, true);
+    return plan;
+  }
+
+  private void requireOpen(Entry entry, Resolve command) {
+    List<Resolution> allowed = questions.resolutions(entry);
+    if (!allowed.contains(command.resolution())) {
+      throw conflict(
+          entry, allowed.isEmpty() ? "does not await a decision" : "takes only " + allowed);
     }
-    return new Reply.Accepted();
+    Long seen = command.seen().get(entry.id.toString());
+    if (seen != null && seen != questions.view(entry).seen()) {
+      throw conflict(entry, "has changed since it was shown. List the decisions again");
+    }
+    if (seen == null && entry.stage == Stage.PARKED && !Questions.isFirst(entry)) {
+      throw conflict(
+          entry, "is not at its first question. List the decisions, and pass back its seen");
+    }
+  }
+
+  /** The repair whose compensation has failed may be left out, as 0, if only one has made any. */
+  private void addFailures(Entry entry, long repair, Plan plan) {
+    List<Entry.Listing> open =
+        questions.mayHaveFailed(entry).stream()
+            .filter(it -> repair == 0 || it.repair() == repair)
+            .toList();
+    if (open.isEmpty()) {
+      throw conflict(entry, "has no such compensation that was confirmed");
+    }
+    Entry.Listing listing = open.getLast();
+    if (open.stream().anyMatch(it -> !isOne(it, listing))) {
+      throw conflict(
+          entry,
+          "was compensated in the repairs %s. Say whose has failed, with the input {\"repair\": ID} (--repair)"
+              .formatted(open.stream().map(Entry.Listing::repair).toList()));
+    }
+    if (entry.listings.stream()
+        .anyMatch(it -> isOne(it, listing) && book.find(entry.linkedId(it.repair())) != null)) {
+      throw conflict(entry, "has had this failure reported already");
+    }
+    plan.failures.put(entry.id, listing);
+    String shared = listing.sharedCorrection();
+    for (Entry member : shared.isEmpty() ? List.<Entry>of() : book.correctedBy(shared)) {
+      questions.mayHaveFailed(member).stream()
+          .filter(it -> it.sharedCorrection().equals(shared))
+          .forEach(it -> plan.failures.put(member.id, it));
+    }
+  }
+
+  /** One compensation may count for several repairs. */
+  private static boolean isOne(Entry.Listing one, Entry.Listing other) {
+    return one.takenBackOperation() == other.takenBackOperation()
+        && Objects.equals(one.takenBack(), other.takenBack());
+  }
+
+  private static Refusal conflict(Entry entry, String detail) {
+    return new Refusal(Problem.CONFLICT, "The effect " + entry.id + " " + detail);
   }
 
   private static @Nullable Resolution earlierWord(Entry entry, Control.Author author) {
@@ -122,33 +198,28 @@ final class Resolver {
   }
 
   /** A word about a merged correction holds for every effect in it: it is one message. */
-  private void settle(Entry carrier, Resolve command, long wallMicros, long now) {
-    Control.Author author = command.author();
-    var decision =
-        new EffectView.Decision(
-            command.resolution(),
-            author.principal(),
-            author.reason(),
-            author.idempotencyKey(),
-            wallMicros);
-    boolean asksNext = command.resolution() == LEAVE && holdsUpAnother(carrier);
+  private void settle(Entry carrier, EffectView.Decision decision, String answer, long now) {
+    Resolution word = decision.resolution();
+    boolean asksNext = word == LEAVE && holdsUpAnother(carrier);
     for (Entry member : reconciler.groupOf(carrier)) {
       member.decisions = Entry.plus(member.decisions, decision);
-      if (command.resolution() != FAILED) {
-        member.left = command.resolution() == LEAVE && !asksNext;
-      }
+      member.left = word == LEAVE && !asksNext;
+      member.question =
+          word != LEAVE && member.question == Cause.LEFT_BEFORE && member.operation != null
+              ? null
+              : member.question;
       book.save(member);
     }
-    if (carrier.leftOld && command.resolution() != LEAVE) {
+    if (carrier.leftOld && word != LEAVE) {
       handovers.leaveAside(carrier, now);
     }
     carrier.leftOld = asksNext;
-    switch (command.resolution()) {
-      case HAPPENED -> happened(carrier, command.answer(), now);
+    switch (word) {
+      case HAPPENED -> happened(carrier, answer, now);
       case SEND -> send(carrier, now);
       case LEAVE -> leave(carrier, now);
       case LOST -> lost(carrier, now);
-      case FAILED -> openLinked(carrier, now);
+      case FAILED -> throw new IllegalArgumentException("A failure answers no question");
     }
   }
 
@@ -159,7 +230,7 @@ final class Resolver {
     }
     return entry.operation != null
         ? entry.operation.step != Operation.Step.CORRECT
-        : entry.linkedTo == null && entry.inherited.containsKey(entry.heldOperation);
+        : entry.linkedTo == null && entry.holdsAnothers();
   }
 
   private void leave(Entry carrier, long now) {
@@ -194,8 +265,8 @@ final class Resolver {
       }
       entry.received(entry.subject(), entry.operations++, answer);
     } else {
-      entry.compensated(reconciler.isCorrected(entry) ? entry.corrected() : null, _ -> true);
-      book.corrected(entry, "");
+      entry.compensated(reconciler.isCorrected(entry) ? entry.corrected() : null, "", _ -> true);
+      entry.question = entry.question == Cause.LATE ? Cause.LATE : null;
     }
     reconciler.reconcile(entry, now);
   }
@@ -215,23 +286,5 @@ final class Resolver {
       Retries.restart(operation, now);
     }
     reconciler.reconcile(entry, now);
-  }
-
-  /** The old status stands. What the receiver turns out to hold becomes an effect of its own. */
-  private void openLinked(Entry failed, long now) {
-    Entry.Listing listing = failed.listings.getLast();
-    Run.Effect sent = Objects.requireNonNull(listing.takenBack());
-    var linked = new Entry(failed.linkedId());
-    linked.key = failed.key;
-    linked.release = failed.takenBackRelease;
-    linked.linkedTo = Objects.requireNonNullElse(failed.linkedTo, failed.id.name());
-    int number = listing.takenBackOperation();
-    String foreignKey = failed.inherited.get(number);
-    linked.received(sent, foreignKey == null ? number : linked.inherit(foreignKey), "");
-    linked.wanted = listing.right();
-    linked.wanted = reconciler.isCorrected(linked) ? linked.corrected() : null;
-    linked.question = Cause.FAILED_LATER;
-    listings.open(linked, listing.repair(), sent);
-    reconciler.reconcile(linked, now);
   }
 }

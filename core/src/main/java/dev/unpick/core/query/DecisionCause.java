@@ -26,7 +26,8 @@ public enum DecisionCause {
   UNREACHABLE("Could not be delivered"),
   FAILED_LATER("Was compensated, but the compensation has since failed"),
   KIND_MISSING("Is of a kind whose code is missing. It goes on by itself if that comes"),
-  REPLACES_LEFT("Is right, but the wrong one that it replaces was left standing");
+  REPLACES_LEFT("Is right, but the wrong one that it replaces was left standing"),
+  LEFT_BEFORE("Was left as it is, and a repair has changed it since");
 
   private static final Option KEEP =
       new Option(
@@ -118,7 +119,7 @@ public enum DecisionCause {
       case NO_COMPENSATION, KIND_MISSING -> List.of(HAPPENED, LEAVE);
       case OUTCOME_UNKNOWN -> List.of(HAPPENED, SEND_IN_DOUBT, LEAVE, LOST);
       case REPLACES_LEFT -> List.of(HAPPENED, SEND_BESIDE, LEAVE);
-      case LATE, COMPENSATION_THREW, REFUSED, UNREACHABLE, FAILED_LATER ->
+      case LATE, COMPENSATION_THREW, REFUSED, UNREACHABLE, FAILED_LATER, LEFT_BEFORE ->
           List.of(HAPPENED, SEND, LEAVE);
     };
   }

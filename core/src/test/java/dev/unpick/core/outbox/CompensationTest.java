@@ -17,6 +17,7 @@ import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import dev.unpick.sdk.EffectKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -381,5 +382,38 @@ class CompensationTest {
     assertThat(rig.verdicts).hasSize(1);
     assertThat(rig.resultInputs.getLast()).contains("T0");
     assertThat(rig.resultsToRun).hasSize(1);
+  }
+
+  /** Each rig is the same cluster, restored to the same backup. */
+  private static List<String> keysOfARepairTo(String amount) {
+    var restored = new Rig();
+    EffectId id = restored.delivered(effect(CHARGE, "ann", "41"));
+    restored.repair(id, effect(CHARGE, "ann", amount));
+    Attempt reversal = restored.next();
+    restored.answer(reversal, DONE);
+    return List.of(reversal.key(), restored.next().key());
+  }
+
+  @Test
+  void afterARestoreTheSameRequestHasTheSameKey_andAnotherHasAnother() {
+    List<String> forgotten = keysOfARepairTo("81");
+
+    assertThat(keysOfARepairTo("81")).isEqualTo(forgotten);
+    assertThat(keysOfARepairTo("11"))
+        .startsWith(forgotten.getFirst())
+        .doesNotContain(forgotten.getLast());
+  }
+
+  @Test
+  void aPostingThatIsDeclaredVoidableIsNotPostedAgain() {
+    var voidable = EffectKind.into(Rig.POST, "posting").voidable();
+    rig.catalog = Rig.catalog(voidable);
+    rig.restart();
+    EffectId id = rig.delivered(effect(voidable, "ann", "99"));
+
+    rig.repair(id, null);
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.view(id).cause()).isEqualTo(Cause.NO_COMPENSATION);
   }
 }

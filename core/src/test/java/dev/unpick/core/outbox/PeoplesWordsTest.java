@@ -8,12 +8,15 @@ import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Status;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Each question has a truthful answer, after which the record says what the receiver holds. */
@@ -139,6 +142,8 @@ class PeoplesWordsTest {
 
     assertThat(rig.outbox.listed(1, null, 9)).extracting(EffectView::id).endsWith(newer);
     rig.repair(newer, null);
+    assertThat(rig.soon()).isEmpty();
+    say("SEND");
     assertThat(text(rig.next().payload())).isEqualTo("2>null");
   }
 
@@ -174,5 +179,68 @@ class PeoplesWordsTest {
         .map(EffectView.Decision::principal)
         .containsExactly("olga");
     assertThat(rig.outbox.listed(1, left, 9)).map(EffectView::id).containsExactly(recent);
+  }
+
+  @Test
+  void aPaymentThatWasLeftIsAskedAboutAgainWhenARepairChangesIt() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "99"));
+    rig.answer(rig.next(), REFUSED);
+    say("LEAVE");
+
+    rig.repair(id, effect(CHARGE, "ann", "10"));
+
+    assertThat(rig.soon()).isEmpty();
+    say("SEND");
+    assertThat(text(rig.next().payload())).isEqualTo("10");
+  }
+
+  @Test
+  void aChargeWhoseRefundBouncedIsNotMadeAgainWhenItComesBack() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "99"));
+    rig.repair(id, null);
+    rig.answer(rig.next(), DONE);
+    rig.resolve(Resolution.FAILED, "", id);
+    say("LEAVE");
+
+    rig.repair(id, effect(CHARGE, "ann", "99"));
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+
+    rig.repair(id, null);
+    assertThat(text(rig.next().payload())).isEqualTo("-99");
+  }
+
+  @Test
+  void aLaterRepairCorrectsWhatARecipientWhoseCorrectionBouncedBelieves() {
+    EffectId id = rig.delivered(effect(MAIL, "ann", "99"));
+    rig.repair(id, effect(MAIL, "ann", "10"));
+    rig.answer(rig.next(), DONE);
+    rig.resolve(Resolution.FAILED, "", id);
+
+    rig.repair(id, effect(MAIL, "ann", "5"));
+
+    assertThat(text(rig.next().payload())).isEqualTo("99>5");
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void ofTwoRefundsTheOneThatFailedHasToBeNamed() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "99"));
+    for (String right : List.of("50", "10")) {
+      rig.repair(id, effect(CHARGE, "ann", right));
+      rig.answer(rig.next(), DONE);
+      rig.answer(rig.next(), DONE);
+    }
+    assertThat(rig.resolve(Resolution.FAILED, "", id)).isInstanceOf(Reply.Refused.class);
+
+    var author = new Control.Author("olga", "It bounced", "");
+    rig.outbox.submit(
+        new OutboxCommand.Resolve(
+            author, List.of(id), Resolution.FAILED, "{\"repair\":1}", Map.of()),
+        rig.now);
+    rig.commit();
+    say("SEND");
+
+    assertThat(text(rig.next().payload())).isEqualTo("-99");
   }
 }

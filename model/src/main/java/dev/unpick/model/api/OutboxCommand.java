@@ -12,8 +12,9 @@ public sealed interface OutboxCommand extends Command {
    * A person settles effects of one partition that await a decision: all of them, or none.
    * Repeating it under the same idempotency key changes nothing.
    *
-   * @param effects none to ask whether an order with this key has been carried out
-   * @param answer for {@link Resolution#HAPPENED}, the receiver's JSON answer; otherwise empty
+   * @param effects none only to note that the order has been here
+   * @param answer for {@link Resolution#HAPPENED}, the receiver's JSON answer; for {@link
+   *     Resolution#FAILED}, JSON that may name a {@code repair}; otherwise empty
    * @param seen by effect id, the {@link Query.Open#seen} of the question that is being answered.
    *     An effect without one takes the word only if it has never asked anything else.
    */
@@ -26,6 +27,12 @@ public sealed interface OutboxCommand extends Command {
       implements OutboxCommand {
     public static final int MAX_EFFECTS = 10_000;
   }
+
+  /**
+   * Answered as the order would be, and changes nothing. With no effects, it is accepted only if an
+   * order with this key has been here.
+   */
+  record Check(Resolve order) implements OutboxCommand {}
 
   /** What a person can say about a send, void or correction that Unpick could not finish. */
   enum Resolution {

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /**
  * Carries out released attempts, each once, and reports back to whoever leads their partition by
@@ -38,13 +39,13 @@ final class Dispatcher {
     this.router = router;
   }
 
-  void dispatch(int group, List<Attempt> attempts) {
+  void dispatch(int group, List<Attempt> attempts, BooleanSupplier leads) {
     open.addAndGet(attempts.size());
     Map<Integer, List<Attempt>> inside = new TreeMap<>();
     for (Attempt attempt : attempts) {
       switch (attempt.target()) {
         case Attempt.Outside _ ->
-            connectors.dispatch(attempt, ended -> report(group, List.of(ended), 1));
+            connectors.dispatch(attempt, leads, ended -> report(group, List.of(ended), 1));
         case Attempt.Inside target ->
             inside.computeIfAbsent(target.partition(), _ -> new ArrayList<>()).add(attempt);
       }

@@ -88,6 +88,7 @@ final class Leadership {
 
   void end(String reason) {
     if (tenure != null) {
+      tenure.isOver = true;
       tenure.dropMachine(reason);
       tenure = null;
     }
@@ -116,6 +117,7 @@ final class Leadership {
     private @Nullable MachineDriver driver;
     private @Nullable String successor;
     private long leaveAtNanos;
+    private volatile boolean isOver;
 
     Tenure(long term) {
       this.term = term;
@@ -237,7 +239,7 @@ final class Leadership {
 
     @Override
     public void dispatch(List<Attempt> attempts) {
-      services.dispatcher().dispatch(replica.group(), attempts);
+      services.dispatcher().dispatch(replica.group(), attempts, () -> !isOver);
     }
 
     @Override

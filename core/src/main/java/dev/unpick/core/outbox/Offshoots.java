@@ -1,0 +1,90 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Run;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The entries for what a receiver has of an effect besides what the effect's own entry says: what a
+ * failed compensation did not take back, and what a person left standing.
+ */
+record Offshoots(Book book, Listings listings, Reconciler reconciler) {
+  /** The old status stands. What the receiver turns out to hold becomes an effect of its own. */
+  void openFailed(Entry failed, Entry.Listing listing, long now) {
+    Run.Effect sent = Objects.requireNonNull(listing.takenBack());
+    var linked = new Entry(failed.linkedId(listing.repair()));
+    linked.key = failed.key;
+    linked.release = listing.takenBackRelease();
+    linked.linkedTo = Objects.requireNonNullElse(failed.linkedTo, failed.id.name());
+    int number = listing.takenBackOperation();
+    String foreignKey = failed.inherited.get(number);
+    linked.received(sent, foreignKey == null ? number : linked.inherit(foreignKey), "");
+    linked.wanted = failed.wanted;
+    linked.wanted = reconciler.isCorrected(linked) ? linked.corrected() : null;
+    linked.question = Cause.FAILED_LATER;
+    listings.open(linked, listing.repair(), sent);
+    reconciler.reconcile(linked, now);
+  }
+
+  /** A repair has changed an effect, and has to start from all that its receiver has. */
+  void reopen(Entry origin, long repair, long now) {
+    for (Entry offshoot : of(origin)) {
+      if (offshoot.held == null || offshoot.isRight()) {
+        continue;
+      }
+      if (reconciler.isCorrected(offshoot)) {
+        followCorrection(origin, offshoot, now);
+      } else {
+        // Netting gives it to the origin if that wants it again. Otherwise a person is asked.
+        offshoot.question =
+            offshoot.left && offshoot.question == null ? Cause.LEFT_BEFORE : offshoot.question;
+        offshoot.left = false;
+        offshoot.epoch = origin.epoch;
+        listings.open(offshoot, repair, offshoot.subject());
+        reconciler.reconcile(offshoot, now);
+      }
+    }
+  }
+
+  /** A recipient believes one thing, so the origin takes over what the failed correction missed. */
+  private void followCorrection(Entry origin, Entry offshoot, long now) {
+    if (origin.operation == null
+        && offshoot.operation == null
+        && Objects.equals(origin.held, offshoot.wanted)) {
+      origin.held = offshoot.held;
+      origin.release = offshoot.release;
+      String key = offshoot.inherited.get(offshoot.heldOperation);
+      origin.heldOperation = key == null ? offshoot.heldOperation : origin.inherit(key);
+      if (offshoot.left && origin.question == null) {
+        origin.question = Cause.LEFT_BEFORE;
+      }
+      offshoot.held = null;
+      offshoot.wanted = null;
+      offshoot.moved = "What was sent has passed to " + origin.id;
+    } else {
+      offshoot.wanted = origin.wanted;
+      offshoot.wanted = offshoot.corrected();
+    }
+    offshoot.left &= offshoot.held != null;
+    reconciler.reconcile(offshoot, now);
+  }
+
+  /** Only a person's word makes one. */
+  private List<Entry> of(Entry origin) {
+    var ids = new ArrayList<EffectId>();
+    if (!origin.decisions.isEmpty()) {
+      origin.listings.forEach(listing -> ids.add(origin.linkedId(listing.repair())));
+    }
+    for (int words = 1; words <= origin.decisions.size(); words++) {
+      ids.add(origin.leftId(words));
+    }
+    var all = new ArrayList<Entry>();
+    for (Entry offshoot : book.retained(ids)) {
+      all.add(offshoot);
+      all.addAll(of(offshoot));
+    }
+    return all;
+  }
+}
