@@ -1,0 +1,36 @@
+# Where a group is, and whose log counts
+
+Outside checks, by models, lost acknowledged writes in a dozen ways during moves and resumes. The bugs in `bugs/` that point here share this design.
+
+## A placement is not a membership
+
+A blank replica took its members from the cluster file and asked only those. In a pending move they can all be blank.
+`Census` now says whose word is needed: the best log's members; the placement too if one of those is empty; and every node of the file if most
+are, or if nobody has a log. A node with no replica answers `Absent`, which differs from silence. The disk gate and `replica resume` use the same class.
+
+Waiting for every node would have stopped any first start with a spare node down, and had 150 processes of one machine each dial all the others.
+So a node looks for the group's folder on the disk of its neighbours, the nodes with its own host, and leaves out those that have none.
+
+## One resume, and a lineage
+
+The node that takes the order surveys everybody, picks one log, and sends each survivor the same `Resumption`, the best log first.
+That begins a new lineage: the time of the order, kept in the vote file and sent with each request. Replicas of different lineages exchange
+no entries or votes. One that hears of a later lineage is superseded: it erases its mark, goes silent, and is set aside once the group is sound.
+
+Considered, and dropped before they were written:
+
+- Jumping the term, so that its high bits are the lineage. Terms are 32 bits in MicroRaft, a flapping group could cross the boundary by itself, and two resumes that know nothing of each other would tie.
+- Freezing all survivors first. It is not needed: a survivor that hears of the lineage before its order is superseded, and the order revives it.
+- An identity from the founding. Blank replicas cannot agree on one before they have a log. Two foundings now need a file that has dropped every holder, which `LayoutRecord` refuses where it can see their folders.
+
+## What cannot be mended
+
+A majority of gone nodes that still have their marks, and reach no survivor, sees just what a majority sees after an ordinary restart beside a dead node.
+It must serve in that case, so it serves in this one. A reboot, or a resume on the same machine, takes the marks away. The runbook says to name only machines that are off.
+
+## Costs
+
+- A first start or a new service waits for every node on other hosts. `replica resume --gone` founds a group without one.
+- A replica that restarts asks its members once before it stands: up to a second, if one is silent.
+- The vote file has format 3. Each node pings its fellows once a second.
+- `group-N.kept-1` folders stay until an operator deletes them.
