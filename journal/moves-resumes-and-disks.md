@@ -23,6 +23,12 @@ Considered, and dropped before they were written:
 - Freezing all survivors first. It is not needed: a survivor that hears of the lineage before its order is superseded, and the order revives it.
 - An identity from the founding. Blank replicas cannot agree on one before they have a log. Two foundings now need a file that has dropped every holder, which `LayoutRecord` refuses where it can see their folders.
 
+## What the simulation found
+
+`MoveSimulationTest` loses a disk, or resumes, at a random step of a move. One seed in 1,200 hung: the leader's last entry had reached only
+the learner when the leader lost its disk. The floor came from that log, which no voter could reach. A learner's log now gives the floor only if half of the voters are empty.
+Another seed failed by the test's own fault: it expected a survivor to keep an entry that it had applied, but not yet synced, when its power went.
+
 ## What cannot be mended
 
 A majority of gone nodes that still have their marks, and reach no survivor, sees just what a majority sees after an ordinary restart beside a dead node.

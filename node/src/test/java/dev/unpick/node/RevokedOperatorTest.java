@@ -130,7 +130,8 @@ class RevokedOperatorTest {
         shop.start(name);
       }
       List<AuditEntry> entries = List.of();
-      while (entries.isEmpty()) {
+      for (long end = System.nanoTime() + 30_000_000_000L;
+          entries.isEmpty() && System.nanoTime() - end < 0; ) {
         entries = operator.audit(Long.MAX_VALUE, 10).join();
       }
       assertThat(entries).extracting(AuditEntry::detail).containsExactly("sales/0 without n3");

@@ -45,6 +45,23 @@ public final class Census {
     return logs.values().stream().max(BY_WORTH).orElseThrow();
   }
 
+  /**
+   * The end of a log that has every committed entry. A learner may have more, which no voter could
+   * ever reach. That is passed over, unless so many voters are empty that it may have committed.
+   */
+  public Position committedAtMost() {
+    LogStatus best = best();
+    long empty = best.members().stream().filter(this::isEmpty).count();
+    if (2 * empty >= best.members().size()) {
+      return best.last();
+    }
+    return logs.values().stream()
+        .filter(status -> !status.learner() && status.lineage() == best.lineage())
+        .max(BY_WORTH)
+        .orElse(best)
+        .last();
+  }
+
   public long latestLineage() {
     return logs.values().stream().mapToLong(LogStatus::lineage).max().orElse(0);
   }

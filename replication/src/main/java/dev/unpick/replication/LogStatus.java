@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param appliedIndex the last entry that its listener was given
  * @param members the voters by its log or, while that is blank, by its cluster file
  * @param changingMembers whether that list has yet to commit
+ * @param learner whether its log has it as a newcomer that does not vote yet
  * @param waitingFor while its disk is unproven, the nodes that it has not heard from
  */
 public record LogStatus(
@@ -24,6 +25,7 @@ public record LogStatus(
     Disk disk,
     List<String> members,
     boolean changingMembers,
+    boolean learner,
     List<String> waitingFor) {
 
   public boolean leads() {

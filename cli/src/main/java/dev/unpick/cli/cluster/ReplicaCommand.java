@@ -154,7 +154,7 @@ public final class ReplicaCommand {
         Thread.sleep(Duration.ofSeconds(1));
         replicas = Replicas.of(connection, group);
       }
-      return replicas.leader().isPresent() || gone.stream().noneMatch(replicas::names)
+      return !replicas.isHaltedBy(gone)
           ? Optional.empty()
           : Optional.of(
               await(

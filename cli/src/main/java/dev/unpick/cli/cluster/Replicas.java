@@ -51,9 +51,10 @@ record Replicas(List<ReplicaStatus> replicas) {
         .isPresent();
   }
 
-  /** Whether the node has a replica, or the group waits for its word. */
-  boolean names(String node) {
-    return replicas.stream().anyMatch(it -> it.node().equals(node));
+  /** Whether it has no leader, and one of these has a replica or is awaited, placed or not. */
+  boolean isHaltedBy(List<String> nodes) {
+    return leader().isEmpty()
+        && replicas.stream().map(ReplicaStatus::node).anyMatch(nodes::contains);
   }
 
   static String table(Map<String, Replicas> byGroup) {

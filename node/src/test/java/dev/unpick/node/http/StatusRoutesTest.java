@@ -24,6 +24,17 @@ class StatusRoutesTest {
   }
 
   @Test
+  void aGroupWithNoLeaderIsWhereItsLogsSay_notWhereItIsPlaced() {
+    var group = new GroupSpec(0, "coordinator", List.of(node("a"), node("b"), node("d")), false);
+    var reports = List.of(replica("a", State.UNPROVEN, null), replica("b", State.UNPROVEN, null));
+
+    var summary = StatusRoutes.summarise(group, reports, new HashSet<>(), Map.of());
+
+    assertThat(summary.replicas()).containsExactly("a", "b", "c");
+    assertThat(summary.troubles()).contains("c: unreachable");
+  }
+
+  @Test
   void aFollowerThatIsCutOffIsATrouble_butNotOneThatHasYetToLearnWhoWon() {
     var group = new GroupSpec(0, "coordinator", List.of(node("a"), node("b"), node("c")), true);
     var reports =

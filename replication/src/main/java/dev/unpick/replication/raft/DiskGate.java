@@ -132,7 +132,7 @@ final class DiskGate {
     if (!waitingFor.isEmpty()) {
       return null;
     }
-    return new Floor(best.lineage(), heard.latestTerm(), best.last());
+    return new Floor(best.lineage(), heard.latestTerm(), heard.committedAtMost());
   }
 
   /** Comes before the floor's term and lineage are saved. */

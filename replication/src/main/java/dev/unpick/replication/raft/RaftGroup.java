@@ -232,6 +232,7 @@ final class RaftGroup implements ReplicatedLog {
         seen.disk(),
         seen.members(),
         seen.changingMembers(),
+        seen.learner(),
         seen.waitingFor());
   }
 
@@ -499,6 +500,7 @@ final class RaftGroup implements ReplicatedLog {
             : gate.disk(),
         consensus.members().voters(),
         consensus.isChangingMembers(),
+        consensus.members().learners().contains(host.self()),
         gate.waitingFor());
   }
 

@@ -135,7 +135,9 @@ final class Wire {
         text(out, status.node()).putLong(status.lineage()).putLong(status.term()),
         Objects.requireNonNullElse(status.leader(), ""));
     text(position(out, status.last()).putLong(status.appliedIndex()), status.disk().name());
-    return names(flag(names(out, status.members()), status.changingMembers()), status.waitingFor());
+    return names(
+        flag(flag(names(out, status.members()), status.changingMembers()), status.learner()),
+        status.waitingFor());
   }
 
   private static LogStatus status(ByteBuffer in) {
@@ -152,6 +154,7 @@ final class Wire {
         in.getLong(),
         LogStatus.Disk.valueOf(text(in)),
         names(in),
+        flag(in),
         flag(in),
         names(in));
   }

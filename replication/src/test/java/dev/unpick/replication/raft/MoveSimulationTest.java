@@ -96,10 +96,15 @@ class MoveSimulationTest {
     workOnTheMove();
     List<String> gone = shuffled("abc").subList(0, 1 + network.random.nextInt(2));
     List<String> running = List.copyOf(cluster.replicas.keySet());
-    int held = 0;
-    for (String name : running) {
-      held = gone.contains(name) ? held : Math.max(held, cluster.replicas.get(name).state.size());
+    for (String name : gone) {
       cluster.cutPower(name);
+    }
+    // A follower may apply an entry just before its own disk has it.
+    network.runFor(100);
+    int held = 0;
+    for (Replica survivor : List.copyOf(cluster.replicas.values())) {
+      held = Math.max(held, survivor.state.size());
+      cluster.cutPower(survivor.name);
     }
     List<String> before = List.copyOf(cluster.history.subList(0, held));
     for (String name : running) {
@@ -156,6 +161,28 @@ class MoveSimulationTest {
     assertThat(status("b").waitingFor()).containsExactly("a");
 
     start("a", "bde");
+    finishMove();
+  }
+
+  @Test
+  void anEntryThatOnlyALearnerHasHoldsNobodyUp() throws IOException {
+    found(1);
+    start("d", "abd");
+    cluster.runUntil("d may follow", () -> status("d").disk() == Disk.CATCHING_UP);
+    Replica leader = leader();
+    long end = leader.log.status().last().index();
+    names("abc").forEach(name -> network.appendLimit.put(name, end + 1));
+    network.appendLimit.put("d", end + 2);
+    var _ = leader.log.changeMembers(placed);
+    var _ = leader.write();
+    cluster.runUntil("d has more", () -> status("d").last().index() > end + 1);
+    for (String name : names("abc")) {
+      cluster.cutPower(name);
+    }
+    FileUtils.deleteDirectory(cluster.folder(leader.name).toFile());
+    network.appendLimit.clear();
+    cluster.kill("d");
+    start("dabc", "abd");
     finishMove();
   }
 
