@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Releases;
@@ -283,5 +284,13 @@ final class EditedHandlerTest {
     unpick.revoke("pricer");
 
     assertRepairedTo(400);
+  }
+
+  @Test
+  void anEditThatTheRecordCannotShowIsNotReplayedUnasked() {
+    repairWith(
+        (context, in) -> save(context, in, cost(context, in) + (cost(context, in) > 100 ? 5 : 0)));
+
+    KnownBug.stillBreaks(() -> assertThat(unpick.get(total, "17")).isIn(1L, 400L));
   }
 }

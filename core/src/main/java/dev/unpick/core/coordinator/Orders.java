@@ -191,7 +191,10 @@ final class Orders {
     String principal = command.principal();
     Repair repair = twin("reinstate " + principal);
     PrincipalState state = docket.stateOf(principal);
-    if (repair == null || repair.id < state.lastRevokedBy()) {
+    // Release 0.3.0 did not note which repair made a revocation.
+    if (repair == null
+        || repair.id < state.lastRevokedBy()
+        || (!docket.isOpen(repair) && !state.inForce().isEmpty())) {
       require(
           state.lastRevokedBy() != 0 || !state.inForce().isEmpty(),
           Problem.NOT_FOUND,

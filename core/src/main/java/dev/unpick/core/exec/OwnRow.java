@@ -168,7 +168,11 @@ final class OwnRow extends ReadRow implements Row {
   void addWriteTo(List<Write> writes) {
     long addMask = 0;
     for (int cell = 1; cell < written.length; cell++) {
-      addMask |= !Cells.has(givenMask, cell) && written[cell].count() != 0 ? Cells.bit(cell) : 0;
+      boolean noted =
+          Cells.has(givenMask, cell)
+              ? isReplaced() && written[cell].equals(ABSENT)
+              : written[cell].count() != 0;
+      addMask |= noted ? Cells.bit(cell) : 0;
     }
     if ((setMask | addMask) != 0) {
       writes.add(new Write(row, setMask, addMask, Cells.of(written.clone()), Cells.EMPTY, false));

@@ -1,16 +1,12 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.exec.Independence;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Cells;
-import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Write;
-import dev.unpick.sdk.Field;
-import dev.unpick.sdk.Service;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -53,31 +49,6 @@ final class Citations {
   /** The receipt's cells, less those that are declared independent of all that the run did. */
   private long dependedOn(Receipt receipt, Run run) {
     Catalog release = Objects.requireNonNullElse(parts.code().active(), parts.catalog());
-    Service service = release.ofPartition(parts.id()).service();
-    long mask = receipt.mask();
-    boolean onlyWrites =
-        !run.writes().isEmpty() && run.calls().isEmpty() && run.effects().isEmpty();
-    if (!onlyWrites
-        || service.independent().isEmpty()
-        || receipt.row().table() == RowRef.ANSWERS
-        || !release.hasTable(receipt.partition(), receipt.row().table())) {
-      return mask;
-    }
-    for (Field<?> read :
-        release.ofPartition(receipt.partition()).table(receipt.row().table()).fields()) {
-      if (Cells.has(mask, read.number())
-          && run.writes().stream().allMatch(write -> isIndependent(service, read, write))) {
-        mask &= ~Cells.bit(read.number());
-      }
-    }
-    return mask;
-  }
-
-  private static boolean isIndependent(Service service, Field<?> read, Write write) {
-    return service.tables().get(write.row().table()).fields().stream()
-        .allMatch(
-            written ->
-                !Cells.has(write.setMask() | write.addMask(), written.number())
-                    || service.areIndependent(read, written));
+    return receipt.mask() & ~new Independence(release, parts.id()).waived(receipt.citation(), run);
   }
 }

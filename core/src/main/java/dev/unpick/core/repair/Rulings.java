@@ -136,7 +136,18 @@ final class Rulings {
                 .toList());
     patches = deployments.code().patches().after(repair(), onHandlers());
     Set<Long> takenBack = Set.copyOf(Objects.requireNonNullElse(given.takenBack(), List.of()));
-    snapshot = new RulingSet(repair(), service, revocations, verdictCount.get() > 0, takenBack);
+    boolean ends =
+        inForce.keySet().stream()
+            .anyMatch(
+                name -> others.of(name).inForce().size() > revocations.of(name).inForce().size());
+    snapshot =
+        new RulingSet(
+            repair(),
+            service,
+            revocations,
+            verdictCount.get() > 0,
+            takenBack,
+            ends || !takenBack.isEmpty());
   }
 
   /** The repair's own, as far as they are about this service. */

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.exec.Independence;
 import dev.unpick.core.exec.Patches;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Reproduction;
@@ -112,11 +113,14 @@ final class Judge {
 
   private @Nullable Revision weigh(@Nullable Revision drafted, Trigger.@Nullable Read takenBack) {
     // A pairing is not among a draft's reads, so they cannot tell whether it still holds.
-    Revision replayed = reconsider(isHandFix(drafted) ? null : RestoredRows.plain(drafted));
+    Revision replayed =
+        reconsider(Suspicion.isAskedIn(drafted) ? null : RestoredRows.plain(drafted));
     trigger =
         replayed != null ? replayed.trigger() : Objects.requireNonNullElse(takenBack, trigger);
     Revision judged =
-        takenBack != null || isHandFix(published) ? unlessFixedByHand(replayed) : replayed;
+        takenBack != null || Suspicion.remains(stored, past.voids())
+            ? unlessFixedByHand(replayed)
+            : replayed;
     Revision outcome =
         judged == null
             ? null
@@ -129,20 +133,17 @@ final class Judge {
         : outcome;
   }
 
-  private static boolean isHandFix(@Nullable Revision revision) {
-    Doubt doubt = revision == null ? null : revision.doubt();
-    return doubt != null && doubt.cause() == Doubt.Cause.FIXED_BY_HAND;
-  }
-
   /**
    * Asks if the action would add the same again, to a counter that is not as its author found it.
-   * Its replay counts meanwhile, since it may be an everyday action whose price was wrong too.
+   * Its replay counts meanwhile, since it may be an everyday action whose price was wrong too. Once
+   * asked, it is not let off because still more is taken from the counter.
    */
   private @Nullable Revision unlessFixedByHand(@Nullable Revision replayed) {
     Revision outcome = Objects.requireNonNullElse(replayed, published);
-    if (outcome.doubt() != null || isReplaced()) {
+    if (outcome.doubt() != null) {
       return replayed;
     }
+    boolean stays = Suspicion.isAskedIn(published) && !setting.rulings().bringsBack();
     var repeated = new HashSet<>(Add.of(outcome.run()));
     for (Write write : action.run().writes()) {
       for (Add add : Add.of(write)) {
@@ -151,7 +152,7 @@ final class Judge {
         }
         Value right = source.cell(add.row(), add.cell());
         Value found = write.before().get(add.cell());
-        if (!right.equals(found)) {
+        if (stays || !right.equals(found)) {
           blamed = new Trigger.Read(setting.partition(), add.row(), add.cell(), action.position());
           Run run = outcome.run();
           // All of them, or a keep that was given over another would not be found to hold again.
@@ -328,15 +329,23 @@ final class Judge {
           input,
           Reads.NONE);
     }
+    if (wasGivenUp(last)) {
+      return doubt(Doubt.Cause.CALL_FAILED, last.answer(), input, Reads.NONE);
+    }
     Program program = load(input);
-
     if (program instanceof Program.Missing(String reason)) {
       return doubt(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
     }
-    if (program.isFact() && last.isDone() && !isGivenInput() && !isGivenCode(plain, input)) {
+    if (program.isFact()
+        && (last.isDone() || neverHappened(last))
+        && !isGivenInput()
+        && !isGivenCode(plain, input)) {
       return doubt(
           Doubt.Cause.FACT_CHANGED,
-          "It records a fact, and what it saw has changed",
+          last.isDone()
+              ? "It records a fact, and what it saw has changed"
+              : "It would record a fact that was not recorded then. Replace its input to have it"
+                    + " run",
           input,
           Reads.NONE);
     }
@@ -367,7 +376,43 @@ final class Judge {
           input,
           run.reads());
     }
+    if (program instanceof Program.Handled<?> handled) {
+      var independence = new Independence(handled.release(), setting.partition());
+      for (Reads.Remote citation : citations) {
+        long cells = independence.unchecked(citation, action.run(), run);
+        if (cells != 0) {
+          blamed =
+              new Trigger.Read(
+                  citation.partition(), citation.row(), Cells.first(cells), citation.point());
+          return doubt(
+              Doubt.Cause.CITED_READ_CHANGED,
+              "Its author may have read "
+                  + subject()
+                  + ". That was left unchecked as independent of what it did, and it would now do"
+                  + " more",
+              input,
+              run.reads());
+        }
+      }
+    }
     return revision(source.place(run).withReads(input, run.reads().citing(citations)), null, false);
+  }
+
+  /** A call that only a replay makes, or that was rejected, has recorded no fact. */
+  private boolean neverHappened(Run last) {
+    return action.origin() instanceof Origin.Called
+        && last.status() != Run.Status.FAILED
+        && ruled.run() == null;
+  }
+
+  /** Release 0.3.0 dropped a call that found no handler, and somebody may have made up for it. */
+  private boolean wasGivenUp(Run last) {
+    return action.version() == 0
+        && action.run().status() == Run.Status.FAILED
+        && last.status() == Run.Status.FAILED
+        && action.position().clock() <= setting.code().releases().numberedThrough()
+        && !isReplaced()
+        && ruled.run() == null;
   }
 
   private Program load(String input) {

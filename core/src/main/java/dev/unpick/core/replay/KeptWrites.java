@@ -22,8 +22,7 @@ public final class KeptWrites {
 
   /**
    * While nobody has decided, a write to a missing row waits, and an insert that meets a row sets
-   * only the fields to which it gave values, and adds what it added. Null if that leaves nothing to
-   * write.
+   * only the fields that it named, and adds what it added. Null if that leaves nothing to write.
    */
   static @Nullable Write undecided(Write write, boolean rowExists) {
     if (!write.isWholeRow() || !rowExists || !dependsOnExistence(write)) {
@@ -31,16 +30,12 @@ public final class KeptWrites {
       return new Write(
           write.row(), write.setMask(), write.addMask(), write.values(), Cells.EMPTY, dormant);
     }
-    long given = write.values().differences(Cells.EMPTY) & ~Cells.EXISTENCE;
+    long given = (write.values().differences(Cells.EMPTY) | write.emptied()) & ~Cells.EXISTENCE;
+    long added = write.addMask() & ~write.emptied();
     return given == 0
         ? null
         : new Write(
-            write.row(),
-            given & ~write.addMask(),
-            write.addMask(),
-            write.values().only(given),
-            Cells.EMPTY,
-            false);
+            write.row(), given & ~added, added, write.values().only(given), Cells.EMPTY, false);
   }
 
   /**

@@ -17,13 +17,15 @@ import java.util.Set;
  * The rulings under which an epoch replays, at one moment.
  *
  * @param takenBack the repairs whose runs no longer count. It is only asked, and has no order
+ * @param bringsBack it ends a revocation or takes a repair back
  */
 public record RulingSet(
     long repair,
     String service,
     Revocations revocations,
     boolean hasVerdicts,
-    Set<Long> takenBack) {
+    Set<Long> takenBack,
+    boolean bringsBack) {
   /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
   public static final char VERDICTS = 'v';
 

@@ -2,18 +2,24 @@ package dev.unpick.lab.oracle;
 
 import dev.unpick.lab.oracle.Oracle.Presence;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.WholeRevisions;
+import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +59,48 @@ final class Deployed {
     return clock == 0
         && subject.action().version() != 0
         && subject.action().position().clock() <= numberedThrough.get(subject.partition() - 1);
+  }
+
+  /** Whether it is a call that found no handler under release 0.3.0. */
+  boolean wasGivenUp(Subject subject) {
+    Action action = subject.action();
+    return action.version() == 0
+        && action.run().status() == Run.Status.FAILED
+        && action.position().clock() <= numberedThrough.get(subject.partition() - 1);
+  }
+
+  /** Whether a replay depends on a field that its author may have read, and that is not cited. */
+  boolean outgrowsCitations(Subject subject, Run replay) {
+    Run first = subject.action().run();
+    for (Reads.Remote citation : first.reads().citations()) {
+      if (citation.row().table() != RowRef.ANSWERS && !replay.changesNothing()) {
+        for (Field<?> field :
+            catalog.ofPartition(citation.partition()).table(citation.row().table()).fields()) {
+          if (!Cells.has(citation.mask(), field.number())
+              && isIndependent(subject, first, field)
+              && !isIndependent(subject, replay, field)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isIndependent(Subject subject, Run run, Field<?> read) {
+    Deployment own = catalog.ofPartition(subject.partition());
+    for (Write write : run.writes()) {
+      List<Field<?>> fields = own.table(write.row().table()).fields();
+      if (fields.isEmpty()
+          || fields.stream()
+              .anyMatch(
+                  field ->
+                      write.touches(field.number())
+                          && !own.service().areIndependent(read, field))) {
+        return false;
+      }
+    }
+    return !run.writes().isEmpty() && run.calls().isEmpty() && run.effects().isEmpty();
   }
 
   /** Whether release 0.3.0 published its latest revision. */

@@ -23,6 +23,14 @@ final class Fallback {
     newlyVoid = count == 0 ? Set.of() : voidedAt(count - 1);
   }
 
+  Set<Long> allVoid() {
+    var voided = new HashSet<Long>();
+    for (int index = 0; index < subject.recorded().revisions().size(); index++) {
+      voided.addAll(voidedAt(index));
+    }
+    return voided;
+  }
+
   private Set<Long> voidedAt(int index) {
     List<Revision> all = subject.recorded().revisions();
     long repair = all.get(index).repair();
@@ -41,7 +49,7 @@ final class Fallback {
     return voided;
   }
 
-  private static boolean ran(Revision revision) {
+  static boolean ran(Revision revision) {
     Doubt doubt = revision.doubt();
     return !revision.run().isCancelled()
         && (doubt == null
@@ -62,10 +70,8 @@ final class Fallback {
       return run;
     }
     var counted = new ArrayList<>(all.subList(0, all.size() - 1));
-    for (int index = 0; index < all.size(); index++) {
-      Set<Long> voided = voidedAt(index);
-      counted.removeIf(revision -> voided.contains(revision.repair()));
-    }
+    Set<Long> voided = allVoid();
+    counted.removeIf(revision -> voided.contains(revision.repair()));
     String offered = run.input();
     boolean withdrawn = false;
     for (Revision revision : counted) {

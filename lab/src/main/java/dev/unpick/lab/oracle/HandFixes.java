@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +76,30 @@ final class HandFixes {
     if (latest.run().isCancelled() && !undone && !deployed.wasRevisedBeforeUpgrade(subject)) {
       amounts(subject, subject.earlier().current()).forEach(amount -> takeBack(subject, amount));
     }
-    return paired || asks(subject.earlier().latest());
+    return paired || wasAsked(subject);
+  }
+
+  /** Whether it was asked about, and has not since made the same add unasked. */
+  private boolean wasAsked(Subject subject) {
+    List<Amount> first = amounts(subject, subject.action().run());
+    Set<Long> voided = new Fallback(subject, rulings.verdicts).allVoid();
+    boolean asked = false;
+    for (Revision revision : subject.earlier().revisions()) {
+      boolean cleared =
+          !voided.contains(revision.repair())
+              && Fallback.ran(revision)
+              && amounts(subject, revision.run()).stream().anyMatch(first::contains);
+      asked = asks(revision) || (asked && !cleared);
+    }
+    return asked;
+  }
+
+  /** A question that nobody has answered ends only through a repair that brings work back. */
+  private boolean staysAsked(Subject subject) {
+    Revision latest = subject.recorded().latest();
+    return latest != null
+        && asks(subject.earlier().latest())
+        && !rulings.bringsBack(latest.repair());
   }
 
   /** Whether a run repeats a first run's add, to a counter that is not as that found it. */
@@ -86,7 +110,8 @@ final class HandFixes {
       Cells right = world.rows(subject.partition()).get(write.row());
       for (Amount amount : again) {
         if (amounts(subject, write).contains(amount)
-            && !right.get(amount.cell).equals(write.before().get(amount.cell))) {
+            && (staysAsked(subject)
+                || !right.get(amount.cell).equals(write.before().get(amount.cell)))) {
           return true;
         }
       }

@@ -61,7 +61,6 @@ final class Judge {
     Orders.Standing orders = orders(subject);
     if (suspected
         && replayed.cause() == null
-        && !orders.isReplaced()
         && handFixes.addsToChangedCounter(subject, replayed.run())) {
       boolean kept = isKeptAgain(subject, Cause.FIXED_BY_HAND, replayed.run());
       return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, kept, false, false);
@@ -225,6 +224,13 @@ final class Judge {
       return Cause.CITED_READ_CHANGED;
     }
 
+    if (deployed.wasGivenUp(subject)
+        && last.status() == Run.Status.FAILED
+        && !replaced
+        && !orders(subject).isLetRun()
+        && !deployed.wasRevisedBeforeUpgrade(subject)) {
+      return Cause.CALL_FAILED;
+    }
     Revision latest = subject.recorded().latest();
     Doubt claimed = latest == null ? null : latest.doubt();
     Deployed.Choice code = code(subject, input);
@@ -239,8 +245,12 @@ final class Judge {
     }
     Handler<?> handler = code.handler();
     boolean isFact = handler != null && handler.isFact();
+    boolean invented =
+        subject.action().origin() instanceof Origin.Called
+            && last.status() != Run.Status.FAILED
+            && !orders(subject).isLetRun();
     return isFact
-            && last.isDone()
+            && (last.isDone() || invented)
             && !isNewlyReplaced(subject)
             && !isGivenCode(subject, input)
             && !isUndisturbed(subject, input)
@@ -310,6 +320,11 @@ final class Judge {
     if (threwAnew) {
       return Cause.NOW_THROWS;
     }
+    if (!orders(subject).isReplaced()
+        && !isEdit(subject)
+        && deployed.outgrowsCitations(subject, run)) {
+      return Cause.CITED_READ_CHANGED;
+    }
     return run.status() == Run.Status.FAILED && isCall(subject) ? Cause.CALL_FAILED : null;
   }
 
@@ -331,12 +346,14 @@ final class Judge {
       boolean exists = rows.get(write.row()).exists();
       if (exists && write.values().exists() && !write.before().exists()) {
         Cells fields = write.values().with(0, Value.Missing.ABSENT);
-        if (fields.width() > 0) {
+        long filled = fields.differences(Cells.EMPTY);
+        long added = write.addMask() & filled;
+        if ((filled | write.addMask()) != 0) {
           writes.add(
               new Write(
                   write.row(),
-                  fields.differences(Cells.EMPTY) & ~write.addMask(),
-                  write.addMask(),
+                  (filled | write.addMask()) & ~added,
+                  added,
                   fields,
                   Cells.EMPTY,
                   false));

@@ -32,6 +32,9 @@ final class Rulings {
   /** The repairs that are stopped and taken back. They count as never ordered. */
   private final Set<Long> stopped = new HashSet<>();
 
+  /** The repairs that reinstate somebody, or take another back. */
+  private final Set<Long> bringingBack = new HashSet<>();
+
   private long last;
   private final Catalog catalog;
 
@@ -58,6 +61,10 @@ final class Rulings {
 
   private void add(RepairView repair) {
     verdicts.add(repair);
+    if (verdicts.voidsAll(repair.id())
+        || repair.rulings().stream().anyMatch(Ruling.Reinstate.class::isInstance)) {
+      bringingBack.add(repair.id());
+    }
     long horizon = repair.expiredBeforeMicros();
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
@@ -149,6 +156,10 @@ final class Rulings {
     return Objects.requireNonNullElse(only.service(), service).equals(service)
         && Objects.requireNonNullElse(only.handler(), request.handler()).equals(request.handler())
         && request.key().startsWith(Objects.requireNonNullElse(only.keyPrefix(), ""));
+  }
+
+  boolean bringsBack(long repair) {
+    return bringingBack.contains(repair);
   }
 
   /** Whether a repair is the last that is done. */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a run did to one row. An insert or a delete sets {@link Cells#ALL}.
  *
- * @param addMask in an insert, the counters that it added to and did not set
+ * @param addMask in an insert, the counters that it added to and did not set, and the cells that it
+ *     {@linkplain #emptied emptied}
  * @param values the new values of the set cells, and the deltas of the added ones
  * @param before the values that the set cells had, since their own writes may have expired. A first
  *     run also notes what the added cells had, which no repair corrects
@@ -47,6 +48,11 @@ public record Write(
   /** The cells in which it adds to what was there. */
   public long adds() {
     return addMask & ~setMask;
+  }
+
+  /** The cells to which an insert gave no value or 0, as against those that it left out. */
+  public long emptied() {
+    return isWholeRow() ? addMask & ~values.differences(Cells.EMPTY) : 0;
   }
 
   /** Only what it does to its row, for comparing two runs. */

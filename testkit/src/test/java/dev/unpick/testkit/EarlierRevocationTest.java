@@ -1,0 +1,47 @@
+package dev.unpick.testkit;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.store.Batch;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Release 0.3.0 did not note which repair made a revocation. */
+final class EarlierRevocationTest {
+  private final Table item = Table.of("shop", "item");
+  private final Field<Long> price = item.integer("price");
+  private final TestCluster unpick = TestCluster.of(Service.named("shop").tables(item).build());
+
+  @Test
+  void anOlderReinstatementDoesNotPassForOneThatEndsIt() {
+    unpick.as("bot").insert(item, "tea", Map.of("price", 5));
+    unpick.revoke("bot");
+    unpick.reinstate("bot");
+    unpick.revoke("bot");
+    Group coordinator = unpick.cluster().coordinator();
+    coordinator.stop(0);
+    var staging = new Staging(coordinator.store(), 1000, 16);
+    var log = new RevocationLog(staging);
+    PrincipalState state = log.current().of("bot");
+    log.append(
+        List.of(
+            state.with(List.of(new PrincipalState.InForce(0, state.revocations().getFirst())))));
+    long last = coordinator.store().lastBatch();
+    coordinator.commit(
+        new Batch(last + 1, last, requireNonNull(staging.seal()).puts(), List.of(), List.of(), 0));
+    coordinator.start();
+    unpick.unblock("bot");
+
+    unpick.reinstate("bot");
+
+    assertThat(unpick.get(price, "tea")).isEqualTo(5);
+  }
+}
