@@ -114,3 +114,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, group: mail/0}
             exp_annotations: {summary: "mail/0 has had an open decision for a day"}
+  - interval: 1m
+    input_series:
+      - {series: 'unpick_certificate_remaining_seconds{instance="a"}', values: 2592000 2591940}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: UnpickCertificateExpiring}
+      - eval_time: 1m
+        alertname: UnpickCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The certificate of a expires within 30 days"}

@@ -55,3 +55,7 @@ groups:
         expr: max without (instance) (unpick_decisions_oldest_seconds) >= 86400
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.group }} has had an open decision for a day"}
+      - alert: UnpickCertificateExpiring
+        expr: unpick_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}

@@ -8,6 +8,7 @@ import threading
 import unittest
 import urllib.request
 from decimal import Decimal
+from unittest import mock
 
 from unpick import Client, Refused
 
@@ -81,6 +82,30 @@ class ClientTest(unittest.TestCase):
         session.save("shop", "items", "py/é", {**row, "note": None})
         self.assertEqual(session.get("shop", "items", "py/é", "note"), {"note": None})
 
+    def test_a_save_writes_what_differs_from_the_sessions_own_last_edit(self):
+        other = self.connect().session()
+        other.insert("shop", "items", "py-twice", {"price": 1, "note": "open"})
+        session = self.connect().session()
+        row = session.get("shop", "items", "py-twice")
+        row.update(note="held", price=2)
+        session.save("shop", "items", "py-twice", row)
+        other.set("shop", "items", "py-twice", {"price": 3})
+        row["note"] = "open"
+        session.save("shop", "items", "py-twice", row)
+        self.assertEqual(other.get("shop", "items", "py-twice", "price", "note"), {"price": 3, "note": "open"})
+
+    def test_a_save_puts_back_what_a_save_with_no_answer_changed(self):
+        client = self.connect()
+        session = client.session()
+        session.insert("shop", "items", "py-doubt", {"note": "open"})
+        row = session.get("shop", "items", "py-doubt")
+        lossy = self.connect([self.proxy(LosesAnswers)], deadline=1)
+        with mock.patch.object(client, "_connection", lossy._connection), self.assertRaises(Refused):
+            session.save("shop", "items", "py-doubt", {**row, "note": "held"})
+        self.assertEqual(client.session().get("shop", "items", "py-doubt")["note"], "held")
+        session.save("shop", "items", "py-doubt", row)
+        self.assertEqual(client.session().get("shop", "items", "py-doubt")["note"], "open")
+
     def test_a_write_whose_answer_is_lost_runs_once(self):
         session = self.connect([self.proxy(LosesAnswers), URL]).session()
         session.invoke("shop", "sell", {"item": "py-once", "count": 3})
@@ -133,6 +158,8 @@ class ClientTest(unittest.TestCase):
         self.connect(token="UNPICK_ROGUE").session().set("shop", "items", "py-tea", {"price": 99})
         session = client.session()
         price = session.get("shop", "items", "py-tea", "price")["price"]
+        client.session().set("shop", "items", "py-tea", {"price": 12})
+        session.get("shop", "items", "py-tea", "price")
         quote = session.insert("sales", "quotes", "py-quote", {"amount": 2 * price})
         order = {"targets": [{"principal": "python-rogue"}], "reason": "a test", "apply": True}
         await_repair(send(os.environ["UNPICK_OPERATOR"], "/v1/revocations", json.dumps(order).encode())["id"])

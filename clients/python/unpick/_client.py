@@ -6,7 +6,9 @@ from dataclasses import dataclass
 from typing import Any, Literal
 from urllib.parse import urlencode
 
-from ._connection import Connection
+from . import _json
+from ._connection import Connection, Refused
+from ._copy import RowCopy
 
 
 @dataclass(frozen=True)
@@ -81,13 +83,15 @@ class Client:
 class Session:
     """One piece of work, for one thread. Each write cites every row and answer seen so far.
 
-    Reading the same fields again replaces the earlier read. After a "stale-receipt" refusal,
-    start a new session, read again and reconsider.
+    Of reads that showed the same, it keeps the first and the latest. After a "stale-receipt"
+    refusal, start a new session, read again and reconsider.
     """
 
     def __init__(self, client: Client):
         self._client = client
         self._receipts: dict[Hashable, str] = {}
+        # By row, and then by the fields selected, in the order of reading.
+        self._copies: dict[tuple[str, str, str], dict[Hashable, RowCopy]] = {}
 
     @property
     def receipts(self) -> list[str]:
@@ -97,8 +101,13 @@ class Session:
         """The named fields, or all of them. None if the row does not exist."""
         request = {"service": service, "table": table, "key": key, "select": select}
         found = self._client._read("/v1/get", request)
-        self._remember((service, table, key, select), found["receipt"])
         fields: dict[str, Any] | None = found["fields"]
+        sight = (service, table, key, select, _json.dumps(fields))
+        self._remember((sight, "again") if sight in self._receipts else sight, found["receipt"])
+        if fields is not None:
+            copies = self._copies.setdefault((service, table, key), {})
+            copies.pop(select, None)
+            copies[select] = RowCopy(select, fields)
         return fields
 
     def invoke(
@@ -117,29 +126,48 @@ class Session:
         idempotency_key: str = "",
     ) -> Saved:
         """Writes the named fields of a row that exists, and makes those in `clear` absent."""
-        return self._write(
-            "set", idempotency_key, service=service, table=table, key=key, fields=fields, clear=clear
-        )
+        return self._edit("set", (service, table, key), idempotency_key, clear, fields=fields, clear=clear)
 
     def insert(
         self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:
-        return self._write("insert", idempotency_key, service=service, table=table, key=key, fields=row)
+        return self._edit("insert", (service, table, key), idempotency_key, None, fields=row)
 
     def upsert(
         self, service: str, table: str, key: str, fields: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:
         """Writes the named fields, and first creates the row if it does not exist."""
-        return self._write("upsert", idempotency_key, service=service, table=table, key=key, fields=fields)
+        return self._edit("upsert", (service, table, key), idempotency_key, (), fields=fields)
 
     def save(
         self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:
-        """Writes what differs from the whole row as this session last read it."""
-        return self._write("save", idempotency_key, service=service, table=table, key=key, fields=row)
+        """Writes what differs from the whole row as this session last read it, and has edited it since."""
+        copies = self._copies.get((service, table, key), {}).values()
+        # The cluster compares it with the latest read of all that is saved.
+        base = next((copy for copy in reversed(copies) if copy.covers(row)), RowCopy((), {}))
+        left = {"left": base.left()} if base.left() else {}
+        return self._edit("save", (service, table, key), idempotency_key, base.select or None, fields=row, **left)
 
     def delete(self, service: str, table: str, key: str, *, idempotency_key: str = "") -> Saved:
-        return self._write("delete", idempotency_key, service=service, table=table, key=key)
+        return self._edit("delete", (service, table, key), idempotency_key, None)
+
+    def _edit(
+        self, op: str, row: tuple[str, str, str], idempotency_key: str, removed: Sequence[str] | None, **request: Any
+    ) -> Saved:
+        def apply(action: str | None) -> None:
+            for copy in self._copies.get(row, {}).values():
+                copy.apply(request.get("fields", {}), removed, action)
+
+        service, table, key = row
+        try:
+            saved = self._write(op, idempotency_key, service=service, table=table, key=key, **request)
+        except Refused as refused:
+            if refused.problem == "unavailable":
+                apply(None)
+            raise
+        apply(saved.action)
+        return saved
 
     def _write(self, op: str, idempotency_key: str, **request: object) -> Saved:
         body = {**request, "receipts": self.receipts}

@@ -187,11 +187,27 @@ class CommandsTest {
   }
 
   @Test
+  void downFailsWhileANodeRunsThatUpDidNotStart() throws IOException {
+    Path pid = folder.resolve("run/n4.pid");
+    Path aside = Files.move(pid, folder.resolve("n4.aside"));
+    try {
+      Ran down = run("down");
+
+      assertThat(down.exitCode()).isNotZero();
+      assertThat(down.err()).contains("Nothing was stopped", "n4");
+    } finally {
+      Files.move(aside, pid);
+    }
+  }
+
+  @Test
   void aWriteCitesWhatItsUserHasRead() {
     ok("edit", "cafe.menu", "bun", "price=100", "--insert", "--as=baker");
     ok("edit", "cafe.menu", "bun", "price=70", "--as=cutter");
     ok("get", "cafe.menu", "bun", "--as=ann");
     ok("get", "cafe.menu", "bun", "--as=bob");
+    ok("edit", "cafe.menu", "bun", "price=100", "--as=baker");
+    ok("get", "cafe.menu", "bun", "--as=ann");
     ok("edit", "cafe.tab", "ann", "note=owed 30 more", "--insert", "--as=ann");
     ok("edit", "cafe.tab", "cyd", "note=read nothing", "--insert", "--as=cyd");
 

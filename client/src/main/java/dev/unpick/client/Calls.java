@@ -10,6 +10,8 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -70,7 +72,7 @@ final class Calls {
                       ? refusal(node, outcome.result())
                       : Reply.refuse(
                           Problem.UNAVAILABLE,
-                          node + " did not answer: " + outcome.cause().getMessage());
+                          node + " did not answer: " + describe(outcome.cause()));
               int left = outcome.succeeded() ? 0 : untried - 1;
               if (!refusal.problem().retryable()
                   || (left <= 0 && System.nanoTime() - deadline > 0)) {
@@ -154,5 +156,20 @@ final class Calls {
         call ->
             call.completeExceptionally(
                 new RefusedException(Problem.UNAVAILABLE, "The client was closed")));
+  }
+
+  /** A failed handshake has its reason only in its causes. */
+  private static String describe(Throwable failure) {
+    Throwable root = failure;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
+    return switch (root) {
+      case CertificateExpiredException expired ->
+          "its certificate has expired (" + expired.getMessage() + ")";
+      case GeneralSecurityException other ->
+          "its certificate is not trusted (" + other.getMessage() + ")";
+      default -> String.valueOf(failure.getMessage());
+    };
   }
 }

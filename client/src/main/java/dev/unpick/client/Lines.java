@@ -51,6 +51,9 @@ final class Lines {
           member(out, "fields").append(Batches.embeddable(edit.fields()));
         }
         texts(out, "clear", edit.clear());
+        if (!edit.left().isEmpty()) {
+          member(out, "left").append(Batches.embeddable("[" + String.join(",", edit.left()) + "]"));
+        }
       }
     }
   }

@@ -36,9 +36,18 @@ public sealed interface Request {
   /** The input is a JSON object. */
   record Invoke(String handler, String input) implements Change {}
 
-  /** The fields are a JSON object, and {@code clear} names the fields to make absent. */
-  record Edit(Op op, String table, String key, String fields, List<String> clear)
-      implements Change {}
+  /**
+   * The fields are a JSON object, and {@code clear} names the fields to make absent.
+   *
+   * @param left for a save: the row, in JSON, as its author's own edits may have left it since the
+   *     read. A {@link Session} fills it in
+   */
+  record Edit(Op op, String table, String key, String fields, List<String> clear, List<String> left)
+      implements Change {
+    public Edit(Op op, String table, String key, String fields, List<String> clear) {
+      this(op, table, key, fields, clear, List.of());
+    }
+  }
 
   static Get get(String service, String table, String key, String... fields) {
     return new Get(service, table, key, List.of(fields));

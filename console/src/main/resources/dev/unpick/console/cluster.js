@@ -74,6 +74,8 @@ export function clusterPage(page) {
     region("div", groupTable),
     region("div", nodeTable),
   ];
+  const banners = (troubles) => troubles.map((trouble) => h("p.banner.warn", {}, trouble));
+  const [secrets, waiting] = [region("div.stack", banners), region("div.stack", banners)];
   const traffic = liveTraffic(page, (status) => {
     const down = status.nodes.filter((node) => !node.up).map((node) => node.name);
     name.show(status.cluster);
@@ -85,15 +87,14 @@ export function clusterPage(page) {
     );
     groups.show(status.groups, down);
     nodes.show(status);
+    secrets.show(status.nodes.filter((node) => node.trouble).map((node) => `${node.name}: ${node.trouble}`));
   });
-  const waiting = region("div.stack", (troubles) =>
-    troubles.map((trouble) => h("p.banner.warn", {}, trouble)),
-  );
   page.every(5000, async () => waiting.show((await get("backlogs")).troubles));
   name.show("");
   return [
     name,
     health,
+    secrets,
     waiting,
     traffic,
     h("div.pair", {}, card("Partitions", groups), card("Nodes", nodes)),

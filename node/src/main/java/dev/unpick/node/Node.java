@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
@@ -180,6 +181,11 @@ public final class Node implements AutoCloseable {
               "This cluster uses TLS, and %s cannot be read. Make the certificates with `unpick secrets create`"
                   .formatted(file));
         }
+      }
+      if (!Certificates.isCertified(cluster, self)) {
+        throw new IllegalArgumentException(
+            "The certificate %s is not for the host %s. Issue one with `unpick secrets create`"
+                .formatted(files.certificate(), self.host()));
       }
     }
     return new LinkConfig(

@@ -32,7 +32,8 @@ class AlertRulesTest {
       assertThat(used).hasSizeGreaterThan(8);
       for (String name : used) {
         String label = name.startsWith("unpick_repair") ? "repair" : "group";
-        assertThat(metrics).contains("\n" + name + "{" + label + "=");
+        String rest = name.startsWith("unpick_certificate") ? " " : "{" + label + "=";
+        assertThat(metrics).contains("\n" + name + rest);
       }
       assertThat(client.inspect(olga).backlogs().troubles())
           .singleElement()

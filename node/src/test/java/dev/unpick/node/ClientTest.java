@@ -168,4 +168,53 @@ class ClientTest {
     assertThat(read("shop", "items", "mixed").path("sold").asInt()).isEqualTo(5);
     assertThat(read("shop", "items", "odd").path("note").asText()).isEqualTo("\ud800 😀\n");
   }
+
+  @Test
+  void aSessionsSaveWritesWhatDiffersFromItsOwnLastEdit() {
+    await(
+        client.write(
+            staff, Request.insert("shop", "items", "twice", json("{'price':1,'note':'open'}"))));
+    Session session = client.session(staff);
+    ObjectNode row =
+        requireNonNull(await(session.get(Request.get("shop", "items", "twice"))).fields());
+    await(
+        session.write(
+            Request.save("shop", "items", "twice", row.put("note", "held").put("price", 2))));
+    await(client.write(staff, Request.set("shop", "items", "twice", json("{'price':3}"))));
+    await(session.get(Request.get("shop", "items", "twice", "note")));
+
+    await(session.write(Request.save("shop", "items", "twice", row.put("note", "open"))));
+
+    assertThat(read("shop", "items", "twice").path("note").asText()).isEqualTo("open");
+    assertThat(read("shop", "items", "twice").path("price").asInt()).isEqualTo(3);
+
+    await(session.write(Request.set("shop", "items", "twice", json("{}"), List.of("note"))));
+    await(session.write(Request.save("shop", "items", "twice", row)));
+    assertThat(read("shop", "items", "twice").path("note").asText()).isEqualTo("open");
+  }
+
+  @Test
+  void aSessionStillCitesAValueThatItHasReadAgain() {
+    await(client.write(staff, Request.insert("shop", "items", "reread", json("{'price':10}"))));
+    await(
+        client.write(
+            shop.token("dear", Role.AGENT),
+            Request.set("shop", "items", "reread", json("{'price':99}"))));
+    Session session = client.session(staff);
+    Request.Get get = Request.get("shop", "items", "reread");
+    ObjectNode first = requireNonNull(await(session.get(get)).fields());
+    repair("dear");
+    for (int i = 0; i < 5; i++) {
+      await(session.get(get));
+    }
+
+    assertThatThrownBy(
+            () ->
+                await(
+                    session.write(
+                        Request.save("shop", "items", "reread", first.put("note", "fragile")))))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.STALE_RECEIPT));
+    assertThat(session.receipts()).hasSize(3);
+  }
 }

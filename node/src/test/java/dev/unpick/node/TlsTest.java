@@ -11,12 +11,16 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.auth.Role;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlsTest {
@@ -54,6 +58,77 @@ class TlsTest {
             .isInstanceOf(RefusedException.class)
             .hasMessageContaining("did not answer");
       }
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void anExpiryIsAnnouncedAndNamed_andRenewalNeedsNoRestart(@TempDir Path folder) throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "tls: true")) {
+      Certificates.issue(shop.cluster, false, Duration.ofDays(29));
+      shop.start();
+      assertThat(status(shop).nodes().getFirst().trouble())
+          .contains("certificate lasts only until");
+
+      Certificates.issue(shop.cluster, true, Duration.ofHours(-1));
+      while (!failureToConnect(shop).contains("its certificate has expired")) {
+        Thread.sleep(100);
+      }
+
+      Certificates.issue(shop.cluster, true);
+      while (!failureToConnect(shop).isEmpty()) {
+        Thread.sleep(100);
+      }
+      assertThat(status(shop).nodes().getFirst().trouble()).isNull();
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void nodesWithExpiredCertificatesLinkOnceThoseAreRenewed(@TempDir Path folder) throws Exception {
+    try (var shop = new ShopCluster(folder, 3, "tls: true")) {
+      Certificates.issue(shop.cluster, false, Duration.ofHours(-1));
+      shop.start("n1");
+      shop.start("n2");
+      shop.start("n3");
+
+      Certificates.issue(shop.cluster, true);
+
+      while (!failureToConnect(shop).isEmpty() || !status(shop).allLed()) {
+        Thread.sleep(100);
+      }
+      assertThat(status(shop).groups()).allMatch(group -> group.replicas().size() == 3);
+    }
+  }
+
+  @Test
+  void aNodeOnANewHostNeedsAndGetsANewCertificate(@TempDir Path folder) throws IOException {
+    try (var shop = new ShopCluster(folder, 3, "tls: true")) {
+      Certificates.issue(shop.cluster, false);
+      Path file = shop.cluster.file();
+      Files.writeString(
+          file, Files.readString(file).replace("name: n1,", "name: n1, host: localhost,"));
+      Cluster moved = ClusterFile.read(file);
+
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Node.start(moved, "n1", Shop.SERVICES, () -> {}))
+          .withMessageContaining("is not for the host localhost");
+      assertThat(Certificates.issue(moved, false)).containsExactly("n1");
+      assertThat(Certificates.issue(moved, false)).isEmpty();
+    }
+  }
+
+  private static ClusterStatus status(ShopCluster shop) {
+    try (UnpickClient client = shop.client()) {
+      return await(client.operator(shop.token("admin", Role.OPERATOR)).status());
+    }
+  }
+
+  private static String failureToConnect(ShopCluster shop) {
+    try (UnpickClient _ = shop.client()) {
+      return "";
+    } catch (RefusedException refused) {
+      return String.valueOf(refused.getMessage());
     }
   }
 }

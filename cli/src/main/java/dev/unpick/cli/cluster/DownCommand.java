@@ -3,6 +3,7 @@ package dev.unpick.cli.cluster;
 import dev.unpick.cli.access.ClusterOption;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
+import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.Words;
@@ -27,6 +28,14 @@ public final class DownCommand extends TerminalCommand {
   @Override
   protected Stopped run(Terminal terminal) throws IOException {
     var local = new LocalCluster(clusterOption.read(file));
+    List<String> others =
+        local.nodes().stream().filter(LocalNode::isRunByAnother).map(LocalNode::name).toList();
+    if (!others.isEmpty()) {
+      // A service manager would start again whatever this stopped.
+      throw new CommandFailure(
+          "Nothing was stopped. `unpick up` did not start %s, still running here. Stop such a node where it was started, as with `systemctl stop unpick@%s`"
+              .formatted(Words.some(others), others.getFirst()));
+    }
     List<String> running =
         local.nodes().stream().filter(LocalNode::isRunning).map(LocalNode::name).toList();
     local.down();

@@ -23,8 +23,8 @@ import picocli.CommandLine.Command;
     name = "status",
     description =
         "Show the nodes, the leaders, and what holds any repair up. Exits 3 if a node is down, a"
-            + " group has no leader, a replica is unwell or misplaced, or work has waited for too"
-            + " long.")
+            + " group has no leader, a replica is unwell or misplaced, a certificate is about to"
+            + " expire, or work has waited for too long.")
 public final class StatusCommand extends ConnectedCommand {
   private static final int REPAIRS_EXAMINED = 100;
   private static final int HEALTHY_NODES_LISTED = 20;
@@ -59,6 +59,9 @@ public final class StatusCommand extends ConnectedCommand {
                 status.groups().stream().filter(group -> group.leader() != null).count(),
                 Words.count(status.groups().size(), "group"),
                 nodes(status)));
+    List<ClusterStatus.Node> troubled =
+        status.nodes().stream().filter(node -> node.trouble() != null).toList();
+    troubled.forEach(node -> terminal.say(node.name() + ": " + node.trouble()));
     for (ClusterStatus.Group group : status.groups()) {
       if (group.leader() == null) {
         terminal.say(
@@ -82,6 +85,7 @@ public final class StatusCommand extends ConnectedCommand {
     return new Health(
         status.cluster(),
         up == status.nodes().size()
+            && troubled.isEmpty()
             && status.allLed()
             && backlogs.troubles().isEmpty()
             && status.groups().stream().allMatch(group -> group.troubles().isEmpty()),

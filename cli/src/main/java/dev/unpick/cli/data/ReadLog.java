@@ -53,15 +53,18 @@ final class ReadLog {
     return new ReadLog(state.resolve("unpick", "reads"), token);
   }
 
-  /** Replaces an earlier read of the same source. */
-  void remember(Object source, String receipt) throws IOException {
+  /**
+   * The sight is what was read, and what it showed. Of equal ones, the first and the latest stay.
+   */
+  void remember(Object sight, String receipt) throws IOException {
+    Path first = folder.resolve(prefix + name(Json.write(sight)));
+    boolean again = current().stream().anyMatch(entry -> entry.file().equals(first));
     // A receipt holds values, and a temporary file is private from its first byte.
     Path draft = Files.createTempFile(Files.createDirectories(folder), ".", ".tmp");
     Files.move(
         Files.writeString(draft, receipt),
-        folder.resolve(prefix + name(Json.write(source))),
+        again ? Path.of(first + "_again") : first,
         StandardCopyOption.ATOMIC_MOVE);
-    var _ = current();
   }
 
   /** The latest that fit in a request. The others never will, and are dropped. */

@@ -241,7 +241,8 @@ public final class ExportCommand {
         throw new CommandFailure(file + " exists. To replace an ordinary file, give --overwrite");
       }
       try (var out =
-          new ExportFile(file, format != null ? format : FileFormat.of(file), terminal)) {
+          new ExportFile(
+              file, overwrite, format != null ? format : FileFormat.of(file), terminal)) {
         export(connection, out);
         long records = out.finish();
         terminal.say("Wrote " + Words.count(records, "record") + " to " + file);

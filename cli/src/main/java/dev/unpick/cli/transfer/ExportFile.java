@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
 import dev.unpick.model.NumberStyle;
+import dev.unpick.replication.disk.Durable;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
@@ -11,10 +12,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.apache.commons.csv.CSVFormat;
 
@@ -26,6 +30,7 @@ final class ExportFile implements AutoCloseable {
 
   private final Path file;
   private final Path partial;
+  private final boolean overwrite;
   private final FileFormat format;
   private final CSVFormat csv;
   private final Terminal terminal;
@@ -33,13 +38,18 @@ final class ExportFile implements AutoCloseable {
   private List<String> columns = List.of();
   private long records;
 
-  ExportFile(Path file, FileFormat format, Terminal terminal) throws IOException {
+  ExportFile(Path file, boolean overwrite, FileFormat format, Terminal terminal)
+      throws IOException {
+    this.overwrite = overwrite;
     this.file = file;
     this.format = format;
     csv = CSVFormat.RFC4180.builder().setDelimiter(FileFormat.delimiter(null, file)).get();
     this.terminal = terminal;
-    partial = Path.of(file + ".partial");
-    out = Files.newBufferedWriter(partial);
+    // Its own, since another export may be making a file of the same name.
+    partial = Path.of("%s.%08x.partial".formatted(file, ThreadLocalRandom.current().nextInt()));
+    out = Files.newBufferedWriter(partial, StandardOpenOption.CREATE_NEW);
+    // For an export that is interrupted.
+    partial.toFile().deleteOnExit();
   }
 
   void header(List<String> names) {
@@ -73,7 +83,17 @@ final class ExportFile implements AutoCloseable {
   /** Returns how many records it has. */
   long finish() throws IOException {
     out.close();
-    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    Durable.sync(partial);
+    if (overwrite) {
+      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      try {
+        Files.move(partial, file);
+      } catch (FileAlreadyExistsException e) {
+        throw new CommandFailure(
+            file + " has appeared meanwhile. To replace it, give --overwrite", e);
+      }
+    }
     return records;
   }
 

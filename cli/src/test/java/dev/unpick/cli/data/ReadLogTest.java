@@ -34,11 +34,12 @@ class ReadLogTest {
   }
 
   @Test
-  void aPrincipalHasItsLatestReadOfEachSource_inOneCluster() throws IOException {
+  void aPrincipalHasItsFirstAndLatestOfEqualReads_inOneCluster() throws IOException {
     log("one", "ann").remember("tea", "first");
     log("one", "ann").remember("tea", "second");
+    log("one", "ann").remember("tea", "third");
 
-    assertThat(log("one", "ann").recall(9).receipts()).containsExactly("second");
+    assertThat(log("one", "ann").recall(9).receipts()).containsExactlyInAnyOrder("first", "third");
     assertThat(log("one", "bob").recall(9).receipts()).isEmpty();
     assertThat(log("made again", "ann").recall(9).receipts()).isEmpty();
     assertThat(Files.getPosixFilePermissions(folder.toFile().listFiles()[0].toPath()))

@@ -244,7 +244,7 @@ class RowFileTest {
   private byte[] export(FileFormat format, String key, ObjectNode fields) throws IOException {
     Path file = folder.resolve("export");
     var silent = new PrintWriter(Writer.nullWriter());
-    try (var out = new ExportFile(file, format, new Terminal(silent, silent, false, false))) {
+    try (var out = new ExportFile(file, true, format, new Terminal(silent, silent, false, false))) {
       ObjectNode row = Json.MAPPER.createObjectNode().put("key", key).setAll(fields);
       out.header(List.of("key", "name", "stock"));
       out.write(row, () -> row);

@@ -17,9 +17,15 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
    * @param slow true if it gave its status late, or kept silent without refusing the connection;
    *     otherwise null
    * @param traffic null if it gave no status
+   * @param trouble what is wrong with its keys or its certificate, if anything
    */
   public record Node(
-      String name, URI url, boolean up, @Nullable Boolean slow, @Nullable Traffic traffic) {}
+      String name,
+      URI url,
+      boolean up,
+      @Nullable Boolean slow,
+      @Nullable Traffic traffic,
+      @Nullable String trouble) {}
 
   /** The clients' writes that a node answered in the last whole second. */
   public record Traffic(long writesPerSecond, double p50Millis, double p99Millis) {}

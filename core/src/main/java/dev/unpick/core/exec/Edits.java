@@ -75,8 +75,9 @@ public final class Edits {
   /**
    * A whole-row save, as a set of only the fields that differ from what its author read. That is
    * the latest read of all that is saved. A field that was read again since may have either value.
+   * One that the author has edited since is compared with what those edits may have {@code left}.
    */
-  public static EditInput narrow(Program.Edit save, List<Receipt> reads) {
+  public static EditInput narrow(Program.Edit save, List<Receipt> reads, List<Cells> left) {
     if (reads.isEmpty()) {
       throw new IllegalArgumentException("Saving a whole row needs the receipt from reading it");
     }
@@ -92,11 +93,19 @@ public final class Edits {
     var cleared = new ArrayList<String>();
     for (Field<?> field : save.table().fields()) {
       int cell = field.number();
-      if (Cells.has(read.mask(), cell)
-          && reads.stream()
-              .filter(each -> each.clock() >= read.clock() && Cells.has(each.mask(), cell))
-              .allMatch(
-                  each -> isChange(field, each.values().get(cell), save.values().get(cell)))) {
+      if (!Cells.has(read.mask(), cell)) {
+        continue;
+      }
+      Value saved = save.values().get(cell);
+      boolean edited =
+          left.stream().anyMatch(row -> !isSame(row.get(cell), read.values().get(cell)));
+      boolean differs =
+          edited
+              ? left.stream().anyMatch(row -> isChange(field, row.get(cell), saved))
+              : reads.stream()
+                  .filter(each -> each.clock() >= read.clock() && Cells.has(each.mask(), cell))
+                  .allMatch(each -> isChange(field, each.values().get(cell), saved));
+      if (differs) {
         changed |= Cells.bit(cell);
         if (!Cells.has(save.mask(), cell)) {
           cleared.add(field.name());
@@ -118,13 +127,13 @@ public final class Edits {
    * that has lost digits on that trip may or may not be meant, so it is refused.
    */
   private static boolean isChange(Field<?> field, Value read, Value saved) {
+    if (isSame(read, saved)) {
+      return false;
+    }
     BigDecimal before = number(read);
     BigDecimal after = number(saved);
     if (before == null || after == null) {
-      return !read.equals(saved);
-    }
-    if (before.compareTo(after) == 0) {
-      return false;
+      return true;
     }
     double rounded = before.doubleValue();
     if (Double.isFinite(rounded) && BigDecimal.valueOf(rounded).compareTo(after) == 0) {
@@ -134,6 +143,12 @@ public final class Edits {
               .formatted(field, before, after));
     }
     return true;
+  }
+
+  private static boolean isSame(Value one, Value other) {
+    BigDecimal first = number(one);
+    BigDecimal second = number(other);
+    return (first == null || second == null) ? one.equals(other) : first.compareTo(second) == 0;
   }
 
   private static @Nullable BigDecimal number(Value value) {

@@ -4,6 +4,7 @@ import dev.unpick.core.exec.Edits;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
@@ -138,7 +139,13 @@ final class Intake {
                         && receipt.row().equals(row)
                         && receipt.values().exists())
             .toList();
-    EditInput narrowed = Edits.narrow(edit, reads);
+    List<Cells> left =
+        command.left().stream()
+            .map(
+                fields -> new EditInput(edit.kind(), edit.table().name(), edit.key(), fields, null))
+            .map(earlier -> Edits.compile(release, parts.id(), earlier).values())
+            .toList();
+    EditInput narrowed = Edits.narrow(edit, reads, left);
     return new Runner.Task(
         origin,
         key,

@@ -1,6 +1,7 @@
 package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.view.Paging;
@@ -54,8 +55,23 @@ public sealed interface Command
     }
   }
 
-  record Edit(Caller caller, String idempotencyKey, EditInput edit, List<Receipt> receipts)
-      implements Write {}
+  /**
+   * A direct edit.
+   *
+   * @param left for a save: the row as its author's own edits have left it since the read. More
+   *     than one if an edit's outcome is unknown
+   */
+  record Edit(
+      Caller caller,
+      String idempotencyKey,
+      EditInput edit,
+      List<Receipt> receipts,
+      List<ObjectNode> left)
+      implements Write {
+    public Edit(Caller caller, String idempotencyKey, EditInput edit, List<Receipt> receipts) {
+      this(caller, idempotencyKey, edit, receipts, List.of());
+    }
+  }
 
   /**
    * A linearizable read. Answered with {@link Reply.Read}.

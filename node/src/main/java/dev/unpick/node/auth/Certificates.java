@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -53,22 +54,25 @@ public final class Certificates {
   private Certificates() {}
 
   /**
-   * Issues a certificate to each node that has none, or with {@code renew} to all. An authority
-   * that exists is never replaced.
+   * Issues a certificate to each node that has none for its host, or with {@code renew} to all. An
+   * authority that exists is never replaced.
    *
    * @return the names of the nodes that got one
    */
   public static List<String> issue(Cluster cluster, boolean renew) {
+    return issue(cluster, renew, NODE_LIFETIME);
+  }
+
+  /** Likewise, for another time than the usual two years. */
+  public static List<String> issue(Cluster cluster, boolean renew, Duration lifetime) {
     List<NodeSpec> nodes =
-        cluster.nodes().stream()
-            .filter(node -> renew || !Files.exists(cluster.tlsFiles(node).certificate()))
-            .toList();
+        cluster.nodes().stream().filter(node -> renew || !isCertified(cluster, node)).toList();
     try {
       if (!Files.exists(cluster.authority())) {
         createAuthority(cluster);
       }
       for (NodeSpec node : nodes) {
-        issue(cluster, node);
+        issue(cluster, node, lifetime);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -76,6 +80,34 @@ public final class Certificates {
       throw new IllegalArgumentException("The certificates cannot be made: " + e.getMessage(), e);
     }
     return nodes.stream().map(NodeSpec::name).toList();
+  }
+
+  /** Whether the node has a certificate that clients will take for its host. */
+  public static boolean isCertified(Cluster cluster, NodeSpec node) {
+    Path file = cluster.tlsFiles(node).certificate();
+    if (!Files.exists(file)) {
+      return false;
+    }
+    try {
+      GeneralNames names =
+          GeneralNames.fromExtensions(
+              read(file, X509CertificateHolder.class).getExtensions(),
+              Extension.subjectAlternativeName);
+      // One with no such names, or with a wildcard, is another authority's, and is left alone.
+      return names == null
+          || Stream.of(names.getNames())
+              .anyMatch(
+                  name ->
+                      name.toString().equalsIgnoreCase(addressOf(node).toString())
+                          || name.toString().contains("*"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static GeneralName addressOf(NodeSpec node) {
+    return new GeneralName(
+        IPAddress.isValid(node.host()) ? GeneralName.iPAddress : GeneralName.dNSName, node.host());
   }
 
   /** Only whoever issues certificates needs this file. No node does. */
@@ -95,19 +127,18 @@ public final class Certificates {
     write(cluster.authority(), sign(certificate, keys.getPrivate()));
   }
 
-  private static void issue(Cluster cluster, NodeSpec node)
+  private static void issue(Cluster cluster, NodeSpec node, Duration lifetime)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     if (!Files.exists(authorityKey(cluster))) {
       throw new IllegalArgumentException(
-          "%s needs a certificate, but %s is not on this machine. Run `unpick secrets create` where it is"
-              .formatted(node.name(), authorityKey(cluster)));
+          "%s needs a certificate for %s, but %s is not on this machine. Run `unpick secrets create` where it is"
+              .formatted(node.name(), node.host(), authorityKey(cluster)));
     }
     var authority = read(cluster.authority(), X509CertificateHolder.class);
     KeyPair keys = newKeys();
-    int kind = IPAddress.isValid(node.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var certificate =
-        certificate(authority.getSubject(), name(node.name()), keys.getPublic(), NODE_LIFETIME)
+        certificate(authority.getSubject(), name(node.name()), keys.getPublic(), lifetime)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -117,9 +148,7 @@ public final class Certificates {
                 new JcaX509ExtensionUtils()
                     .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
             .addExtension(
-                Extension.subjectAlternativeName,
-                false,
-                new GeneralNames(new GeneralName(kind, node.host())));
+                Extension.subjectAlternativeName, false, new GeneralNames(addressOf(node)));
     PrivateKey signer =
         new JcaPEMKeyConverter().getPrivateKey(read(authorityKey(cluster), PrivateKeyInfo.class));
     TlsFiles files = cluster.tlsFiles(node);

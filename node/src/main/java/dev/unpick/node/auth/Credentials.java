@@ -4,6 +4,7 @@ import dev.unpick.client.RefusedException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,7 +21,7 @@ public final class Credentials {
   private final Path secrets;
   private volatile Keys keys;
   private volatile long nextEarlyReload = System.nanoTime();
-  private boolean unreadable;
+  private volatile boolean unreadable;
 
   /** Every process looks each second, and parsing is most of what that would cost. */
   private @Nullable String lastText;
@@ -87,6 +88,12 @@ public final class Credentials {
       }
       unreadable = true;
     }
+  }
+
+  public Optional<String> trouble() {
+    return unreadable
+        ? Optional.of("it cannot read keys.json, so it keeps the keys that it had, retired or not")
+        : Optional.empty();
   }
 
   private Keys load(KeyRing ring) {

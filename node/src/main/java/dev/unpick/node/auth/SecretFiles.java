@@ -7,9 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 
-/** Writes files that only their owner can read, and that a crash leaves whole or untouched. */
+/**
+ * Writes files that a crash leaves whole or untouched. Whoever writes one, it keeps its owner,
+ * group and mode, so that its node can still read it. A new one is private to its folder's owner.
+ */
 final class SecretFiles {
   private SecretFiles() {}
 
@@ -36,9 +40,35 @@ final class SecretFiles {
 
   private static Path draft(Path file, String text) throws IOException {
     // A temporary file is private from its first byte.
-    Path draft =
-        Files.createTempFile(
-            Files.createDirectories(requireNonNull(file.getParent())), ".", ".tmp");
-    return Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    Path folder = Files.createDirectories(requireNonNull(file.getParent()));
+    Path draft = Files.createTempFile(folder, ".", ".tmp");
+    try {
+      Files.writeString(draft, text);
+      if (Files.exists(file)) {
+        copyAccess(file, draft);
+      } else if (System.getProperty("user.name").equals("root")) {
+        Files.setOwner(draft, Files.getOwner(folder));
+      }
+      Durable.sync(draft);
+      return draft;
+    } catch (IOException e) {
+      Files.delete(draft);
+      throw e;
+    }
+  }
+
+  private static void copyAccess(Path from, Path to) throws IOException {
+    PosixFileAttributes old = Files.readAttributes(from, PosixFileAttributes.class);
+    var view = Files.getFileAttributeView(to, PosixFileAttributeView.class);
+    try {
+      view.setGroup(old.group());
+      view.setOwner(old.owner());
+    } catch (IOException e) {
+      throw new IOException(
+          "%s was not changed, since it would no longer belong to %s:%s. Run this as root, or as its owner"
+              .formatted(from, old.owner(), old.group()),
+          e);
+    }
+    view.setPermissions(old.permissions());
   }
 }

@@ -125,7 +125,11 @@ final class Admission {
     return new Routed(
         partition(service, key),
         new Command.Edit(
-            identity.caller(), idempotencyKey(request), edit, receipts(request.receipts)));
+            identity.caller(),
+            idempotencyKey(request),
+            edit,
+            receipts(request.receipts),
+            requireNonNullElse(request.left, List.of())));
   }
 
   private String table(Deployment service, Envelope request) {

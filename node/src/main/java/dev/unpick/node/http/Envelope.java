@@ -27,6 +27,7 @@ final class Envelope {
   @Nullable ObjectNode fields;
   @Nullable List<String> clear;
   @Nullable List<String> select;
+  @Nullable List<ObjectNode> left;
 
   private Envelope() {}
 
@@ -73,6 +74,7 @@ final class Envelope {
       case "key" -> key = string(name, in);
       case "fields" -> fields = Json.read(object(name, in), ObjectNode.class);
       case "clear" -> clear = strings(name, in);
+      case "left" -> left = rows(name, in);
       case "select" -> select = strings(name, in);
       default ->
           throw new IllegalArgumentException("A request has no member \"%.60s\"".formatted(name));
@@ -92,6 +94,7 @@ final class Envelope {
         fields,
         what == Op.SET || what == Op.INSERT || what == Op.SAVE || what == Op.UPSERT);
     allow("clear", clear, what == Op.SET || what == Op.UPSERT);
+    allow("left", left, what == Op.SAVE);
     allow("select", select, what == Op.GET);
     allow("receipts", receipts, what != Op.GET);
     return what;
@@ -128,6 +131,16 @@ final class Envelope {
       Admission.checkLength(name, values.size(), Limits.RECEIPTS);
     }
     return values;
+  }
+
+  private static List<ObjectNode> rows(String name, JsonScanner in) {
+    expect(in, '[', name, " must be an array of objects");
+    var rows = new ArrayList<ObjectNode>(1);
+    for (in.beginArray(); in.hasElement(); ) {
+      rows.add(Json.read(object("each of " + name, in), ObjectNode.class));
+      Admission.checkLength(name, rows.size(), Limits.RECEIPTS);
+    }
+    return rows;
   }
 
   private static void expect(JsonScanner in, char first, String name, String rule) {

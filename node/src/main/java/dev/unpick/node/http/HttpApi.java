@@ -7,15 +7,15 @@ import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.Installation;
 import dev.unpick.node.config.NodeSpec;
-import dev.unpick.node.config.TlsFiles;
 import dev.unpick.node.replica.Groups;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.PoolOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -28,6 +28,7 @@ public final class HttpApi implements AutoCloseable {
   private final Vertx vertx;
   private final int threads;
   private final HttpServerOptions options;
+  private final Optional<ServedCertificate> certificate;
   private final Metrics metrics = new Metrics();
   private final Routes routes;
   private final DataRoutes data;
@@ -43,11 +44,16 @@ public final class HttpApi implements AutoCloseable {
     Cluster layout = cluster.get();
     int cores = Runtime.getRuntime().availableProcessors();
     threads = Math.clamp(Math.min(layout.groupsOn(self).size(), cores / 2), 1, MAX_THREADS);
+    options = serverOptions(self);
+    certificate =
+        layout.tls()
+            ? Optional.of(new ServedCertificate(layout.tlsFiles(self), options))
+            : Optional.empty();
     vertx = Vertx.vertx(HttpClients.vertxOptions(threads));
-    options = serverOptions(layout, self);
     var rates = new Rates(layout.requestsPerSecond());
 
     metrics.watch(groups);
+    metrics.watch(certificate);
     routes = new Routes(vertx, credentials, rates, groups.clock());
     data =
         new DataRoutes(
@@ -68,6 +74,7 @@ public final class HttpApi implements AutoCloseable {
             catalog,
             groups,
             metrics,
+            () -> credentials.trouble().or(() -> certificate.flatMap(ServedCertificate::trouble)),
             HttpClients.create(
                 vertx,
                 new HttpClientOptions(),
@@ -100,7 +107,9 @@ public final class HttpApi implements AutoCloseable {
                           .createHttpServer(options)
                           .requestHandler(routes.router())
                           .invalidRequestHandler(Routes::refuseAsUnreadable)
-                          .listen(),
+                          .listen()
+                          .onSuccess(
+                              server -> certificate.ifPresent(served -> served.serveOn(server))),
               new DeploymentOptions().setInstances(threads))
           .await();
     } catch (Exception e) {
@@ -110,34 +119,27 @@ public final class HttpApi implements AutoCloseable {
               .formatted(options.getHost(), options.getPort(), e.getMessage()),
           e);
     }
+    certificate.ifPresent(
+        served ->
+            vertx.setPeriodic(
+                1000, _ -> vertx.executeBlocking(Executors.callable(served::follow))));
   }
 
-  private static HttpServerOptions serverOptions(Cluster cluster, NodeSpec self) {
-    var options =
-        new HttpServerOptions()
-            .setHost(self.listen())
-            .setPort(self.port())
-            .setAcceptBacklog(BACKLOG)
-            .setIdleTimeout(IDLE_SECONDS)
-            .setHttp2ClearTextEnabled(false)
-            // There are no WebSockets, and these would look at every request and response.
-            .setPerFrameWebSocketCompressionSupported(false)
-            .setPerMessageWebSocketCompressionSupported(false)
-            .setHandle100ContinueAutomatically(true)
-            .setMaxHeaderSize(2 * Tokens.MAX_CHARS)
-            .setMaxInitialLineLength(16 * 1024)
-            .setUseSemicolonAsQueryParamDelimiter(false)
-            .setMaxChunkSize(1 << 20);
-    if (cluster.tls()) {
-      TlsFiles files = cluster.tlsFiles(self);
-      options
-          .setSsl(true)
-          .setKeyCertOptions(
-              new PemKeyCertOptions()
-                  .addCertPath(files.certificate().toString())
-                  .addKeyPath(files.key().toString()));
-    }
-    return options;
+  private static HttpServerOptions serverOptions(NodeSpec self) {
+    return new HttpServerOptions()
+        .setHost(self.listen())
+        .setPort(self.port())
+        .setAcceptBacklog(BACKLOG)
+        .setIdleTimeout(IDLE_SECONDS)
+        .setHttp2ClearTextEnabled(false)
+        // There are no WebSockets, and these would look at every request and response.
+        .setPerFrameWebSocketCompressionSupported(false)
+        .setPerMessageWebSocketCompressionSupported(false)
+        .setHandle100ContinueAutomatically(true)
+        .setMaxHeaderSize(2 * Tokens.MAX_CHARS)
+        .setMaxInitialLineLength(16 * 1024)
+        .setUseSemicolonAsQueryParamDelimiter(false)
+        .setMaxChunkSize(1 << 20);
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -73,6 +74,18 @@ final class Metrics {
     FunctionCounter.builder("unpick.proposed", groups, Groups::proposedBytes)
         .description("Log entries that its leaders have proposed")
         .baseUnit("bytes")
+        .register(registry);
+  }
+
+  void watch(Optional<ServedCertificate> certificate) {
+    Gauge.builder(
+            "unpick.certificate.remaining",
+            () ->
+                certificate
+                    .map(it -> (double) it.remaining().toSeconds())
+                    .orElse(Double.POSITIVE_INFINITY))
+        .description("How long its certificate still lasts")
+        .baseUnit("seconds")
         .register(registry);
   }
 

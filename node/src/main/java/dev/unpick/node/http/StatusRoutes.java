@@ -48,6 +48,7 @@ final class StatusRoutes {
   private final Catalog catalog;
   private final Groups groups;
   private final Metrics metrics;
+  private final Supplier<Optional<String>> trouble;
   private final HttpClient peers;
 
   /** The nodes that it hears from are listed only if they were asked for. */
@@ -55,7 +56,8 @@ final class StatusRoutes {
       String name,
       ClusterStatus.Traffic traffic,
       List<ReplicaStatus> replicas,
-      @Nullable List<String> hears) {}
+      @Nullable List<String> hears,
+      @Nullable String trouble) {}
 
   StatusRoutes(
       String self,
@@ -63,7 +65,9 @@ final class StatusRoutes {
       Catalog catalog,
       Groups groups,
       Metrics metrics,
+      Supplier<Optional<String>> trouble,
       HttpClient peers) {
+    this.trouble = trouble;
     this.self = self;
     this.cluster = cluster;
     this.catalog = catalog;
@@ -152,7 +156,11 @@ final class StatusRoutes {
 
   private NodeStatus own(boolean withPeers) {
     return new NodeStatus(
-        self, metrics.lastSecond(), groups.localStatus(), withPeers ? groups.heardLately() : null);
+        self,
+        metrics.lastSecond(),
+        groups.localStatus(),
+        withPeers ? groups.heardLately() : null,
+        trouble.get().orElse(null));
   }
 
   private ClusterStatus gather(Exchange exchange) {
@@ -173,7 +181,8 @@ final class StatusRoutes {
                       layout.url(layout.nodeOrThrow(name)),
                       found.up(),
                       found.slow() ? true : null,
-                      status == null ? null : status.traffic()));
+                      status == null ? null : status.traffic(),
+                      status == null ? null : status.trouble()));
               if (status != null) {
                 replicas.addAll(status.replicas());
                 if (status.hears() != null) {

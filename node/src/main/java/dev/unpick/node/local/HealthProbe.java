@@ -2,18 +2,14 @@ package dev.unpick.node.local;
 
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.replication.link.TlsContexts;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
-import java.nio.file.Files;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Asks a node's health endpoints, which need no token. */
 final class HealthProbe {
@@ -43,15 +39,9 @@ final class HealthProbe {
   }
 
   private static SSLSocketFactory trusting(Cluster cluster) {
-    try (InputStream pem = Files.newInputStream(cluster.authority())) {
-      var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      trusted.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(trusted);
+    try {
       var context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
+      context.init(null, TlsContexts.trusting(cluster.authority()), null);
       return context.getSocketFactory();
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException(

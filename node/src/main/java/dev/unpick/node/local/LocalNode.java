@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -81,6 +82,22 @@ public final class LocalNode {
 
   public boolean isRunning() {
     return process().isPresent();
+  }
+
+  /**
+   * Whether a node that {@link #start} did not start, such as a service manager's, has its data.
+   */
+  public boolean isRunByAnother() {
+    if (isRunning()) {
+      return false;
+    }
+    try (var lock = FileChannel.open(spec.data().resolve("replicas.lock"))) {
+      return lock.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Whether it answers, and every group that it hosts has a leader. */

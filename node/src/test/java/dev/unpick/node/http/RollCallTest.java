@@ -22,7 +22,11 @@ class RollCallTest {
 
   private final NodeStatus own =
       new NodeStatus(
-          "self", new ClusterStatus.Traffic(0, 0, 0), List.of(), List.of("busy", "just-killed"));
+          "self",
+          new ClusterStatus.Traffic(0, 0, 0),
+          List.of(),
+          List.of("busy", "just-killed"),
+          null);
 
   @Test
   void aSilentNodeIsSlowOnlyIfAnotherHearsFromIt() {

@@ -9,7 +9,6 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +48,7 @@ final class Connection implements Cork.Flushable {
   Connection(
       EventLoop loop,
       SocketChannel channel,
-      @Nullable SSLContext security,
+      @Nullable TlsContexts security,
       boolean dialed,
       Consumer<String> onClose)
       throws IOException {
@@ -59,7 +58,7 @@ final class Connection implements Cork.Flushable {
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-      tls = security == null ? null : new Tls(security, dialed);
+      tls = security == null ? null : new Tls(security.latest(), dialed);
       key = loop.register(channel, SelectionKey.OP_READ, this::ready);
     } catch (IOException e) {
       channel.close();

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 
 /**
  * Requests and one-way messages between named nodes. Any thread may call it. Services, responses
@@ -61,7 +60,7 @@ public final class Links implements AutoCloseable {
   private Links(LinkConfig config, InstantSource clock) throws IOException {
     self = config.self();
     identity = UUID.nameUUIDFromBytes((self + "/" + config.secret()).getBytes(UTF_8));
-    SSLContext security = config.tls() == null ? null : Tls.context(config.tls());
+    TlsContexts security = config.tls() == null ? null : new TlsContexts(config.tls());
     loop = new EventLoop();
     sockets = new Sockets(loop, security);
     sockets.setAddresses(config.peers());

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +29,12 @@ final class Sockets {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("dialer-", 0).daemon().factory());
 
   private final EventLoop loop;
-  private final @Nullable SSLContext security;
+  private final @Nullable TlsContexts security;
   private volatile Map<String, Address> addresses = Map.of();
   private volatile boolean closed;
   private @Nullable SelectionKey accepting;
 
-  Sockets(EventLoop loop, @Nullable SSLContext security) {
+  Sockets(EventLoop loop, @Nullable TlsContexts security) {
     this.loop = loop;
     this.security = security;
   }

@@ -1,10 +1,5 @@
 package dev.unpick.replication.link;
 
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -21,7 +16,7 @@ import javax.net.ssl.SSLException;
  * checks the peer's name, so a certificate need not list its addresses.
  */
 final class Tls {
-  private static final String PROTOCOL = "TLSv1.3";
+  static final String PROTOCOL = "TLSv1.3";
   private static final int READ_BYTES = 64 << 10;
   private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
@@ -34,36 +29,6 @@ final class Tls {
     engine.setUseClientMode(dialed);
     engine.setNeedClientAuth(true);
     engine.beginHandshake();
-  }
-
-  static SSLContext context(LinkConfig.Tls files) throws IOException {
-    var own =
-        new PemKeyCertOptions()
-            .setCertPath(files.certificate().toString())
-            .setKeyPath(files.key().toString());
-    var trusted = new PemTrustOptions().addCertPath(files.authority().toString());
-    // It reads the files, as it does for the API, so that both take the same forms of key.
-    Vertx vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(1)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-    try {
-      SSLContext context = SSLContext.getInstance(PROTOCOL);
-
-      context.init(
-          own.getKeyManagerFactory(vertx).getKeyManagers(),
-          trusted.getTrustManagerFactory(vertx).getTrustManagers(),
-          null);
-      return context;
-    } catch (Exception e) {
-      throw new IOException(
-          "Cannot use %s, %s and %s for TLS: %s"
-              .formatted(files.certificate(), files.key(), files.authority(), e.getMessage()),
-          e);
-    } finally {
-      vertx.close().await();
-    }
   }
 
   /**

@@ -1,0 +1,82 @@
+package dev.unpick.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.wire.Op;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one read of a session showed of a row, and what the session's own edits made of that. */
+final class RowCopy {
+  private final Request.Get read;
+  private final Set<ActionId> applied = new HashSet<>();
+
+  /** More than one after an edit whose outcome is unknown. */
+  private List<ObjectNode> possible;
+
+  private boolean edited;
+
+  RowCopy(Request.Get read, ObjectNode fields) {
+    this.read = read;
+    possible = List.of(fields.deepCopy());
+  }
+
+  boolean isOf(String service, Request.Edit edit) {
+    return read.service().equals(service)
+        && read.table().equals(edit.table())
+        && read.key().equals(edit.key());
+  }
+
+  boolean covers(Request.Edit save) {
+    return read.fields().isEmpty()
+        || fieldsOf(save).propertyStream().allMatch(each -> read.fields().contains(each.getKey()));
+  }
+
+  /** The names that it has read, or none for all. */
+  List<String> selection() {
+    return read.fields();
+  }
+
+  List<String> left() {
+    return edited ? possible.stream().map(Json::write).toList() : List.of();
+  }
+
+  /**
+   * Takes in an edit.
+   *
+   * @param replaced for a save: the selection that it replaces
+   * @param action null if it may or may not have been saved
+   */
+  void apply(Request.Edit edit, List<String> replaced, @Nullable ActionId action) {
+    if (action != null && !applied.add(action)) {
+      return; // It was repeated under its key.
+    }
+    edited = true;
+    Stream<ObjectNode> rows =
+        action != null
+            ? possible.stream().map(row -> after(row, edit, replaced))
+            : Stream.concat(
+                possible.stream(), Stream.of(after(possible.getLast(), edit, replaced)));
+    possible = rows.distinct().toList();
+  }
+
+  private static ObjectNode after(ObjectNode before, Request.Edit edit, List<String> replaced) {
+    ObjectNode row = before.deepCopy();
+    if (edit.op() == Op.SET || edit.op() == Op.UPSERT) {
+      row.remove(edit.clear());
+    } else if (replaced.isEmpty()) {
+      row.removeAll();
+    } else {
+      row.remove(replaced);
+    }
+    return row.setAll(fieldsOf(edit));
+  }
+
+  private static ObjectNode fieldsOf(Request.Edit edit) {
+    return Json.read(edit.fields().isEmpty() ? "{}" : edit.fields(), ObjectNode.class);
+  }
+}

@@ -1,0 +1,44 @@
+"""What one read of a session showed of a row, and what the session's own edits made of that."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from . import _json
+
+
+class RowCopy:
+    def __init__(self, select: Sequence[str], fields: Mapping[str, Any]):
+        self.select = select
+        self._applied: set[str] = set()
+        self._edited = False
+        # More than one after an edit whose outcome is unknown.
+        self._possible = [_snapshot(fields)]
+
+    def covers(self, fields: Mapping[str, Any]) -> bool:
+        return not self.select or set(fields) <= set(self.select)
+
+    def left(self) -> list[dict[str, Any]]:
+        return self._possible if self._edited else []
+
+    def apply(self, fields: Mapping[str, Any], clear: Sequence[str] | None, action: str | None) -> None:
+        """Takes in an edit. `clear` is None for all fields, and `action` if the outcome is unknown."""
+        if action in self._applied:
+            return  # It was repeated under its key.
+
+        def after(row: dict[str, Any]) -> dict[str, Any]:
+            kept = {name: value for name, value in row.items() if clear is not None and name not in clear}
+            return {**kept, **_snapshot(fields)}
+
+        if action is None:
+            rows = [*self._possible, after(self._possible[-1])]
+        else:
+            rows = [after(row) for row in self._possible]
+            self._applied.add(action)
+        self._possible = list({_json.dumps(row): row for row in rows}.values())
+        self._edited = True
+
+
+def _snapshot(fields: Mapping[str, Any]) -> dict[str, Any]:
+    """The caller goes on changing its own."""
+    copy: dict[str, Any] = _json.loads(_json.dumps(fields).encode())
+    return copy
