@@ -345,7 +345,7 @@ final class Judge {
           last.isDone()
               ? "It records a fact, and what it saw has changed"
               : "It would record a fact that was not recorded then. Replace its input to have it"
-                    + " run",
+                  + " run",
           input,
           Reads.NONE);
     }

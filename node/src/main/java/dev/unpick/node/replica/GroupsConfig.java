@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param data this node's own folder
  * @param storeMemoryBytes for each replica's store
  * @param snapshotBytes how much log a replica applies between snapshots; it keeps twice that
+ * @param snapshotEntries the same in entries, each of which takes some heap while it is kept
  * @param scrubPeriod how long a replica takes to check all of its store once
  * @param marks memory-backed storage for the marks that prove disks current, if there is any
  */
@@ -32,6 +33,7 @@ public record GroupsConfig(
     Map<String, ConnectorConfig> connectors,
     long storeMemoryBytes,
     long snapshotBytes,
+    long snapshotEntries,
     Duration scrubPeriod,
     @Nullable Path marks) {
 
@@ -41,6 +43,11 @@ public record GroupsConfig(
   private static final long MIN_STORE_BYTES = 4 << 20;
   private static final long MAX_STORE_BYTES = 512 << 20;
   private static final long SNAPSHOT_BYTES = 128 << 20;
+
+  /** What a kept entry takes of the heap, without its data. */
+  private static final long KEPT_ENTRY_BYTES = 64;
+
+  private static final long MIN_SNAPSHOT_ENTRIES = 1024;
 
   /** The usual set-up, in which this node's stores share a third of the heap. */
   public static GroupsConfig of(
@@ -61,8 +68,14 @@ public record GroupsConfig(
         connectors,
         Math.clamp(share, MIN_STORE_BYTES, MAX_STORE_BYTES),
         SNAPSHOT_BYTES,
+        snapshotEntriesFor(Runtime.getRuntime().maxMemory(), replicas),
         Duration.ofDays(1),
         Mark.defaultFolder());
+  }
+
+  /** The logs of all replicas then take an eighth of the heap at most. */
+  static long snapshotEntriesFor(long heapBytes, int replicas) {
+    return Math.max(MIN_SNAPSHOT_ENTRIES, heapBytes / 8 / replicas / (2 * KEPT_ENTRY_BYTES));
   }
 
   /** How crowded this machine is, counting the other nodes that have the same host. */

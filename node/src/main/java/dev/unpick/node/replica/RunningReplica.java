@@ -57,6 +57,10 @@ final class RunningReplica implements AutoCloseable {
   private final ReplicaStore store;
   private final Leadership leadership;
   private final long snapshotBytes;
+
+  /** The least that an entry counts for, so that enough of them bring a snapshot. */
+  private final long leastEntryBytes;
+
   private final Rot rot;
   private final Understudy understudy;
   private volatile @Nullable ReplicatedLog log;
@@ -82,6 +86,7 @@ final class RunningReplica implements AutoCloseable {
     // Replicas apply the same bytes, and should not all stop to take a snapshot at the same moment.
     snapshotBytes =
         (long) (config.snapshotBytes() * ThreadLocalRandom.current().nextDouble(0.75, 1));
+    leastEntryBytes = config.snapshotBytes() / config.snapshotEntries();
   }
 
   void open(Whereabouts where) throws IOException {
@@ -295,7 +300,7 @@ final class RunningReplica implements AutoCloseable {
           new CorruptionException("The store lacks batch " + entry.leaderApplied()));
     }
     appliedIndex = index;
-    bytesSinceSnapshot += bytes + ENTRY_OVERHEAD_BYTES;
+    bytesSinceSnapshot += Math.max(bytes + ENTRY_OVERHEAD_BYTES, leastEntryBytes);
     return store().apply(entry.batch());
   }
 

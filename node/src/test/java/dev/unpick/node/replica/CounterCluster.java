@@ -36,6 +36,7 @@ final class CounterCluster implements AutoCloseable {
   boolean sharesMarks;
   Placement placement;
   long snapshotBytes = 1 << 20;
+  long snapshotEntries = Long.MAX_VALUE;
   Duration scrubPeriod = Duration.ofDays(1);
   final Map<String, Duration> skews = new HashMap<>();
   private final Path root;
@@ -101,6 +102,7 @@ final class CounterCluster implements AutoCloseable {
             Map.of(),
             8 << 20,
             snapshotBytes,
+            snapshotEntries,
             scrubPeriod,
             marks(name));
     running.put(
