@@ -238,8 +238,9 @@ final class Partition implements Machine, Outbox.Host {
   @Override
   public boolean work(long now) {
     boolean calls = inbox.work(now);
+    boolean receipts = reading.work();
     lookups.flush(now);
-    return (parts.deployments().canRepair() && repairs.work(now)) || calls;
+    return (parts.deployments().canRepair() && repairs.work(now)) || calls || receipts;
   }
 
   @Override

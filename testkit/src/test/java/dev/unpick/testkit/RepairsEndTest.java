@@ -1,5 +1,7 @@
 package dev.unpick.testkit;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -217,6 +219,28 @@ final class RepairsEndTest {
     }
 
     assertThat(refusals).contains("UNDER_REPAIR").doesNotContain("STALE_RECEIPT");
+  }
+
+  @Test
+  void anOldReceiptOfABusyCounterThatWasRepairedIsCheckedInSlices() {
+    int adds = 5000;
+    ann.call(adjust, new Job("tea", "", 1));
+    Receipt old = ann.readRow(bin, "tea").receipt();
+    unpick.settleAfterEachWrite(false);
+    for (int add = 0; add < adds; add++) {
+      ann.call(adjust, new Job("tea", "", 1));
+    }
+    bot.call(adjust, new Job("tea", "", 1));
+    unpick.revoke("bot");
+    var replies = new ArrayList<Reply>();
+    var edit = new EditInput(EditInput.Kind.UPSERT, "item", "a", null, null);
+    var steps = new ArrayList<>(List.of(storeReads()));
+
+    unpick.cluster().partitionOf("shop", "a").submit(new Command.Edit(Caller.of("clerk"), "", edit, List.of(old)), replies::add);
+    unpick.cluster().timeline().runUntil(() -> steps.add(storeReads()) && !replies.isEmpty(), Duration.ofMinutes(1));
+
+    assertThat(replies).singleElement().isInstanceOf(Reply.Done.class);
+    assertThat(IntStream.range(1, steps.size()).mapToLong(at -> steps.get(at) - steps.get(at - 1))).allMatch(reads -> reads < adds / 10);
   }
 
   @Test

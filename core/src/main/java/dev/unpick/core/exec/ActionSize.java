@@ -59,6 +59,8 @@ public final class ActionSize {
     long rowBytes = 0;
     long bytes = bytesBesideWrites(run);
     for (Write write : run.writes()) {
+      // Its key is in the record and the row, and once more among the keys that scans must consider.
+      bytes += (write.isWholeRow() ? 3 : 2) * bytesOf(write.row().key());
       for (long rest = texts.applyAsLong(write.row().table()); rest != 0; rest &= rest - 1) {
         int cell = Cells.first(rest);
         int old = oldBytes.applyAsInt(write.row(), cell);
@@ -86,17 +88,27 @@ public final class ActionSize {
   private static long bytesBesideWrites(Run run) {
     long bytes = bytesOf(run.input()) + bytesOf(run.answer());
     for (Reads.Local read : run.reads().rows()) {
-      bytes += bytesOf(read.values());
+      bytes += bytesOf(read.row().key()) + bytesOf(read.values());
     }
     for (Reads.Remote read : run.reads().remotes()) {
-      bytes += bytesOf(read.values());
+      bytes += bytesOf(read.row().key()) + bytesOf(read.values());
+    }
+    for (Reads.Guard guard : run.reads().guards()) {
+      bytes += bytesOf(guard.row().key());
+    }
+    for (Reads.Scan scan : run.reads().scans()) {
+      bytes += bytesOf(scan.from()) + bytesOf(scan.to());
+      bytes += scan.keys().stream().mapToLong(ActionSize::bytesOf).sum();
     }
     // Each is in the record, and again in the queue from which it is sent.
     for (Call call : run.calls()) {
-      bytes += 2 * bytesOf(call.input());
+      bytes += 2 * (bytesOf(call.name()) + bytesOf(call.key()) + bytesOf(call.input()));
     }
     for (Run.Effect effect : run.effects()) {
-      bytes += 2 * bytesOf(effect.payload());
+      bytes += 2 * (bytesOf(effect.name()) + bytesOf(effect.reference()) + bytesOf(effect.payload()));
+    }
+    for (Run.Serial serial : run.serials()) {
+      bytes += 2 * (bytesOf(serial.sequence()) + bytesOf(serial.name()));
     }
     return bytes;
   }

@@ -1,5 +1,6 @@
 package dev.unpick.core.exec;
 
+import java.util.function.IntFunction;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -76,10 +77,29 @@ public final class Code {
     return release != null && numbered ? release.trustingDeclarations() : release;
   }
 
-  /** What a call would run now. It is {@link Program.Handled} only if some version takes it. */
-  public Program forCall(String handler, String input) {
+  /**
+   * What a call would run now. It is {@link Program.Handled} only if some version takes it.
+   *
+   * @param key that it was sent to, which a version must find in the input too; null if any will do
+   */
+  public Program forCall(String handler, String input, @Nullable String key) {
     Activation active = releases.active();
-    return taker(active, false, handler, active.versionOf(handler), input);
+    return taker(active, false, handler, active.versionOf(handler), input, it -> key == null || hasKey(it, key));
+  }
+
+  private boolean hasKey(Program.Handled<?> program, String key) {
+    try {
+      return executor.keyOf(program).equals(key);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  /** Up to release 0.3.0 a call could run a version with another key, and its replay does too. */
+  private boolean fitsKeyOf(Action action, Program.Handled<?> program) {
+    return !(action.origin() instanceof Origin.Called call)
+        || (call.target() == 0 && program.handler().version() == action.version())
+        || hasKey(program, action.key());
   }
 
   /**
@@ -113,14 +133,14 @@ public final class Code {
       return release == null ? notKept(own) : executor.load(release, handler, version, input);
     }
     Program program =
-        version == 0 ? noTaker(handler) : taker(own, numbered, handler, version, input);
+        version == 0 ? noTaker(handler) : taker(own, numbered, handler, version, input, it -> fitsKeyOf(action, it));
     if (version == 0 || program instanceof Program.Broken) {
       // Live, such a call waits for the first release that takes it.
       for (Activation next : since.subList(1, since.size())) {
         if (next.namesItsCode() && catalog.copyOf(next) == null) {
           return notKept(next);
         }
-        Program taker = taker(next, false, handler, next.versionOf(handler), input);
+        Program taker = taker(next, false, handler, next.versionOf(handler), input, it -> fitsKeyOf(action, it));
         if (taker instanceof Program.Handled) {
           return taker;
         }
@@ -172,15 +192,22 @@ public final class Code {
 
   /** A caller may be of an older release, so a lower version runs an input that only it fits. */
   private Program taker(
-      Activation activation, boolean numbered, String handler, int highest, String input) {
+      Activation activation, boolean numbered, String handler, int highest, String input, Predicate<Program.Handled<?>> fitsKey) {
     Catalog release = copyOf(activation, numbered);
     if (release == null || highest == 0) {
       return release == null ? notKept(activation) : noTaker(handler);
     }
-    Program first = executor.load(release, handler, highest, input);
+    IntFunction<Program> load =
+        version ->
+            switch (executor.load(release, handler, version, input)) {
+              case Program.Handled<?> it when !fitsKey.test(it) ->
+                  new Program.Broken("Version %d of %s takes another member of the input for its key".formatted(version, handler));
+              case Program other -> other;
+            };
+    Program first = load.apply(highest);
     if (first instanceof Program.Broken) {
       for (int version : release.ofPartition(partition).versionsBelow(handler, highest)) {
-        Program lower = executor.load(release, handler, version, input);
+        Program lower = load.apply(version);
         if (lower instanceof Program.Handled) {
           return lower;
         }

@@ -112,7 +112,7 @@ public final class CallRecovery {
 
   private void step(int source, long now) {
     Search search = searches.get().get(source);
-    if (search == null || hasWaitingCalls(source)) {
+    if (search == null || parts.waiting().hasAnyFrom(source)) {
       return;
     }
     if (search.lostCallers) {
@@ -129,7 +129,7 @@ public final class CallRecovery {
     if (search == null
         || search.lostCallers
         || search.reached != page.afterClock()
-        || hasWaitingCalls(source)) {
+        || parts.waiting().hasAnyFrom(source)) {
       return;
     }
     for (Delivery delivery : page.calls()) {
@@ -168,10 +168,6 @@ public final class CallRecovery {
     } else if (reached != search.reached) {
       save(source, new Search(true, search.kept, reached));
     }
-  }
-
-  private boolean hasWaitingCalls(int source) {
-    return parts.waiting().lanes().stream().anyMatch(lane -> lane.source() == source);
   }
 
   private long markOf(int source) {

@@ -1,5 +1,7 @@
 package dev.unpick.core.live;
 
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
@@ -20,7 +22,7 @@ import java.util.Objects;
 
 /**
  * Runs arriving calls and results, in order within each lane. One that must wait holds up only its
- * lane. Once they have filled a drain, the rest wait for the next.
+ * lane. Once they have filled a drain, the rest wait for the next. Only so many lanes have a worker: the others are parked in the store, and take turns.
  */
 public final class Inbox {
   /** How many calls of one lane run before the other lanes and requests get a turn. */
@@ -28,13 +30,25 @@ public final class Inbox {
 
   private static final long CODE_POLL_MICROS = 500_000;
 
+  private static final int WORKER_BYTES = 1024;
+  private static final int FEWEST_WORKERS = 4;
+
+  /** A worker that has run nothing for this long gives way to a parked lane. */
+  private static final long STUCK_MICROS = 1_000_000;
+
+  /** While this many calls wait and some could run, further packets stay with their senders. */
+  private static final long MOST_BEHIND = 1_000_000;
+
   private final Parts parts;
   private final Repairs repairs;
   private final Lookups lookups;
   private final Runner runner;
   private final Outbox outbox;
   private final CallRecovery recovery;
-  private final Map<Delivery.Lane, Worker> workers = new HashMap<>();
+
+  /** The one that has waited longest is first. */
+  private final LinkedHashMap<Delivery.Lane, Worker> workers = new LinkedHashMap<>();
+
   private final ArrayDeque<Worker> ready = new ArrayDeque<>();
   private final List<Worker> refused = new ArrayList<>();
   private final List<Worker> lackingCode = new ArrayList<>();
@@ -44,6 +58,12 @@ public final class Inbox {
 
   private final Growth growth = new Growth();
   private long polledAt;
+
+  /** How many lanes have calls and no worker, and the last that was looked at for its turn. */
+  private long parked;
+
+  private Delivery.@Nullable Lane lastRoused;
+  private long lastNow;
 
   /**
    * A lane with waiting calls. It is ready, refused, lacking code or fetching, and never two of
@@ -58,6 +78,9 @@ public final class Inbox {
 
     /** Its first call is large, and is not worth running again without the host's turn. */
     boolean awaitsTurn;
+
+    long activeAt = lastNow;
+    boolean dismissed;
 
     Worker(Delivery.Lane lane) {
       this.lane = lane;
@@ -77,11 +100,12 @@ public final class Inbox {
     this.runner = runner;
     this.outbox = outbox;
     this.recovery = recovery;
-    parts.waiting().lanes().forEach(lane -> ready.add(workers.computeIfAbsent(lane, Worker::new)));
+    parked = parts.waiting().laneCount();
   }
 
   public void receive(int from, Frame.Packet packet, long now) {
-    if (!parts.waiting().isFull() && !recovery.isUnderway(from)) {
+    boolean behind = parts.waiting().count() >= MOST_BEHIND && !ready.isEmpty();
+    if (!behind && !recovery.isUnderway(from)) {
       parts.calls().receive(from, packet);
       while (parts.calls().hasArrivals()) {
         parts
@@ -93,6 +117,7 @@ public final class Inbox {
                   }
                 });
         repairs.callsArrived();
+        parkSurplus();
       }
     }
   }
@@ -104,15 +129,56 @@ public final class Inbox {
 
   /** Queues it for a later slice. A result never runs inside the outbox's own work. */
   public void add(Delivery delivery) {
-    parts.waiting().add(delivery);
-    if (!workers.containsKey(delivery.lane())) {
+    if (!isWaiting(delivery.lane())) {
       ready.add(workers.computeIfAbsent(delivery.lane(), Worker::new));
+    }
+    parts.waiting().add(delivery);
+  }
+
+  private boolean isWaiting(Delivery.Lane lane) {
+    return workers.containsKey(lane) || (parked > 0 && parts.waiting().has(lane));
+  }
+
+  private long mostWorkers() {
+    return Math.max(FEWEST_WORKERS, parts.workers().memory() / 4 / WORKER_BYTES);
+  }
+
+  /** Call it between actions. */
+  private void parkSurplus() {
+    while (workers.size() > FEWEST_WORKERS && workers.size() > mostWorkers()) {
+      Worker longest = workers.pollFirstEntry().getValue();
+      longest.dismissed = true;
+      longest.reader.abandon();
+      parked += parts.waiting().has(longest.lane) ? 1 : 0;
     }
   }
 
+  private boolean mayRouse(long now) {
+    return parked > 0
+        && (workers.size() < mostWorkers()
+            || (ready.isEmpty() && Math.abs(now - workers.firstEntry().getValue().activeAt) >= STUCK_MICROS));
+  }
+
+  /** Gives workers to the next parked lanes. Each may replace one that is stuck. */
+  private void rouseSome(long now) {
+    List<Delivery.Lane> next = parts.waiting().lanesAfter(lastRoused, parts.settings().sliceSteps());
+    lastRoused = next.isEmpty() ? null : lastRoused;
+    var roused = new ArrayList<Worker>();
+    for (int index = 0; index < next.size() && mayRouse(now); index++) {
+      lastRoused = next.get(index);
+      if (!workers.containsKey(lastRoused)) {
+        parked--;
+        roused.add(workers.computeIfAbsent(lastRoused, Worker::new));
+        parkSurplus();
+      }
+    }
+    ready.addAll(roused);
+  }
+
   private void arrive(Delivery delivery, long now) {
+    lastNow = now;
     // After a full drain the lanes that it held back go first.
-    if (growth.isFull() || growth.wasFull() || workers.containsKey(delivery.lane())) {
+    if (growth.isFull() || growth.wasFull() || isWaiting(delivery.lane())) {
       add(delivery);
       return;
     }
@@ -126,12 +192,17 @@ public final class Inbox {
 
   /** Returns whether more lanes can run before the next drain. */
   public boolean work(long now) {
+    lastNow = now;
+    parkSurplus();
+    if (mayRouse(now)) {
+      rouseSome(now);
+    }
     for (int turns = Math.min(ready.size(), parts.settings().sliceSteps());
         turns > 0 && !growth.isFull();
         turns--) {
       turn(ready.removeFirst(), now);
     }
-    return !ready.isEmpty() && !growth.isFull();
+    return (!ready.isEmpty() || mayRouse(now)) && !growth.isFull();
   }
 
   public void drained() {
@@ -181,6 +252,9 @@ public final class Inbox {
   }
 
   private void turn(Worker worker, long now) {
+    if (worker.dismissed) {
+      return;
+    }
     for (int ran = 0; ran < TURN && !growth.isFull(); ran++) {
       WaitingCalls.Waiting first = parts.waiting().first(worker.lane);
       if (first == null) {
@@ -206,7 +280,7 @@ public final class Inbox {
     Repairs.Correction correction = repairs.correction(delivery);
     boolean corrected = correction != null && correction.isFinal();
     String input = correction != null && corrected ? correction.input() : delivery.input();
-    Program program = input == null ? null : parts.code().forCall(delivery.handler(), input);
+    Program program = input == null ? null : parts.code().forCall(delivery.handler(), input, delivery.origin() instanceof Origin.Called ? delivery.key() : null);
     if (program != null && awaitsCode(delivery, program, now)) {
       worker.freshThrough = -1;
       lackingCode.add(worker);
@@ -241,6 +315,8 @@ public final class Inbox {
     if (outcome instanceof Runner.Committed(Action action)) {
       if (waited) {
         parts.waiting().removeFirst(worker.lane);
+        worker.activeAt = now;
+        workers.putLast(worker.lane, worker);
       }
       if (action.failsUnseen(action.run())) {
         parts.listings().setUndecided(action.position(), true);

@@ -105,7 +105,7 @@ final class Intake {
     // A posting is saved as its sender wrote it, so like a call it runs the version that it fits.
     Program.Handled<?> program =
         invoke.caller().equals(Caller.EFFECTS)
-                && parts.code().forCall(invoke.handler(), invoke.input())
+                && parts.code().forCall(invoke.handler(), invoke.input(), null)
                     instanceof Program.Handled<?> taker
             ? taker
             : parts.executor().bind(release, handler, invoke.input());

@@ -37,6 +37,7 @@ public final class Reading {
   private record Selection(int number, Table table, long mask) {}
 
   private final Backlog fetches;
+  private final LongWalks walks;
   private final Growth gets = new Growth();
   private final Growth previews = new Growth();
   private final Parts parts;
@@ -47,6 +48,7 @@ public final class Reading {
     this.parts = parts;
     this.repairs = repairs;
     fetches = new Backlog(parts.staging());
+    walks = new LongWalks(parts, repairs);
   }
 
   /** Throws an {@link IllegalArgumentException} that names what is wrong with the command. */
@@ -104,6 +106,11 @@ public final class Reading {
     }
   }
 
+  /** One slice of checking old receipts. Returns whether there is more to do. */
+  public boolean work() {
+    return walks.work();
+  }
+
   /** Whether a preview was asked for lately, so that more may well be. */
   public boolean isPeekedAt() {
     return peekedUntil != 0;
@@ -138,8 +145,10 @@ public final class Reading {
       Revised action = parts.history().get(Position.parse(row.key()));
       values = action == null ? Cells.EMPTY : action.current().answerCells();
     } else {
-      PastValues.Basis past = repairs.pastOf(row);
-      values = Cells.gather(fetch.mask(), cell -> new PastValues(row, cell).before(point, past));
+      values = walks.at(row, fetch.mask(), point);
+      if (values == null) {
+        return 0; // The reader asks again.
+      }
     }
     values = values.only(~withheld);
     long covered = fetch.readClock() == 0 ? Cells.ALL : fetch.mask();

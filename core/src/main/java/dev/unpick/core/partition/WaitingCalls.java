@@ -1,87 +1,150 @@
 package dev.unpick.core.partition;
 
-import dev.unpick.core.link.Delivery;
-import dev.unpick.core.state.Shelf;
-import dev.unpick.core.state.Staging;
+import dev.unpick.model.Quota;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
-import dev.unpick.model.store.Spaces;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.history.Origin;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.Register;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.core.state.Shelf;
 import org.jspecify.annotations.Nullable;
-
-/** Calls that have arrived and cannot run yet, in a queue for each lane. */
+import java.nio.ByteBuffer;
+/**
+ * Calls that have arrived and cannot run yet, in a queue for each lane. All of it is in the store,
+ * so any number can wait: each call under its number, and for each lane a chain of those numbers.
+ */
 public final class WaitingCalls {
-  private static final int MAX_CALLS = 100_000;
-  private static final long MAX_CHARS = 32L << 20;
+  private static final char LANES = 'l';
 
-  private final Shelf<Long, Delivery> stored;
-  private final Map<Delivery.Lane, ArrayDeque<Waiting>> lanes = new LinkedHashMap<>();
-  private long lastNumber;
-  private int count;
-  private long chars;
+  /** A number's first byte is 0, so it sorts before every tag. */
+  private static final byte[] END_OF_CALLS = {1};
+
+  private static final Codec<Ends> ENDS =
+      new Codec<>((out, it) -> out.number(it.first).number(it.last), in -> new Ends(in.number(), in.number()));
+  private static final Codec<Counts> COUNTS =
+      new Codec<>(
+          (out, it) -> out.number(it.lastNumber).number(it.calls).number(it.lanes),
+          in -> new Counts(in.number(), in.number(), in.number()));
+
+  private final Shelf<Long, Delivery> calls;
+  private final Shelf<Long, Long> following;
+  private final Shelf<Delivery.Lane, Ends> lanes;
+  private final Register<Counts> counts;
 
   /** Numbers rise in the order of arrival. */
   public record Waiting(long number, Delivery delivery) {}
 
+  private record Ends(long first, long last) {}
+
+  private record Counts(long lastNumber, long calls, long lanes) {}
+
   WaitingCalls(Staging staging) {
-    stored = staging.shelf(Spaces.INBOX, number -> Keys.of(number.longValue()), Delivery.CODEC);
-    staging
-        .store()
-        .forEach(
-            Spaces.INBOX,
-            entry ->
-                queue(
-                    ByteBuffer.wrap(entry.key()).getLong(), Delivery.CODEC.decode(entry.value())));
-  }
-
-  public void add(Delivery delivery) {
-    queue(lastNumber + 1, delivery);
-    stored.create(lastNumber, delivery);
-  }
-
-  private void queue(long number, Delivery delivery) {
-    lastNumber = number;
-    count++;
-    chars += delivery.input().length();
-    lanes
-        .computeIfAbsent(delivery.lane(), _ -> new ArrayDeque<>(2))
-        .add(new Waiting(number, delivery));
-  }
-
-  public @Nullable Waiting first(Delivery.Lane lane) {
-    var queue = lanes.get(lane);
-    return queue == null ? null : queue.getFirst();
-  }
-
-  public void removeFirst(Delivery.Lane lane) {
-    var queue = Objects.requireNonNull(lanes.get(lane));
-    Waiting first = queue.removeFirst();
-    stored.put(first.number, null);
-    count--;
-    chars -= first.delivery.input().length();
-    if (queue.isEmpty()) {
-      lanes.remove(lane);
+    calls = staging.shelf(Spaces.INBOX, number -> Keys.of(number.longValue()), Delivery.CODEC);
+    following = staging.shelf(Spaces.INBOX, 'n', number -> Keys.of(number.longValue()), Codec.NUMBER);
+    lanes = staging.shelf(Spaces.INBOX, LANES, WaitingCalls::keyOf, ENDS);
+    counts = staging.register(Spaces.INBOX, '#', COUNTS, new Counts(0, 0, 0));
+    if (lastNumber() == 0) {
+      // Up to value format 2, only the calls themselves were stored.
+      staging
+          .store()
+          .entries(Spaces.INBOX, new byte[0], END_OF_CALLS, Integer.MAX_VALUE)
+          .forEachRemaining(
+              entry -> queue(ByteBuffer.wrap(entry.key()).getLong(), Delivery.CODEC.decode(entry.value()).lane()));
     }
   }
 
-  public List<Delivery.Lane> lanes() {
-    return List.copyOf(lanes.keySet());
+  private static byte[] keyOf(Delivery.Lane lane) {
+    return new Encoder().fixed(lane.source()).text(lane.key()).toBytes();
   }
 
-  public int count() {
-    return count;
+  public void add(Delivery delivery) {
+    queue(lastNumber() + 1, delivery.lane());
+    calls.create(lastNumber(), delivery);
+  }
+
+  private void queue(long number, Delivery.Lane lane) {
+    Ends ends = endsOf(lane);
+    if (ends == null) {
+      lanes.put(lane, new Ends(number, number));
+    } else {
+      following.create(ends.last, number);
+      lanes.put(lane, new Ends(ends.first, number));
+    }
+    counts.set(new Counts(number, count() + 1, laneCount() + (ends == null ? 1 : 0)));
+  }
+
+  private @Nullable Ends endsOf(Delivery.Lane lane) {
+    return count() == 0 ? null : lanes.get(lane);
+  }
+
+  public boolean has(Delivery.Lane lane) {
+    return endsOf(lane) != null;
+  }
+
+  public @Nullable Waiting first(Delivery.Lane lane) {
+    Ends ends = endsOf(lane);
+    return ends == null ? null : new Waiting(ends.first, Objects.requireNonNull(calls.read(ends.first)));
+  }
+
+  public void removeFirst(Delivery.Lane lane) {
+    Ends ends = Objects.requireNonNull(endsOf(lane));
+    boolean only = ends.first == ends.last;
+    calls.put(ends.first, null);
+    lanes.put(lane, only ? null : new Ends(Objects.requireNonNull(following.get(ends.first)), ends.last));
+    if (!only) {
+      following.put(ends.first, null);
+    }
+    counts.set(new Counts(lastNumber(), count() - 1, laneCount() - (only ? 1 : 0)));
+  }
+
+  /** Some lanes after one, or the first of all, in an order of their own. */
+  public List<Delivery.Lane> lanesAfter(Delivery.@Nullable Lane lane, int limit) {
+    byte[] key = Staging.tagged(LANES, lane == null ? new byte[0] : keyOf(lane));
+    return lanes.scan(Arrays.copyOf(key, key.length + 1), new byte[] {LANES + 1}, limit).stream()
+        .map(found -> new Decoder(Staging.untagged(found.key())))
+        .map(in -> new Delivery.Lane((int) in.fixed(), in.text()))
+        .toList();
+  }
+
+  public boolean hasAnyFrom(int source) {
+    return lanesAfter(new Delivery.Lane(source, ""), 1).stream().anyMatch(lane -> lane.source() == source);
+  }
+
+  /** The call from another action that arrived first, unless many results came before it. */
+  public Origin.@Nullable Called oldestCall(int searched) {
+    var oldest = new ArrayList<Origin.Called>(1);
+    var quota = Quota.page(searched);
+    calls.visit(
+        new byte[0],
+        END_OF_CALLS,
+        1,
+        found -> {
+          quota.spend(found.value().input().length());
+          if (found.value().origin() instanceof Origin.Called call) {
+            oldest.add(call);
+          }
+          return oldest.isEmpty() && !quota.isSpent();
+        });
+    return oldest.isEmpty() ? null : oldest.getFirst();
+  }
+
+  public long count() {
+    return counts.get().calls;
+  }
+
+  public long laneCount() {
+    return counts.get().lanes;
   }
 
   public long lastNumber() {
-    return lastNumber;
-  }
-
-  /** Further packets then go unacknowledged, and wait on their senders' disks. */
-  public boolean isFull() {
-    return count >= MAX_CALLS || chars >= MAX_CHARS;
+    return counts.get().lastNumber;
   }
 }

@@ -16,6 +16,8 @@ final class Queues {
   /** Each costs a record's read. */
   private static final int DECISIONS_EXAMINED = 16;
 
+  private static final int CALLS_EXAMINED = 1024;
+
   private Queues() {}
 
   static Query.Queues measure(Evidence evidence) {
@@ -36,11 +38,9 @@ final class Queues {
   private static Query.Waiting inbox(WaitingCalls calls, long now) {
     var sample = new QueueSample(now);
     sample.count(calls.count());
-    for (Delivery.Lane lane : calls.lanes()) {
-      if (Objects.requireNonNull(calls.first(lane)).delivery().origin()
-          instanceof Origin.Called call) {
-        sample.since(call.parent().clock());
-      }
+    Origin.Called oldest = calls.count() == 0 ? null : calls.oldestCall(CALLS_EXAMINED);
+    if (oldest != null) {
+      sample.since(oldest.parent().clock());
     }
     return sample.result();
   }

@@ -89,14 +89,13 @@ final class Fence {
    * Whether a live action has to wait.
    *
    * @param amended it is a call with an amendment that is not final yet
-   * @param inboxIsFull the repair may need a call that the waiting ones keep out
    */
-  boolean stops(Action action, Taint taint, boolean amended, boolean inboxIsFull, long now) {
+  boolean stops(Action action, Taint taint, boolean amended, long now) {
     boolean request = action.origin() instanceof Origin.Request;
     boolean narrow = (taint.delaysSwitch() || amended) && isFrontierNear();
     boolean wide =
         (taint.isWrong() || amended || (request && taint.isCirculating())) && isWide(now);
-    boolean stops = taint.meetsSwitch() || ((narrow || wide) && (request || !inboxIsFull));
+    boolean stops = taint.meetsSwitch() || narrow || wide;
     if (stops && fenced.add(action.key())) {
       count.setLazily(count.get() + 1);
       if (fenced.size() > MAX_FENCED_KEYS) {

@@ -249,7 +249,7 @@ public final class Repairs {
       return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
     }
     boolean waits =
-        epoch.fence().stops(action, taint, amended, parts.waiting().isFull(), now)
+        epoch.fence().stops(action, taint, amended, now)
             || (action.origin() instanceof Origin.Request
                 && !run.isDone()
                 && taint.mayHaveFailed(key -> Retrial.failsToo(parts, key, run, again)));
