@@ -1,7 +1,5 @@
 package dev.unpick.testkit;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -23,9 +21,11 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -236,11 +236,18 @@ final class RepairsEndTest {
     var edit = new EditInput(EditInput.Kind.UPSERT, "item", "a", null, null);
     var steps = new ArrayList<>(List.of(storeReads()));
 
-    unpick.cluster().partitionOf("shop", "a").submit(new Command.Edit(Caller.of("clerk"), "", edit, List.of(old)), replies::add);
-    unpick.cluster().timeline().runUntil(() -> steps.add(storeReads()) && !replies.isEmpty(), Duration.ofMinutes(1));
+    unpick
+        .cluster()
+        .partitionOf("shop", "a")
+        .submit(new Command.Edit(Caller.of("clerk"), "", edit, List.of(old)), replies::add);
+    unpick
+        .cluster()
+        .timeline()
+        .runUntil(() -> steps.add(storeReads()) && !replies.isEmpty(), Duration.ofMinutes(1));
 
     assertThat(replies).singleElement().isInstanceOf(Reply.Done.class);
-    assertThat(IntStream.range(1, steps.size()).mapToLong(at -> steps.get(at) - steps.get(at - 1))).allMatch(reads -> reads < adds / 10);
+    assertThat(IntStream.range(1, steps.size()).mapToLong(at -> steps.get(at) - steps.get(at - 1)))
+        .allMatch(reads -> reads < adds / 10);
   }
 
   @Test

@@ -1,18 +1,20 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.unpick.sdk.Field;
-import dev.unpick.sdk.Endpoint;
-import java.time.Duration;
-import dev.unpick.sdk.Table;
-import dev.unpick.sdk.Service;
+
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
-import java.util.Map;
-import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Context;
-import org.junit.jupiter.api.Test;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 /** Calls that cannot run as they arrive. */
 final class WaitingCallsTest {
   record Post(String key, String house, int count, String note) {}
@@ -39,7 +41,8 @@ final class WaitingCallsTest {
                       .handler(Handler.of(charge, 1, this::charge))
                       .handler(Handler.of(plain, 1, (context, _) -> add(context, 1)))
                       .handler(Handler.of(credit, 1, (context, _) -> add(context, 1)))
-                      .handler(Handler.of(bill("credit", "house"), 2, (context, _) -> add(context, 2)))
+                      .handler(
+                          Handler.of(bill("credit", "house"), 2, (context, _) -> add(context, 2)))
                       .handler(Handler.of(fill, 1, this::fill))
                       .handler(Handler.of(clear, 1, this::clear))
                       .build(),
@@ -107,18 +110,21 @@ final class WaitingCallsTest {
     tariff.start();
     unpick.settle();
 
-    assertThat(unpick.get(owed, "a")).isEqualTo(3 * calls);
+    assertThat(unpick.get(owed, "a")).isEqualTo(3L * calls);
   }
 
   @Test
   void moreLanesThanFitInMemoryTakeTurns() {
     int keys = 200;
-    unpick.cluster().setConditions(new Conditions() {
-      @Override
-      public long memory(int group) {
-        return 64 << 10;
-      }
-    });
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long memory(int group) {
+                return 64 << 10;
+              }
+            });
     takeTariffDown();
     for (int call = 0; call < 3 * keys; call++) {
       till.call(send, new Post("k" + call % keys, "charge", call, ""));
@@ -154,6 +160,8 @@ final class WaitingCallsTest {
 
     till.call(send, new Post("a", "clear", 0, ""));
 
-    assertThat(unpick.decisions()).singleElement().matches(it -> it.doubt().detail().contains("too large"));
+    assertThat(unpick.decisions())
+        .singleElement()
+        .matches(it -> it.doubt().detail().contains("too large"));
   }
 }

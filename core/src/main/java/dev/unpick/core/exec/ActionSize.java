@@ -59,7 +59,8 @@ public final class ActionSize {
     long rowBytes = 0;
     long bytes = bytesBesideWrites(run);
     for (Write write : run.writes()) {
-      // Its key is in the record and the row, and once more among the keys that scans must consider.
+      // Its key is in the record and the row, and once more among the keys that scans must
+      // consider.
       bytes += (write.isWholeRow() ? 3 : 2) * bytesOf(write.row().key());
       for (long rest = texts.applyAsLong(write.row().table()); rest != 0; rest &= rest - 1) {
         int cell = Cells.first(rest);
@@ -105,7 +106,8 @@ public final class ActionSize {
       bytes += 2 * (bytesOf(call.name()) + bytesOf(call.key()) + bytesOf(call.input()));
     }
     for (Run.Effect effect : run.effects()) {
-      bytes += 2 * (bytesOf(effect.name()) + bytesOf(effect.reference()) + bytesOf(effect.payload()));
+      bytes +=
+          2 * (bytesOf(effect.name()) + bytesOf(effect.reference()) + bytesOf(effect.payload()));
     }
     for (Run.Serial serial : run.serials()) {
       bytes += 2 * (bytesOf(serial.sequence()) + bytesOf(serial.name()));

@@ -1,6 +1,5 @@
 package dev.unpick.core.exec;
 
-import java.util.function.IntFunction;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -9,6 +8,7 @@ import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,13 @@ public final class Code {
    */
   public Program forCall(String handler, String input, @Nullable String key) {
     Activation active = releases.active();
-    return taker(active, false, handler, active.versionOf(handler), input, it -> key == null || hasKey(it, key));
+    return taker(
+        active,
+        false,
+        handler,
+        active.versionOf(handler),
+        input,
+        it -> key == null || hasKey(it, key));
   }
 
   private boolean hasKey(Program.Handled<?> program, String key) {
@@ -133,14 +139,18 @@ public final class Code {
       return release == null ? notKept(own) : executor.load(release, handler, version, input);
     }
     Program program =
-        version == 0 ? noTaker(handler) : taker(own, numbered, handler, version, input, it -> fitsKeyOf(action, it));
+        version == 0
+            ? noTaker(handler)
+            : taker(own, numbered, handler, version, input, it -> fitsKeyOf(action, it));
     if (version == 0 || program instanceof Program.Broken) {
       // Live, such a call waits for the first release that takes it.
       for (Activation next : since.subList(1, since.size())) {
         if (next.namesItsCode() && catalog.copyOf(next) == null) {
           return notKept(next);
         }
-        Program taker = taker(next, false, handler, next.versionOf(handler), input, it -> fitsKeyOf(action, it));
+        Program taker =
+            taker(
+                next, false, handler, next.versionOf(handler), input, it -> fitsKeyOf(action, it));
         if (taker instanceof Program.Handled) {
           return taker;
         }
@@ -192,7 +202,12 @@ public final class Code {
 
   /** A caller may be of an older release, so a lower version runs an input that only it fits. */
   private Program taker(
-      Activation activation, boolean numbered, String handler, int highest, String input, Predicate<Program.Handled<?>> fitsKey) {
+      Activation activation,
+      boolean numbered,
+      String handler,
+      int highest,
+      String input,
+      Predicate<Program.Handled<?>> fitsKey) {
     Catalog release = copyOf(activation, numbered);
     if (release == null || highest == 0) {
       return release == null ? notKept(activation) : noTaker(handler);
@@ -201,7 +216,9 @@ public final class Code {
         version ->
             switch (executor.load(release, handler, version, input)) {
               case Program.Handled<?> it when !fitsKey.test(it) ->
-                  new Program.Broken("Version %d of %s takes another member of the input for its key".formatted(version, handler));
+                  new Program.Broken(
+                      "Version %d of %s takes another member of the input for its key"
+                          .formatted(version, handler));
               case Program other -> other;
             };
     Program first = load.apply(highest);

@@ -1,7 +1,5 @@
 package dev.unpick.core.live;
 
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
@@ -16,13 +14,16 @@ import dev.unpick.model.history.Origin;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs arriving calls and results, in order within each lane. One that must wait holds up only its
- * lane. Once they have filled a drain, the rest wait for the next. Only so many lanes have a worker: the others are parked in the store, and take turns.
+ * lane. Once they have filled a drain, the rest wait for the next. Only so many lanes have a
+ * worker: the others are parked in the store, and take turns.
  */
 public final class Inbox {
   /** How many calls of one lane run before the other lanes and requests get a turn. */
@@ -156,12 +157,14 @@ public final class Inbox {
   private boolean mayRouse(long now) {
     return parked > 0
         && (workers.size() < mostWorkers()
-            || (ready.isEmpty() && Math.abs(now - workers.firstEntry().getValue().activeAt) >= STUCK_MICROS));
+            || (ready.isEmpty()
+                && Math.abs(now - workers.firstEntry().getValue().activeAt) >= STUCK_MICROS));
   }
 
   /** Gives workers to the next parked lanes. Each may replace one that is stuck. */
   private void rouseSome(long now) {
-    List<Delivery.Lane> next = parts.waiting().lanesAfter(lastRoused, parts.settings().sliceSteps());
+    List<Delivery.Lane> next =
+        parts.waiting().lanesAfter(lastRoused, parts.settings().sliceSteps());
     lastRoused = next.isEmpty() ? null : lastRoused;
     var roused = new ArrayList<Worker>();
     for (int index = 0; index < next.size() && mayRouse(now); index++) {
@@ -280,7 +283,15 @@ public final class Inbox {
     Repairs.Correction correction = repairs.correction(delivery);
     boolean corrected = correction != null && correction.isFinal();
     String input = correction != null && corrected ? correction.input() : delivery.input();
-    Program program = input == null ? null : parts.code().forCall(delivery.handler(), input, delivery.origin() instanceof Origin.Called ? delivery.key() : null);
+    Program program =
+        input == null
+            ? null
+            : parts
+                .code()
+                .forCall(
+                    delivery.handler(),
+                    input,
+                    delivery.origin() instanceof Origin.Called ? delivery.key() : null);
     if (program != null && awaitsCode(delivery, program, now)) {
       worker.freshThrough = -1;
       lackingCode.add(worker);

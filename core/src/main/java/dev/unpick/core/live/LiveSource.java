@@ -8,6 +8,7 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Growth;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Run;
@@ -44,10 +45,15 @@ class LiveSource implements Source {
   @Override
   public @Nullable String whyTooLarge(Run run) {
     long most = parts.settings().actionBytes();
-    large = excess(run, Math.min(most, Growth.LIMIT)) != null;
+    large = excess(run, Math.min(most, largeBytes())) != null;
     return large && !ActionSize.onlyShrinksARow(run, this, parts.schema()::texts)
         ? excess(run, most)
         : null;
+  }
+
+  /** The more partitions a node leads, the less each may save without waiting for the others. */
+  private long largeBytes() {
+    return Math.clamp(parts.workers().memory() / 4, Quota.PAGE_BYTES, Growth.LIMIT);
   }
 
   @Override

@@ -1,16 +1,17 @@
 package dev.unpick.core.live;
 
 import dev.unpick.core.history.PastValues;
-import java.util.LinkedHashMap;
-import dev.unpick.core.repair.Repairs;
-import dev.unpick.model.RowRef;
-import dev.unpick.model.Position;
-import dev.unpick.model.Cells;
 import dev.unpick.core.partition.Parts;
-import java.util.Map;
-import java.util.ArrayDeque;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the past values that receipts are checked against. Among the adds of a busy counter that a
  * repair has touched, that is a long walk. It is made a slice at a time and remembered, and the
@@ -55,7 +56,8 @@ final class LongWalks {
   @Nullable Cells at(RowRef row, long cells, Position point) {
     long counters = cells & parts.schema().counters(row.table());
     PastValues.Basis past = repairs.pastOf(row);
-    Cells values = Cells.gather(cells & ~counters, cell -> new PastValues(row, cell).before(point, past));
+    Cells values =
+        Cells.gather(cells & ~counters, cell -> new PastValues(row, cell).before(point, past));
     boolean complete = true;
     for (long rest = counters; rest != 0; rest &= rest - 1) {
       Value value = counter(new Question(row, Cells.first(rest), point, markOf(row)));
@@ -83,7 +85,10 @@ final class LongWalks {
 
   private boolean makeRoom() {
     if (walks.size() == MOST_KEPT) {
-      walks.values().stream().filter(walk -> walk.found != null).findFirst().ifPresent(walk -> walks.remove(walk.question));
+      walks.values().stream()
+          .filter(walk -> walk.found != null)
+          .findFirst()
+          .ifPresent(walk -> walks.remove(walk.question));
     }
     return walks.size() < MOST_KEPT;
   }

@@ -2,7 +2,6 @@ package dev.unpick.core.live;
 
 import dev.unpick.core.exec.Edits;
 import dev.unpick.core.exec.KeyReader;
-import dev.unpick.core.history.PastValues;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;

@@ -1,22 +1,23 @@
 package dev.unpick.core.partition;
 
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Quota;
-import dev.unpick.model.codec.Encoder;
-import dev.unpick.model.codec.Keys;
-import java.util.Arrays;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Origin;
-import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.Register;
+import dev.unpick.model.store.Spaces;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import dev.unpick.core.link.Delivery;
-import dev.unpick.model.store.Spaces;
-import dev.unpick.core.state.Shelf;
 import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
+
 /**
  * Calls that have arrived and cannot run yet, in a queue for each lane. All of it is in the store,
  * so any number can wait: each call under its number, and for each lane a chain of those numbers.
@@ -28,7 +29,9 @@ public final class WaitingCalls {
   private static final byte[] END_OF_CALLS = {1};
 
   private static final Codec<Ends> ENDS =
-      new Codec<>((out, it) -> out.number(it.first).number(it.last), in -> new Ends(in.number(), in.number()));
+      new Codec<>(
+          (out, it) -> out.number(it.first).number(it.last),
+          in -> new Ends(in.number(), in.number()));
   private static final Codec<Counts> COUNTS =
       new Codec<>(
           (out, it) -> out.number(it.lastNumber).number(it.calls).number(it.lanes),
@@ -48,7 +51,8 @@ public final class WaitingCalls {
 
   WaitingCalls(Staging staging) {
     calls = staging.shelf(Spaces.INBOX, number -> Keys.of(number.longValue()), Delivery.CODEC);
-    following = staging.shelf(Spaces.INBOX, 'n', number -> Keys.of(number.longValue()), Codec.NUMBER);
+    following =
+        staging.shelf(Spaces.INBOX, 'n', number -> Keys.of(number.longValue()), Codec.NUMBER);
     lanes = staging.shelf(Spaces.INBOX, LANES, WaitingCalls::keyOf, ENDS);
     counts = staging.register(Spaces.INBOX, '#', COUNTS, new Counts(0, 0, 0));
     if (lastNumber() == 0) {
@@ -57,7 +61,10 @@ public final class WaitingCalls {
           .store()
           .entries(Spaces.INBOX, new byte[0], END_OF_CALLS, Integer.MAX_VALUE)
           .forEachRemaining(
-              entry -> queue(ByteBuffer.wrap(entry.key()).getLong(), Delivery.CODEC.decode(entry.value()).lane()));
+              entry ->
+                  queue(
+                      ByteBuffer.wrap(entry.key()).getLong(),
+                      Delivery.CODEC.decode(entry.value()).lane()));
     }
   }
 
@@ -91,14 +98,17 @@ public final class WaitingCalls {
 
   public @Nullable Waiting first(Delivery.Lane lane) {
     Ends ends = endsOf(lane);
-    return ends == null ? null : new Waiting(ends.first, Objects.requireNonNull(calls.read(ends.first)));
+    return ends == null
+        ? null
+        : new Waiting(ends.first, Objects.requireNonNull(calls.read(ends.first)));
   }
 
   public void removeFirst(Delivery.Lane lane) {
     Ends ends = Objects.requireNonNull(endsOf(lane));
     boolean only = ends.first == ends.last;
     calls.put(ends.first, null);
-    lanes.put(lane, only ? null : new Ends(Objects.requireNonNull(following.get(ends.first)), ends.last));
+    lanes.put(
+        lane, only ? null : new Ends(Objects.requireNonNull(following.get(ends.first)), ends.last));
     if (!only) {
       following.put(ends.first, null);
     }
@@ -115,7 +125,8 @@ public final class WaitingCalls {
   }
 
   public boolean hasAnyFrom(int source) {
-    return lanesAfter(new Delivery.Lane(source, ""), 1).stream().anyMatch(lane -> lane.source() == source);
+    return lanesAfter(new Delivery.Lane(source, ""), 1).stream()
+        .anyMatch(lane -> lane.source() == source);
   }
 
   /** The call from another action that arrived first, unless many results came before it. */

@@ -1,6 +1,5 @@
 package dev.unpick.core.query;
 
-import dev.unpick.core.link.Delivery;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.state.QueueSample;
@@ -9,7 +8,6 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.view.Backlogs;
-import java.util.Objects;
 
 /** Measures what waits in a partition, when asked. Nothing is kept up for it meanwhile. */
 final class Queues {

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyReplay {
   private static final long[] NO_POSTINGS = {};
 
+  /** What a call takes in memory beside its input. */
+  private static final int CALL_BYTES = 256;
+
   /** An answer has no longer value that was not asked for. */
   private static final int UNASKED_CHARS = 256;
 
@@ -196,7 +199,8 @@ public final class KeyReplay {
               : bench.writer.add(out -> entry.write(out, action));
       report(stored, old, was, entry, address, postings, previews);
       if (!before.calls().isEmpty() || !run.calls().isEmpty()) {
-        bench.spend(before.outputChars() + run.outputChars());
+        int calls = before.calls().size() + run.calls().size();
+        bench.spend(before.outputChars() + run.outputChars() + (long) CALL_BYTES * calls);
       }
       spread.calls(action, before, run);
       List<Add> adds =

@@ -149,7 +149,9 @@ public record Visit(
 
   /** About how much memory it takes. */
   public int weight() {
-    return 256 + (offer == null || offer.input == null ? 0 : offer.input.length());
+    return 256
+        + (recorded == null ? 0 : Growth.ORDINARY)
+        + (offer == null || offer.input == null ? 0 : offer.input.length());
   }
 
   private static <T> List<T> join(List<T> one, List<T> other) {

@@ -40,7 +40,7 @@ public record GroupsConfig(
   /** The cores of the whole machine. A node's JVM is told of its share alone. */
   public static final String CORES_PROPERTY = "unpick.cores";
 
-  private static final long MIN_STORE_BYTES = 4 << 20;
+  private static final long MIN_STORE_BYTES = 2 << 20;
   private static final long MAX_STORE_BYTES = 512 << 20;
   private static final long SNAPSHOT_BYTES = 128 << 20;
 

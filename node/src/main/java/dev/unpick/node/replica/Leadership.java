@@ -209,6 +209,11 @@ final class Leadership {
     }
 
     @Override
+    public long memory() {
+      return services.workers().memoryPerLeader();
+    }
+
+    @Override
     public void proposeNothing() {
       turn.pass();
     }

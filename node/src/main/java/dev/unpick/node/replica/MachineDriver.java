@@ -3,6 +3,7 @@ package dev.unpick.node.replica;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
+import dev.unpick.core.partition.Workers;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
@@ -44,6 +45,11 @@ final class MachineDriver {
   interface Host {
     /** Returns the size of the entry. The callback follows the batch into the store. */
     int propose(Batch batch, Runnable applied);
+
+    /** See {@link Workers#memory}. */
+    default long memory() {
+      return Workers.INLINE.memory();
+    }
 
     /** A drain has made no batch. */
     default void proposeNothing() {}
@@ -109,7 +115,8 @@ final class MachineDriver {
   long step() {
     long nowNanos = System.nanoTime();
     tickets.expire(nowNanos);
-    if (unsettled.size() >= MAX_UNSETTLED_DRAINS || unsettledBytes >= MAX_UNSETTLED_BYTES) {
+    if (unsettled.size() >= MAX_UNSETTLED_DRAINS
+        || unsettledBytes >= Math.min(MAX_UNSETTLED_BYTES, host.memory() / 2)) {
       return BUSY_TICK_NANOS;
     }
     long gathering = gatheringNanos(nowNanos);

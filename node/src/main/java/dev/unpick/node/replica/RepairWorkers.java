@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.partition.Workers;
+import dev.unpick.model.Quota;
 import dev.unpick.node.services.Fuel;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class RepairWorkers implements AutoCloseable {
   private static final int LEAST_THREADS = 3;
 
+  /** What a job that needs no room of its own may hold, with what it was given. */
+  private static final long BYTES_PER_JOB = 2 * Quota.PAGE_BYTES;
+
   /** Of the node's cores, what a repair gets however slow live requests are. */
   private static final double FLOOR_SHARE = 0.125;
 
@@ -26,7 +30,7 @@ final class RepairWorkers implements AutoCloseable {
   private final HeapRoom room;
 
   /** What all leaders together may keep in memory. The stores take another third of the heap. */
-  private final long memory = Runtime.getRuntime().maxMemory() / 5;
+  private final long memory = Runtime.getRuntime().maxMemory() / 8;
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition added = lock.newCondition();
@@ -47,6 +51,10 @@ final class RepairWorkers implements AutoCloseable {
     return budget;
   }
 
+  long memoryPerLeader() {
+    return memory / Math.max(1, room.owners());
+  }
+
   HeapRoom.Share newShare() {
     return room.new Share();
   }
@@ -54,15 +62,15 @@ final class RepairWorkers implements AutoCloseable {
   /** For one machine. The callback follows each of its jobs, on the job's thread. */
   Workers forMachine(HeapRoom.Share share, Runnable finished) {
     return new Workers() {
-      // More than can run, so that no thread waits for a merge.
+      // More than can run, so that no thread waits for a merge, if there is memory for them.
       @Override
       public int width() {
-        return (int) Math.ceil(budget.cores()) + 2;
+        return Math.clamp(memory() / BYTES_PER_JOB, 2, (int) Math.ceil(budget.cores()) + 2);
       }
 
       @Override
       public long memory() {
-        return memory / Math.max(1, room.owners());
+        return memoryPerLeader();
       }
 
       @Override

@@ -3,7 +3,7 @@ package dev.unpick.node.replica;
 import dev.unpick.core.partition.Workers;
 import dev.unpick.core.revocation.RevocationCopy;
 import dev.unpick.core.revocation.RevocationLog;
-import dev.unpick.core.state.Growth;
+import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.node.replica.ReplicaStatus.State;
@@ -341,7 +341,7 @@ final class RunningReplica implements AutoCloseable {
 
     /** A node that has fallen behind would otherwise hold large entries for each of its groups. */
     private Workers.Room roomFor(int bytes) {
-      return bytes > Growth.LIMIT ? room.await(bytes) : Workers.Room.NONE;
+      return bytes > Quota.PAGE_BYTES ? room.await(bytes) : Workers.Room.NONE;
     }
 
     @Override
