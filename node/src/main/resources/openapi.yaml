@@ -739,7 +739,7 @@ paths:
   /v1/audit:
     get:
       operationId: audit
-      summary: Tokens made, and orders to move or resume replicas, newest first
+      summary: Tokens made, and orders to move or resume replicas or to settle outside effects, newest first
       x-roles: [operator, auditor]
       parameters:
         - $ref: "#/components/parameters/before"

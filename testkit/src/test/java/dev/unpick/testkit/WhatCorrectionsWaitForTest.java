@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.sdk.Context;
@@ -109,6 +110,19 @@ final class WhatCorrectionsWaitForTest {
     runFor(3);
 
     assertThat(corrections()).containsExactly("ann 1");
+  }
+
+  @Test
+  void aVoidThatTakesOverTenMinutesLeadsToOneCorrection() {
+    answerVoids(Outcome.pending(0));
+    revoke("bot");
+    unpick.advance(Duration.ofMinutes(11));
+    answerVoids(Outcome.done(""));
+    unpick.advance(Duration.ofMinutes(11));
+    runFor(5);
+
+    assertThat(corrections()).isNotEmpty();
+    KnownBug.stillBreaks(() -> assertThat(corrections()).containsExactly("ann 2"));
   }
 
   @Test

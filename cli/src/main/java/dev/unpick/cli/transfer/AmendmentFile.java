@@ -46,7 +46,7 @@ record AmendmentFile(Path path, FileFormat format, String delimiter, List<String
       line++;
       String object = json;
       if (!object.isBlank()) {
-        visitor.accept(parsed(line, () -> Json.read(object, Amendment.class)), line);
+        visitor.accept(parsed(line, () -> Json.readBody(object, Amendment.class)), line);
       }
     }
   }

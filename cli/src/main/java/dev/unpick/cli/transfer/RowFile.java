@@ -171,7 +171,7 @@ final class RowFile {
       throw new IllegalArgumentException(
           "each line must hold one whole JSON object, and nothing else");
     }
-    ObjectNode object = Json.read(json, ObjectNode.class);
+    ObjectNode object = Json.readBody(json, ObjectNode.class);
     List<String> names = object.propertyStream().map(Map.Entry::getKey).toList();
     columns.check(names);
     ObjectNode fields = Json.MAPPER.createObjectNode();

@@ -40,6 +40,7 @@ final class Deciding {
   /** All verdicts of an order go into one entry of the coordinator's log. */
   private static final int MOST_VERDICTS = 25_000;
 
+  private static final int MOST_IDS_ON_RECORD = 100;
   private static final int MOST_INPUT_CHARS = 4 * 1024 * 1024;
   private static final List<String> ON_ACTIONS = List.of("keep", "undo", "replace", "run");
   private static final List<String> ON_EFFECTS =
@@ -381,7 +382,13 @@ final class Deciding {
   /** No repair applies such an order, so the audit trail keeps it. A retry adds no second entry. */
   private void putOnRecord() {
     List<String> ids = Objects.requireNonNullElse(order.ids(), List.of());
-    String what = order.group() != null ? order.group() : String.join(", ", ids);
+    String what =
+        order.group() != null
+            ? order.group()
+            : ids.stream().limit(MOST_IDS_ON_RECORD).collect(Collectors.joining(", "));
+    if (ids.size() > MOST_IDS_ON_RECORD) {
+      what += ", and " + (ids.size() - MOST_IDS_ON_RECORD) + " more";
+    }
     var note = new AuditCommand.Note(author, "resolve", order.choice() + ": " + what);
     partitions.askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, note)), Reply.Audit.class);
   }
