@@ -369,7 +369,8 @@ function overview(page, latest, open) {
       .filter((each) => principals.includes(each.principal))
       .map((each) => each.service);
     state.show(repair.state);
-    const approved = repair.rulings.length === 0 || repair.orders.some(isApproval);
+    const approved =
+      repair.rulings.every((ruling) => ruling["@type"] === "TakeBack") || repair.orders.some(isApproval);
     buttons.show(repair.state, approved, principals, summary.verdicts);
     put(lead, story(summary));
     put(warned, warnings(repair));

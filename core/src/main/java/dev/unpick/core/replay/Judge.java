@@ -17,17 +17,13 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruled;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
-import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +38,7 @@ final class Judge {
   private final Revision published;
   private final @Nullable String offered;
 
-  /** By this repair. */
-  private final List<VerdictLog.Entry> given;
-
-  private final VerdictLog publishedLog;
-  private final VerdictLog log;
+  private final LogChange orders;
   private final Ruled ruled;
   private final PastRuns past;
   private final DraftSource source;
@@ -63,25 +55,15 @@ final class Judge {
     this.offered = offered;
     action = stored.action();
     published = Slips.plain(stored.standing());
-    given = setting.rulings().given(bench.store, setting.epoch(), source.places());
-    publishedLog = stored.verdicts();
-    log = publishedLog.plus(given, setting.rulings().service(), action);
-    ruled = log.sum();
+    RulingSet rulings = setting.rulings();
+    orders =
+        LogChange.of(
+            stored,
+            rulings.given(bench.store, setting.epoch(), source.places()),
+            rulings.service());
+    ruled = orders.after().sum();
     patches = setting.code().patchesOf(action, ruled.codeClock());
-    past = PastRuns.without(stored, offered, setting.rulings().takenBack(), endedReruns());
-  }
-
-  /** The repairs whose verdict to run it again this one ends. */
-  private Set<Long> endedReruns() {
-    return given.isEmpty()
-        ? Set.of()
-        : publishedLog
-            .beyond(log)
-            .filter(
-                entry ->
-                    entry.verdict().lasts() && entry.verdict().choice() != Ruling.Choice.ANSWERED)
-            .map(VerdictLog.Entry::repair)
-            .collect(Collectors.toSet());
+    past = PastRuns.without(stored, offered, rulings.takenBack(), orders.endedReruns());
   }
 
   /** Whether this very repair gives it other code. */
@@ -124,11 +106,8 @@ final class Judge {
     Revision outcome =
         judged == null
             ? null
-            : RestoredRows.questioned(judged, stored, isRuledAnew(), setting, source);
-    return outcome != null
-            && isRecoded()
-            && log.equals(publishedLog)
-            && Outcomes.areSame(outcome, published)
+            : RestoredRows.questioned(judged, stored, orders.doesMoreThanKeep(), setting, source);
+    return outcome != null && isRecoded() && orders.isNone() && Outcomes.areSame(outcome, published)
         ? null
         : outcome;
   }
@@ -162,7 +141,7 @@ final class Judge {
               ("It added %d to %s, which may have been to make up for adds that are now taken"
                       + " back. If so, undo it, or the correction counts twice")
                   .formatted(add.amount(), subject()),
-              withoutImages(run)
+              EarlierAnswers.withoutImages(run)
                   .withReads(
                       run.input(),
                       run.reads().plus(new Reads(counters, List.of(), List.of(), List.of()))));
@@ -176,23 +155,6 @@ final class Judge {
     return add.read(Cells.EMPTY.with(add.cell(), source.cell(add.row(), add.cell())));
   }
 
-  /** Whether this very repair undoes it, or has it run again. */
-  private boolean isRuledAnew() {
-    return !given.isEmpty()
-        && log.beyond(publishedLog)
-            .anyMatch(entry -> entry.verdict().choice() != Ruling.Choice.KEEP);
-  }
-
-  /** Whether it has an input from this very repair, or from one whose run is now void. */
-  private boolean isGivenInput() {
-    return log.entries().stream()
-        .filter(
-            entry -> entry.holds() && entry.verdict().lasts() && !entry.verdict().input().isEmpty())
-        .anyMatch(
-            entry ->
-                !publishedLog.entries().contains(entry) || past.voids().contains(entry.repair()));
-  }
-
   /** A fact is run again for a patch. When that ends, it is as it was before, or else in doubt. */
   private boolean isGivenCode(Run last, String input) {
     if (past.voids().isEmpty()) {
@@ -203,10 +165,6 @@ final class Judge {
         || (!patches.isEmpty()
             && last.input().equals(input)
             && source.firstChange(last.reads()) == null);
-  }
-
-  private boolean isReplaced() {
-    return ruled.isReplaced();
   }
 
   private @Nullable Revision reconsider(@Nullable Revision drafted) {
@@ -236,7 +194,7 @@ final class Judge {
           ? revision(drafted.run(), drafted.doubt(), drafted.wouldSucceed())
           : drafted;
     }
-    boolean replaced = isReplaced();
+    boolean replaced = ruled.isReplaced();
     String input = ruled.input(offered);
     Revision kept = isRecoded() ? null : keptAsShown(input);
     return kept != null ? kept : replay(input, replaced);
@@ -245,7 +203,9 @@ final class Judge {
   /** A verdict that repeats an earlier repair's looks no different, but lets a fact run again. */
   private boolean isOrderedSince(Revision drafted) {
     Doubt doubt = drafted.doubt();
-    return doubt != null && doubt.cause() == Doubt.Cause.FACT_CHANGED && isGivenInput();
+    return doubt != null
+        && doubt.cause() == Doubt.Cause.FACT_CHANGED
+        && orders.givesInput(past.voids());
   }
 
   /** Its last run may have come to hold again, which the reads of other code cannot tell. */
@@ -255,7 +215,7 @@ final class Judge {
 
   private boolean hasItsCodeBack() {
     return published.awaitsCode()
-        && given.stream().anyMatch(entry -> entry.verdict().isRetry())
+        && orders.retries()
         && !(load(published.run().input()) instanceof Program.Missing);
   }
 
@@ -280,15 +240,16 @@ final class Judge {
     return !isRecoded()
         && published.doubt() == null
         && !published.run().isCancelled()
-        && publishedLog.equals(log);
+        && orders.isNone();
   }
 
   private boolean hasSameOrders(Revision revision) {
-    return Objects.equals(revision.offered(), offered) && revision.verdicts().equals(log);
+    return Objects.equals(revision.offered(), offered)
+        && revision.verdicts().equals(orders.after());
   }
 
   private boolean hasPublishedOrders() {
-    return Objects.equals(published.offered(), offered) && publishedLog.equals(log);
+    return Objects.equals(published.offered(), offered) && orders.isNone();
   }
 
   private Revision replay(String input, boolean replaced) {
@@ -338,7 +299,7 @@ final class Judge {
     }
     if (program.isFact()
         && (last.isDone() || neverHappened(last))
-        && !isGivenInput()
+        && !orders.givesInput(past.voids())
         && !isGivenCode(plain, input)) {
       return doubt(
           Doubt.Cause.FACT_CHANGED,
@@ -411,7 +372,7 @@ final class Judge {
         && action.run().status() == Run.Status.FAILED
         && last.status() == Run.Status.FAILED
         && action.position().clock() <= setting.code().releases().numberedThrough()
-        && !isReplaced()
+        && !ruled.isReplaced()
         && ruled.run() == null;
   }
 
@@ -485,7 +446,10 @@ final class Judge {
     long seen = Doubt.seenOf(results);
     boolean kept = ruled.keeps(seen);
     Reads reads = results.reads();
-    Reads answered = kept ? null : answeredEarlier(cause, results);
+    Reads answered =
+        kept
+            ? null
+            : new EarlierAnswers(stored, ruled, source).find(cause, results, citations().size());
     if (answered != null) {
       kept = true;
       reads = reads.plus(answered);
@@ -502,7 +466,7 @@ final class Judge {
 
   /** A question that comes back when a ruling ends is in the group that it had. */
   private String subjectOf(Doubt.Cause cause, long seen) {
-    if (!log.equals(publishedLog) || !past.voids().isEmpty()) {
+    if (!orders.isNone() || !past.voids().isEmpty()) {
       for (Revision revision : stored.revisions().reversed()) {
         Doubt asked = revision.doubt();
         if (asked != null
@@ -515,39 +479,9 @@ final class Judge {
     return subject();
   }
 
-  /** The reads of a doubt that was kept and has come back, after a run that read other cells. */
-  private @Nullable Reads answeredEarlier(Doubt.Cause cause, Run results) {
-    for (Revision shown : stored.revisions()) {
-      Reads reads = shown.run().reads();
-      if (shown.doubt() != null
-          && shown.doubt().cause() == cause
-          && ruled.keeps(shown.doubt().seen())
-          && isAsShown(results.withReads(results.input(), reads), shown.run())
-          && reads.citations().size() == citations().size()
-          && source.firstChange(reads) == null) {
-        return reads;
-      }
-    }
-    return null;
-  }
-
-  /** A write that waited for its row, and one that creates the row, are the same once kept. */
-  private boolean isAsShown(Run results, Run shown) {
-    return ruled.keeps(Doubt.seenOf(results)) || seenOnceKept(results) == seenOnceKept(shown);
-  }
-
-  private static long seenOnceKept(Run run) {
-    return Doubt.seenOf(withoutImages(KeptWrites.kept(run)));
-  }
-
-  private static Run withoutImages(Run run) {
-    return run.withWrites(
-        run.writes().stream().map(write -> write.withBefore(Cells.EMPTY)).toList());
-  }
-
   /** Whoever replaces an input vouches for it, so nothing is cited any more. */
   private List<Reads.Remote> citations() {
-    return isReplaced() ? List.of() : action.run().reads().citations();
+    return ruled.isReplaced() ? List.of() : action.run().reads().citations();
   }
 
   private static Reads withCitations(Reads reads, List<Reads.Remote> citations) {
@@ -569,6 +503,13 @@ final class Judge {
 
   private Revision revision(Run run, @Nullable Doubt doubt, boolean wouldSucceed) {
     return new Revision(
-        setting.rulings().repair(), offered, log, run, doubt, wouldSucceed, trigger, past.voids());
+        setting.rulings().repair(),
+        offered,
+        orders.after(),
+        run,
+        doubt,
+        wouldSucceed,
+        trigger,
+        past.voids());
   }
 }

@@ -75,4 +75,15 @@ final class FixByHandTest {
     KnownBug.stillBreaks(
         () -> assertThat(depot.owed() == 100 || !depot.asked().isEmpty()).isTrue());
   }
+
+  @Test
+  void oneThatWasCancelledBeforeItsCauseDoesNotCountTwiceUnasked() {
+    spoilAndFix();
+    unpick.revoke("clerk", "bot");
+
+    unpick.reinstate("clerk");
+
+    KnownBug.stillBreaks(
+        () -> assertThat(depot.owed() == 100 || !depot.asked().isEmpty()).isTrue());
+  }
 }

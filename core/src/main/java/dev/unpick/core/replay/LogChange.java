@@ -1,0 +1,55 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.VerdictLog;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What one repair does to one action's log of verdicts.
+ *
+ * @param given by this repair
+ */
+record LogChange(List<VerdictLog.Entry> given, VerdictLog before, VerdictLog after) {
+  static LogChange of(Revised stored, List<VerdictLog.Entry> given, String service) {
+    VerdictLog before = stored.verdicts();
+    return new LogChange(given, before, before.plus(given, service, stored.action()));
+  }
+
+  boolean isNone() {
+    return before.equals(after);
+  }
+
+  boolean retries() {
+    return given.stream().anyMatch(entry -> entry.verdict().isRetry());
+  }
+
+  /** The repairs whose verdict to run the action again this one ends. */
+  Set<Long> endedReruns() {
+    return given.isEmpty()
+        ? Set.of()
+        : before
+            .beyond(after)
+            .filter(
+                entry ->
+                    entry.verdict().lasts() && entry.verdict().choice() != Ruling.Choice.ANSWERED)
+            .map(VerdictLog.Entry::repair)
+            .collect(Collectors.toSet());
+  }
+
+  /** Whether it undoes the action, or has it run again. */
+  boolean doesMoreThanKeep() {
+    return !given.isEmpty()
+        && after.beyond(before).anyMatch(entry -> entry.verdict().choice() != Ruling.Choice.KEEP);
+  }
+
+  /** Whether the action has an input from this very repair, or from one whose run is now void. */
+  boolean givesInput(List<Long> voids) {
+    return after.entries().stream()
+        .filter(
+            entry -> entry.holds() && entry.verdict().lasts() && !entry.verdict().input().isEmpty())
+        .anyMatch(entry -> !before.entries().contains(entry) || voids.contains(entry.repair()));
+  }
+}
