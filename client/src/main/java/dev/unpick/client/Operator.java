@@ -48,7 +48,7 @@ public final class Operator {
   /** The limit is the most outside effects that may be sent or compensated; null for any number. */
   public CompletableFuture<RepairView> apply(
       long repair, String reason, @Nullable Long outsideLimit) {
-    return post("/v1/repairs/" + repair + "/apply", new Orders.Apply(reason, outsideLimit));
+    return post("/v1/repairs/" + repair + "/apply", new Orders.Apply(reason, outsideLimit, null));
   }
 
   public CompletableFuture<RepairView> discard(long repair, String reason) {

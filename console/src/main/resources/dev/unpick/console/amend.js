@@ -1,15 +1,16 @@
 // Undoing chosen actions, or changing their input.
 
 import { keyedPost, parse, session } from "./api.js";
-import { card, empty, field, form, h } from "./dom.js";
+import { card, empty, field, form, h, problem, put } from "./dom.js";
 import { link } from "./format.js";
 
-const DRAFT = "unpick-amendments";
+const draftKey = () => `unpick-amendments of ${session.identity.principal}`;
+const joined = (lines, more) => `${lines.trimEnd()}\n${more.trim()}\n`.trimStart();
 
 /** Adds a line to the tab's list of amendments, and shows the list. */
 function add(amendment) {
-  const lines = sessionStorage.getItem(DRAFT) ?? "";
-  sessionStorage.setItem(DRAFT, `${lines.trimEnd()}\n${JSON.stringify(amendment)}\n`.trimStart());
+  const lines = sessionStorage.getItem(draftKey()) ?? "";
+  sessionStorage.setItem(draftKey(), joined(lines, JSON.stringify(amendment)));
   location.hash = link("amend");
 }
 
@@ -32,10 +33,25 @@ function amendment(line, index) {
 
 export function amendPage() {
   if (!session.mayOperate) return card("Amend", empty("Only an operator can amend."));
-  const keep = () => sessionStorage.setItem(DRAFT, lines.value);
-  const lines = h("textarea", { name: "amendments", rows: 12, required: true, onchange: keep });
-  lines.value = sessionStorage.getItem(DRAFT) ?? "";
-  const load = async ({ target }) => (lines.value = await target.files[0].text());
+  const notKept = h("div");
+  const keep = () => {
+    try {
+      sessionStorage.setItem(draftKey(), lines.value);
+      put(notKept);
+    } catch {
+      const message = "The list is too long for this tab to keep. Draft the plan before you leave.";
+      put(notKept, problem(new Error(message)));
+    }
+  };
+  const lines = h("textarea", { name: "amendments", rows: 12, required: true, oninput: keep });
+  lines.value = sessionStorage.getItem(draftKey()) ?? "";
+  const load = async ({ target }) => {
+    if (target.files.length === 0) return;
+    const text = await target.files[0].text();
+    lines.value = joined(lines.value, text);
+    target.value = "";
+    keep();
+  };
   const plan = h("input", { name: "plan", type: "number", min: 1 });
   const reason = h("input", { name: "reason", required: true, maxlength: 1000 });
   const send = keyedPost("amendments");
@@ -46,7 +62,7 @@ export function amendPage() {
       plan: plan.valueAsNumber || undefined,
     };
     const { id } = await send(order);
-    sessionStorage.removeItem(DRAFT);
+    sessionStorage.removeItem(draftKey());
     location.hash = link("repair", { id });
   };
   return h(
@@ -68,7 +84,8 @@ export function amendPage() {
           lines,
           'Up to 10,000 of {"action": "ID", "undo": true} or {"action": "ID", "input": {the members to change}}. unpick amend takes a million, and CSV.',
         ),
-        field("Or load a file of such lines", h("input", { type: "file", onchange: load })),
+        field("Add a file of such lines", h("input", { name: "file", type: "file", onchange: load })),
+        notKept,
         field("Add to plan", plan, "Empty for a new one."),
         field("Reason", reason),
         h("button.primary", { type: "submit" }, "Draft a plan"),

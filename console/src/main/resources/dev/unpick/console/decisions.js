@@ -55,13 +55,20 @@ function inputEditor({ action, input }) {
 }
 
 /** Confirms a choice for `size` decisions. `target` names them, and `example` is one of them. */
-function decide({ plan, decided }, option, size, target, example) {
+function decide({ plan, sending, decided }, option, size, target, example) {
   const editor = option.choice === "replace" && inputEditor(example);
   const cascade =
     option.choice === "undo" &&
     target.group &&
     session.mayOperate &&
-    h("input", { name: "cascade", type: "checkbox" });
+    h("input", { name: "cascade", type: "checkbox", onchange: () => put(when, timing()) });
+  const timing = () =>
+    plan
+      ? "This becomes part of the plan. Nothing changes until the plan is applied."
+      : cascade?.checked
+        ? "This drafts a plan. Nothing changes until you apply it."
+        : "This takes effect at once.";
+  const when = h("small", {}, timing());
   const body = [
     h("p", {}, option.consequence),
     cascade &&
@@ -79,13 +86,7 @@ function decide({ plan, decided }, option, size, target, example) {
         ),
       editor.element,
     ],
-    h(
-      "small",
-      {},
-      plan
-        ? "This becomes part of the plan. Nothing changes until the plan is applied."
-        : "This takes effect at once.",
-    ),
+    when,
   ];
   const noun = plural(size, example.effect ? "outside effect" : "action");
   confirmWithReason(
@@ -99,6 +100,7 @@ function decide({ plan, decided }, option, size, target, example) {
         input: editor ? editor.patch() : undefined,
         cascade: cascade?.checked || undefined,
       };
+      sending();
       const result = await post("decisions", order, key);
       if (order.cascade && !plan) location.hash = link("repair", { id: result.repair });
       else decided(result);
@@ -235,9 +237,21 @@ function groupCard(inbox, group) {
 
 /** The open decisions, or those that a plan would ask. What is decided is reported in `outcome`. */
 function decisionInbox(outcome, plan) {
-  const groups = h("div.stack", {}, empty("Loading…"));
-  const load = async () => {
+  const groups = h("div.stack.inbox", {}, empty("Loading…"));
+  let shown;
+  const load = async () => draw(await get("decisions/groups", { plan }));
+  // Drawing it anew would lose what the operator has selected, or is pressing.
+  const inUse = () => groups.inert || groups.matches(":active") || groups.querySelector(":checked");
+  groups.update = async () => {
+    if (inUse()) return;
+    const before = shown;
     const found = await get("decisions/groups", { plan });
+    if (inUse() || shown !== before || JSON.stringify(found) === shown) return;
+    holdScroll();
+    draw(found);
+  };
+  const draw = (found) => {
+    shown = JSON.stringify(found);
     groups.inert = false;
     put(
       groups,
@@ -279,17 +293,23 @@ function decisionInbox(outcome, plan) {
       .catch(fail);
   };
   const fail = (error) => {
+    shown = null;
     groups.inert = false;
     put(groups, problem(error));
   };
   const inbox = {
     plan,
+    sending: () => put(outcome),
     decided,
     mayDecide: plan ? session.mayOperate : session.identity.role !== "auditor",
   };
   load().catch(fail);
   return groups;
 }
+
+/** Keeps the inbox that a page shows, if any, up to date. */
+export const followDecisions = (page) =>
+  page.every(3000, () => document.querySelector(".inbox")?.update());
 
 /** A repair's tab. `showOutside` lists the outside effects that it leaves to a person. */
 export function decisionsTab({ repair, services }, outcome, showOutside) {
@@ -318,7 +338,8 @@ export function decisionsTab({ repair, services }, outcome, showOutside) {
   ];
 }
 
-export function decisionsPage() {
+export function decisionsPage(page) {
+  followDecisions(page);
   const outcome = h("div.outcome");
   return [
     h("h1", {}, "Decisions"),

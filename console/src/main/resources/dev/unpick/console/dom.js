@@ -105,6 +105,8 @@ export function confirmWithReason({ title, body, verb, reason = "" }, act) {
     try {
       await act(input.value, key);
     } catch (error) {
+      // It may have been closed while the order was on its way.
+      if (!dialog.open) show();
       // Only the very same order finds out what became of the first.
       if (error.inDoubt)
         for (const each of dialog.querySelectorAll("input, textarea, select")) each.disabled = true;
@@ -120,7 +122,7 @@ export function confirmWithReason({ title, body, verb, reason = "" }, act) {
   );
   const dialog = h(
     "dialog",
-    { onclose: () => dialog.remove() },
+    { onclose: () => dialog.open || dialog.remove() },
     form(
       "form.stack",
       submit,
@@ -130,8 +132,11 @@ export function confirmWithReason({ title, body, verb, reason = "" }, act) {
       buttons,
     ),
   );
-  document.body.append(dialog);
-  dialog.showModal();
+  const show = () => {
+    document.body.append(dialog);
+    dialog.showModal();
+  };
+  show();
 }
 
 /**

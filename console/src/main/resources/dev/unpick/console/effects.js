@@ -2,10 +2,10 @@
 
 import { get } from "./api.js";
 import { empty, form, h, pager, problem, put, select, table } from "./dom.js";
-import { badge, count, plural, time, words } from "./format.js";
+import { badge, count, isStopped, plural, time, words } from "./format.js";
 import { total } from "./graph.js";
 import { remember } from "./place.js";
-import { actionName, diff, handlerName, lines, payloads, whyLink } from "./values.js";
+import { actionName, handlerName, lines, outcomeOf, payloads, whyLink } from "./values.js";
 
 /** Offered among the statuses, though it is a filter of its own. */
 export const WOULD_SUCCEED = "refused-but-would-have-succeeded";
@@ -28,7 +28,7 @@ function actionRow(item, repair) {
     h("td", {}, time(item.action.atMicros)),
     h("td", {}, actionName(item.action)),
     h("td", {}, statusOf(item)),
-    h("td.wide", {}, item.note && h("p.note", {}, item.note), !item.note && diff(item.diff)),
+    h("td.wide", {}, outcomeOf(item)),
     h("td", {}, whyLink(item.action.id, repair)),
   );
 }
@@ -184,7 +184,7 @@ export function outsideTab({ repair, services }, chosen) {
     );
   return [
     table(["Kind", "#Compensated", "#Sent anew", "#Never sent", "#For a person"], kinds),
-    repair.doneMicros > 0 &&
+    (repair.doneMicros > 0 || isStopped(repair)) &&
       h("small", {}, "That is how they were judged when drafted. The list shows how they stand now."),
     filtered(
       {

@@ -39,6 +39,11 @@ export function duration(micros) {
 
 export const isAutomatic = (repair) => repair.orders[0].principal.startsWith("$");
 export const isTakeBack = (repair) => repair.orders[0].command === "take-back";
+export const isStopped = (repair) => ["stopping", "stopped"].includes(repair.state);
+
+/** The ruling by which a repair takes another's decisions back, if it does. */
+export const reopening = (repair) =>
+  repair.rulings.find((each) => each["@type"] === "TakeBack" && !each.stopped);
 
 /** What a repair is about. */
 export function repairTitle(repair) {
@@ -47,6 +52,8 @@ export function repairTitle(repair) {
       repair.rulings.filter((each) => each["@type"] === type).map((each) => each.principal),
     ),
   ];
+  if (repair.orders[0].command === "lost") return "Lost in a resume or restore";
+  if (reopening(repair)) return `Take the decisions of repair ${reopening(repair).repair} back`;
   if (isTakeBack(repair)) return "Take a stopped repair back";
   if (named("Revoke").length > 0) return `Revoke ${named("Revoke").join(", ")}`;
   if (named("Reinstate").length > 0) return `Reinstate ${named("Reinstate").join(", ")}`;
@@ -55,5 +62,5 @@ export function repairTitle(repair) {
   if (patch) return `Patch ${patch.service}.${patch.handler} from version ${patch.from} to ${patch.to}`;
   const amended = sum(repair.rulings, (each) => (each["@type"] === "Amend" ? each.actions : 0));
   if (amended > 0) return `Amend ${plural(amended, "action")}`;
-  return isAutomatic(repair) ? "Follow-up to outside effects" : "Decisions";
+  return isAutomatic(repair) ? "Automatic follow-up" : "Decisions";
 }

@@ -93,6 +93,12 @@ function signOut(error) {
   );
 }
 
+/** A token that merely expires leaves its holder's list of amendments for them to come back to. */
+function leave() {
+  sessionStorage.clear();
+  signOut();
+}
+
 async function identify() {
   session.identity = await get("whoami");
   nav.hidden = false;
@@ -101,7 +107,7 @@ async function identify() {
     who,
     h("small", {}, `Times in ${zone()}`),
     `${principal} (${role})`,
-    h("button", { onclick: () => signOut() }, "Sign out"),
+    h("button", { onclick: leave }, "Sign out"),
   );
 }
 
@@ -141,6 +147,8 @@ async function route() {
 }
 
 addEventListener("hashchange", route);
+// A link to the page that is open changes no address.
+nav.addEventListener("click", ({ target }) => target.hash === location.hash && route());
 if (JSON.rawJSON && Object.groupBy) route();
 else
   put(

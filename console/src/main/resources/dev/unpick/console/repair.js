@@ -1,7 +1,7 @@
 // One repair: its plan, its progress and its result.
 
 import { get, post, session } from "./api.js";
-import { decisionsTab } from "./decisions.js";
+import { decisionsTab, followDecisions } from "./decisions.js";
 import { card, confirmWithReason, empty, field, h, put, region, table } from "./dom.js";
 import { actionsTab, examplesTab, outsideTab, recordTab, WOULD_SUCCEED } from "./effects.js";
 import {
@@ -9,10 +9,12 @@ import {
   count,
   duration,
   isAutomatic,
+  isStopped,
   isTakeBack,
   link,
   moment,
   plural,
+  reopening,
   repairTitle,
   sum,
   words,
@@ -57,15 +59,23 @@ function apply({ repair, actions, outsideCount }) {
       reason: repair.orders[0].reason,
     },
     (reason, key) =>
-      post(`repairs/${repair.id}/apply`, { reason, outsideLimit: limit.valueAsNumber }, key),
+      post(
+        `repairs/${repair.id}/apply`,
+        { reason, outsideLimit: limit.valueAsNumber, ordersSeen: repair.orders.length },
+        key,
+      ),
   );
 }
+
+const staysBlocked = (repair) =>
+  revocations(repair).length > 0 && " The agent stays blocked until you unblock it.";
 
 function discard(repair) {
   const body = h(
     "p",
     {},
-    "No data changes, and outside effects that the plan held back are sent. The agent stays blocked until you unblock it.",
+    "No data changes, and outside effects that the plan held back are sent.",
+    staysBlocked(repair),
   );
   confirmWithReason({ title: `Discard plan ${repair.id}`, body, verb: "Discard" }, (reason, key) =>
     post(`repairs/${repair.id}/discard`, { reason }, key),
@@ -76,7 +86,8 @@ function stop(repair) {
   const body = h(
     "p",
     {},
-    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Decisions to replace stand, and the agent stays blocked until you unblock it.",
+    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Decisions to replace stand.",
+    staysBlocked(repair),
   );
   confirmWithReason({ title: `Stop repair ${repair.id}`, body, verb: "Stop" }, (reason, key) =>
     post(`repairs/${repair.id}/stop`, { reason }, key),
@@ -87,7 +98,7 @@ function reinstate(principal) {
   const body = h(
     "p",
     {},
-    "This drafts a plan that brings its work back. It is unblocked once you have applied that plan.",
+    "This drafts a plan that ends all of its revocations, not only this repair's, and brings all that work back. It is unblocked once you have applied that plan.",
   );
   confirmWithReason(
     { title: `Reinstate ${principal}`, body, verb: "Draft the plan" },
@@ -136,7 +147,9 @@ function commands(state, approved, principals, verdicts, latest) {
     return [
       state === "done" &&
         verdicts > 0 &&
-        !isAutomatic(latest().repair) &&
+        !isAutomatic(repair) &&
+        !isTakeBack(repair) &&
+        !reopening(repair) &&
         button("button", "Take the decisions back…", () => reopen(latest())),
       principals.map((name) => button("button", `Unblock ${name}…`, () => unblock(name))),
       principals.map((name) => button("button", `Reinstate ${name}…`, () => reinstate(name))),
@@ -167,6 +180,7 @@ function story({ repair, actions, outsideCount }) {
     case "stopped":
       return "Stopped. A later repair has taken its changes back.";
     case "done":
+      if (approval.command === "lost") return approval.reason;
       return `Every stored value was right ${duration(repair.doneMicros - approval.atMicros)} after approval. ${repair.settled ? "Every compensation has been answered." : "Compensations are still going out."}`;
     default:
       return "Discarded. It changed nothing.";
@@ -175,7 +189,12 @@ function story({ repair, actions, outsideCount }) {
 
 function warnings(repair) {
   const banner = (text) => h("p.banner.warn", {}, text);
+  const reopened = reopening(repair);
   return [
+    reopened?.left > 0 &&
+      banner(
+        `${plural(reopened.left, "decision")} of repair ${reopened.repair} cannot be taken back, and still stand${+reopened.left === 1 ? "s" : ""}.`,
+      ),
     repair.notBlocked.length > 0 &&
       banner(
         `Not yet blocked in ${repair.notBlocked.join(", ")}. Whatever slips in there is repaired with the rest.`,
@@ -201,7 +220,7 @@ function questions({ repair, actions, services }, backlogs) {
   return [number, "to decide now, from any repair"];
 }
 
-function tiles({ actions, outsideCount, wouldSucceed }, asked, open) {
+function tiles({ actions, outsideCount, wouldSucceed }, asked, stopped, open) {
   const tile = (kind, number, label, ...tab) =>
     h(
       `button.tile.${kind}`,
@@ -212,7 +231,12 @@ function tiles({ actions, outsideCount, wouldSucceed }, asked, open) {
   return [
     tile("undone", actions.undone, "undone", "Actions", { status: "undone" }),
     tile("re-executed", actions.reExecuted, "re-executed", "Actions", { status: "re-executed" }),
-    tile("compensated", outsideCount, "to the outside world", "Outside effects"),
+    tile(
+      "compensated",
+      outsideCount,
+      stopped ? "planned for the outside world" : "to the outside world",
+      "Outside effects",
+    ),
     tile("awaiting-decision", ...asked, "Decisions"),
     wouldSucceed > 0 &&
       tile("pending", wouldSucceed, "wrongly refused", "Actions", { status: WOULD_SUCCEED }),
@@ -229,13 +253,16 @@ function progress({ repair, actions, published }) {
   const holders = repair.holdingUp
     .slice(0, MOST_HOLDERS)
     .map((each) => [h("b", {}, each.partition), ` ${each.why}. `]);
+  const ending =
+    { stopping: "Published, and about to change back", stopped: "Taken back" }[repair.state] ??
+    "All final";
   const others = repair.holdingUp.length - holders.length;
   return [
     h("progress", { value: share, "aria-label": "Published" }),
     h(
       "div.spread",
       {},
-      h("b", {}, done ? "All final" : `${count(published)} of ${count(found)} so far published`),
+      h("b", {}, done ? ending : `${count(published)} of ${count(found)} so far published`),
       h("small", {}, done ? moment(repair.doneMicros) : reached),
     ),
     !done &&
@@ -293,6 +320,16 @@ function tabs(latest, onExamples) {
   const id = latest().repair.id;
   // A decision makes the plan redraft and the tab redraw, and its confirmation must outlast that.
   const outcome = h("div.outcome");
+  const outdated = h(
+    "p.banner.warn",
+    { hidden: true },
+    "The plan has followed live traffic since this was loaded. ",
+    h("button.link", { onclick: () => refresh() }, "Load it again"),
+  );
+  const figures = () => JSON.stringify([latest().actions, latest().outsideCount]);
+  let shownFigures;
+  const checkAge = () =>
+    (outdated.hidden = latest().repair.state !== "planned" || figures() === shownFigures);
   let withExamples;
   const all = {
     Examples: () => examplesTab(withExamples, (service) => show("Actions", { service })),
@@ -321,6 +358,8 @@ function tabs(latest, onExamples) {
     draw();
   };
   const refresh = () => {
+    shownFigures = figures();
+    checkAge();
     withExamples = get(`repairs/${id}/summary`);
     // The Examples tab reports a failure.
     withExamples.then(
@@ -329,12 +368,12 @@ function tabs(latest, onExamples) {
     );
     draw();
   };
-  const element = h("section.card", {}, h("div.tabs", { role: "tablist" }, buttons), body);
-  return Object.assign(element, { show, refresh });
+  const element = h("section.card", {}, h("div.tabs", { role: "tablist" }, buttons), outdated, body);
+  return Object.assign(element, { show, refresh, checkAge });
 }
 
 function scope(repair) {
-  const [first] = revocations(repair);
+  const first = repair.rulings.find((each) => ["Revoke", "Patch"].includes(each["@type"]));
   const since =
     first && (first.sinceMicros > 0 ? `since ${moment(first.sinceMicros)}` : "all its history");
   const until = first?.untilMicros < 2 ** 62 && `until ${moment(first.untilMicros)}`;
@@ -374,7 +413,7 @@ function overview(page, latest, open) {
     buttons.show(repair.state, approved, principals, summary.verdicts);
     put(lead, story(summary));
     put(warned, warnings(repair));
-    numbers.show({ ...summary, repair: null }, questions(summary, backlogs));
+    numbers.show({ ...summary, repair: null }, questions(summary, backlogs), isStopped(repair));
     published.show(services);
     graph.show(services, summary.flows, principals, entries);
     // Traffic is sampled while this is hidden, so that it has a "before" once the plan is applied.
@@ -421,7 +460,8 @@ export async function repairPage(page, { id }) {
     details.scrollIntoView({ behavior: "smooth" });
   });
   draw(summary, examples);
-  const stage = () => [summary.repair.state, summary.services.length].join();
+  const stage = () =>
+    [summary.repair.state, summary.repair.orders.length, summary.services.length].join();
   let shownStage;
   page.every(400, async () => {
     summary = await counts();
@@ -429,6 +469,8 @@ export async function repairPage(page, { id }) {
     draw(summary, examples);
     if (stage() !== shownStage) details.refresh();
     shownStage = stage();
+    details.checkAge();
   });
+  followDecisions(page);
   return [elements, details];
 }

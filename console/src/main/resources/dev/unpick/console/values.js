@@ -127,18 +127,23 @@ export function lines(all) {
   );
 }
 
-export function diff(difference) {
+/** `ifSame` stands in for a difference that is empty. */
+export function diff(difference, ifSame = h("small", {}, "It comes out the same.")) {
   const all = [
     ...difference.cells.map(correction),
     ...difference.outside.map((each) => message("outside effect", each)),
     ...difference.calls.map((each) => message("call", each)),
   ];
   return all.length > 0
-    ? lines(all)
+    ? [lines(all), difference.cut && h("small", {}, "More differs. A repair's Actions tab has all.")]
     : difference.input.length > 0
       ? lines(difference.input.map(member))
-      : h("small", {}, "It comes out the same.");
+      : ifSame;
 }
+
+/** What a repair made of an action. One that awaits a decision may have changed values too. */
+export const outcomeOf = ({ note, diff: difference }) =>
+  note ? [h("p.note", {}, note), diff(difference, null)] : diff(difference);
 
 export const handlerName = (handler) => (handler === "$edit" ? "direct edit" : handler);
 

@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { h } from "./dom.js";
 import { statusOf } from "./effects.js";
 import { link, time } from "./format.js";
-import { actionName, correction, diff } from "./values.js";
+import { actionName, correction, outcomeOf } from "./values.js";
 
 function step({ affected, because, read }) {
   return h(
@@ -20,7 +20,7 @@ function step({ affected, because, read }) {
         actionName(affected.action),
         h("div.title", {}, h("small", {}, time(affected.action.atMicros)), statusOf(affected)),
       ),
-      affected.note ? h("p.note", {}, affected.note) : diff(affected.diff),
+      outcomeOf(affected),
     ),
   );
 }

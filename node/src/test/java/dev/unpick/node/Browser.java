@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +74,10 @@ final class Browser implements AutoCloseable {
           field.clear();
           field.sendKeys(text);
         });
+  }
+
+  void choose(String name, Path file) {
+    act(By.cssSelector("[name='" + name + "']"), field -> field.sendKeys(file.toString()));
   }
 
   void click(String label) {

@@ -88,7 +88,14 @@ public final class RepairText {
             .map(RepairText::ruling)
             .distinct()
             .toList();
-    return rulings.isEmpty() ? "decisions" : Words.some(rulings);
+    if (!rulings.isEmpty()) {
+      return Words.some(rulings);
+    }
+    RepairView.Order first = repair.orders().getFirst();
+    if (first.command().equals("lost")) {
+      return "lost in a resume or restore";
+    }
+    return first.principal().startsWith("$") ? "automatic follow-up" : "decisions";
   }
 
   public static long sum(RepairView repair, ToLongFunction<Tally> count) {
@@ -193,7 +200,15 @@ public final class RepairText {
                       counts.compensated(),
                       counts.awaitingDecision()));
     }
-    return table.isEmpty() ? "  Nothing goes to the outside world." : table.toString();
+    if (table.isEmpty()) {
+      return "  Nothing goes to the outside world.";
+    }
+    RepairView.State state = summary.repair().state();
+    return state == RepairView.State.STOPPING || state == RepairView.State.STOPPED
+        ? table
+            + "\n"
+            + "  That was the plan. `repair effects --outside` lists what went out before the stop."
+        : table.toString();
   }
 
   private static String examples(RepairSummary summary) {

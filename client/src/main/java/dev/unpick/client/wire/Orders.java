@@ -59,8 +59,14 @@ public final class Orders {
       @Nullable String until,
       String reason) {}
 
-  /** The limit is the most outside effects that may be sent or compensated; null for any number. */
-  public record Apply(String reason, @Nullable Long outsideLimit) {}
+  /**
+   * Approves a plan.
+   *
+   * @param outsideLimit the most outside effects that may be sent or compensated; null for any
+   *     number
+   * @param ordersSeen how many orders the plan had when it was read; null to take it as it is now
+   */
+  public record Apply(String reason, @Nullable Long outsideLimit, @Nullable Integer ordersSeen) {}
 
   public record Discard(String reason) {}
 

@@ -240,6 +240,14 @@ final class Orders {
     Repair repair = findOrThrow(command.repair());
     require(!repair.discarded, Problem.CONFLICT, "Repair " + repair.id + " was discarded");
     require(!repair.stopped, Problem.CONFLICT, "Repair " + repair.id + " was stopped");
+    Integer seen = command.ordersSeen();
+    require(
+        seen == null
+            || repair.orders.stream()
+                .skip(Math.max(seen, 0))
+                .allMatch(order -> order.command().equals("apply")),
+        Problem.CONFLICT,
+        "Plan " + repair.id + " has been added to since you read it. Read it again");
     Long limit = command.outsideLimit();
     require(
         limit == null || (repair.takesBack == 0 && !repair.isAutomatic()),
@@ -250,7 +258,7 @@ final class Orders {
       require(
           count <= limit,
           Problem.CONFLICT,
-          "The plan has grown to " + count + " outside effects, past the limit of " + limit);
+          "The plan has " + count + " outside effects, past the limit of " + limit);
     }
     return approve(repair, limit, command.author(), now);
   }

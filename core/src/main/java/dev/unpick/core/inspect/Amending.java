@@ -1,5 +1,6 @@
 package dev.unpick.core.inspect;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -12,6 +13,7 @@ import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,10 +35,17 @@ final class Amending {
               + AmendmentOrder.MAX_PER_ORDER
               + " amendments. Send the rest to the same plan");
     }
+    var named = new HashSet<ActionId>();
     var unchecked = new TreeMap<Integer, List<Amendment>>();
     for (Amendment amendment : order.amendments()) {
       if (amendment == null) {
         throw new IllegalArgumentException("An amendment is null");
+      }
+      if (!named.add(amendment.action())) {
+        throw new IllegalArgumentException(
+            "Action "
+                + amendment.action()
+                + " is amended twice. Give all its changes in one amendment");
       }
       unchecked
           .computeIfAbsent(partitions.holding(amendment.action()), _ -> new ArrayList<>())

@@ -80,6 +80,8 @@ final class Listings {
       status = Status.AWAITING_DECISION;
     } else if (listing.takenBack() != null) {
       status = Status.COMPENSATED;
+    } else if (isOvertaken(entry, listing)) {
+      status = Status.UNDONE;
     } else {
       // Like an action that a person keeps, an effect that is left standing counts as re-executed.
       boolean stands =
@@ -93,6 +95,14 @@ final class Listings {
     count(listing, -1);
     count(raised, 1);
     return raised;
+  }
+
+  /** A later repair changed the effect again, and what this one wanted never reached anybody. */
+  private static boolean isOvertaken(Entry entry, Entry.Listing listing) {
+    return listing.isOpen()
+        && !entry.left
+        && !listing.equals(entry.listings.getLast())
+        && !Objects.equals(entry.held, listing.right());
   }
 
   private void count(Entry.Listing listing, long delta) {

@@ -69,7 +69,12 @@ final class Questions {
     if (entry.left) {
       return "A person left it as it is";
     }
-    return entry.listings.getLast().equals(listing) ? entry.moved : "";
+    if (entry.listings.getLast().equals(listing)) {
+      return entry.moved;
+    }
+    return listing != null && listing.status() == Status.UNDONE
+        ? "Nothing went out for this repair, and a later one has changed the effect again"
+        : "";
   }
 
   private static String note(Entry entry, Entry carrier, @Nullable Cause cause) {

@@ -62,8 +62,15 @@ public sealed interface Control extends Command {
    *
    * @param outsideLimit the most outside effects that it may send or compensate; null for any
    *     number
+   * @param ordersSeen how many orders the plan had when its approver read it; null if not known
    */
-  record Apply(Author author, long repair, @Nullable Long outsideLimit) implements Control {}
+  record Apply(
+      Author author, long repair, @Nullable Long outsideLimit, @Nullable Integer ordersSeen)
+      implements Control {
+    public Apply(Author author, long repair, @Nullable Long outsideLimit) {
+      this(author, repair, outsideLimit, null);
+    }
+  }
 
   /** Drops a plan. Its principals stay blocked until they are unblocked. */
   record Discard(Author author, long repair) implements Control {}

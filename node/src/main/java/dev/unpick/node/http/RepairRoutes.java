@@ -100,7 +100,10 @@ final class RepairRoutes {
     }
     return one(
         new Control.Apply(
-            exchange.author(order.reason()), exchange.pathNumber("id"), order.outsideLimit()));
+            exchange.author(order.reason()),
+            exchange.pathNumber("id"),
+            order.outsideLimit(),
+            order.ordersSeen()));
   }
 
   private RepairView end(Exchange exchange, BiFunction<Control.Author, Long, Control> order) {
