@@ -16,6 +16,8 @@ import java.util.function.BooleanSupplier;
  * @param actionBytes the most that one action may add to a batch
  * @param largeTurn claims the host's room for a large action until the open batch is applied, and
  *     says whether it was free
+ * @param overtime whether the host has been waiting for so long that no more live actions should
+ *     start before the next drain
  */
 public record Settings(
     String cluster,
@@ -24,7 +26,8 @@ public record Settings(
     int sliceSteps,
     Runnable beforeHandler,
     long actionBytes,
-    BooleanSupplier largeTurn) {
+    BooleanSupplier largeTurn,
+    BooleanSupplier overtime) {
   private static final long USUAL_HEAP_BYTES = 512 << 20;
 
   /** Less than the largest entry of the log, by what shares a batch with such an action. */
@@ -46,12 +49,18 @@ public record Settings(
         sliceSteps,
         beforeHandler,
         actionBytesFor(USUAL_HEAP_BYTES),
-        () -> true);
+        () -> true,
+        () -> false);
+  }
+
+  public Settings withOvertime(BooleanSupplier late) {
+    return new Settings(
+        cluster, retention, cacheEntries, sliceSteps, beforeHandler, actionBytes, largeTurn, late);
   }
 
   public Settings withLargeTurn(BooleanSupplier turn) {
     return new Settings(
-        cluster, retention, cacheEntries, sliceSteps, beforeHandler, actionBytes, turn);
+        cluster, retention, cacheEntries, sliceSteps, beforeHandler, actionBytes, turn, overtime);
   }
 
   public static long actionBytesFor(long heapBytes) {

@@ -169,7 +169,8 @@ public final class Node implements AutoCloseable {
         usual.sliceSteps(),
         beforeHandler,
         Settings.actionBytesFor(Runtime.getRuntime().maxMemory()),
-        () -> true);
+        () -> true,
+        () -> false);
   }
 
   private static LinkConfig links(Cluster cluster, NodeSpec self) {

@@ -1,5 +1,6 @@
 package dev.unpick.replication;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,13 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** Reads the saved entries after an index, committed or not, on this thread. */
   void readAfter(long index, Consumer<ByteBuffer> reader);
+
+  /**
+   * Reads the next share of the applied entries, on this thread, and starts again after the last.
+   *
+   * @throws CorruptionException if one is damaged. The replica goes on.
+   */
+  void scrub(double share) throws IOException;
 
   /** Saves a snapshot through the listener, and drops the log up to the snapshot before it. */
   CompletableFuture<Boolean> snapshot();

@@ -48,6 +48,8 @@ final class Execution implements Context {
   private final Map<List<String>, Run.Serial> serials = new LinkedHashMap<>();
   private Map<List<String>, Run.Serial> issued = Map.of();
   private int steps;
+  private int questions;
+  private int lastQuestion = Integer.MAX_VALUE;
   private long outputChars;
   private long readBytes;
 
@@ -80,6 +82,9 @@ final class Execution implements Context {
       meter.pause();
     }
     try {
+      if (++questions >= lastQuestion) {
+        throw new Suspended();
+      }
       return question.apply(source);
     } catch (RuntimeException | Error e) {
       interruption = e;
@@ -104,6 +109,21 @@ final class Execution implements Context {
     var again = new Execution(catalog, service, keys, action, source, meter);
     again.issued = serials;
     return again;
+  }
+
+  /** The same for a run that was suspended. It stops where this one did, and asks no more. */
+  Execution againUntilSuspended() {
+    Execution again = again();
+    again.lastQuestion = questions;
+    return again;
+  }
+
+  Reads reads() {
+    var local = new ArrayList<Reads.Local>();
+    var remotes = new ArrayList<Reads.Remote>();
+    rows.values().forEach(row -> row.addReadsTo(local));
+    lookups.values().forEach(row -> row.addTo(remotes));
+    return new Reads(local, guards, scans, remotes);
   }
 
   void step() {
@@ -360,11 +380,7 @@ final class Execution implements Context {
     if (status == Run.Status.DONE && replacesTooMuch()) {
       return finish(Run.Status.FAILED, input, Run.REPLACES_TOO_MUCH);
     }
-    var local = new ArrayList<Reads.Local>();
-    var remotes = new ArrayList<Reads.Remote>();
-    rows.values().forEach(row -> row.addReadsTo(local));
-    lookups.values().forEach(row -> row.addTo(remotes));
-    var reads = new Reads(local, guards, scans, remotes);
+    Reads reads = reads();
     if (status != Run.Status.DONE) {
       // A refused request stays refused. Anything else may run again, and must get the same
       // numbers.

@@ -85,7 +85,15 @@ public final class Executor {
     var execution =
         new Execution(
             release, release.ofPartition(service.firstPartition()), keys, action, source, watched);
-    Run run = run(program, input, execution);
+    Run run;
+    try {
+      run = run(program, input, execution);
+    } catch (Suspended e) {
+      if (watched != null && watched.mayKeepState()) {
+        checkKeepsNoReads(program, input, execution, watched);
+      }
+      throw e;
+    }
     if (run.status() != Run.Status.FAILED && watched != null && watched.mayKeepState()) {
       Run again = run(program, input, execution.again());
       String difference = Repeats.difference(run, again, watched);
@@ -94,6 +102,17 @@ public final class Executor {
       }
     }
     return run;
+  }
+
+  /** What a suspended attempt has read is recorded only if the next one reads it too. */
+  private void checkKeepsNoReads(Program program, String input, Execution suspended, Watched code) {
+    Execution again = suspended.againUntilSuspended();
+    try {
+      run(program, input, again);
+    } catch (Suspended _) {
+      // It has come as far as the first.
+    }
+    Repeats.barIfFewer(suspended.reads(), again.reads(), code);
   }
 
   private Run run(Program program, String input, Execution execution) {

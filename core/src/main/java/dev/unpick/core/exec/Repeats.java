@@ -24,11 +24,16 @@ final class Repeats {
         || (first.isDone() && !Reproduction.haveSameResults(first, second))) {
       return VARIES;
     }
-    if (unordered(second.reads()).containsAll(unordered(first.reads()))) {
-      return null;
+    return barIfFewer(first.reads(), second.reads(), code) ? KEEPS_READS : null;
+  }
+
+  /** Returns whether the second run did without something that the first had read. */
+  static boolean barIfFewer(Reads first, Reads second, Watched code) {
+    boolean fewer = !unordered(second).containsAll(unordered(first));
+    if (fewer) {
+      code.bar(KEEPS_READS);
     }
-    code.bar(KEEPS_READS);
-    return KEEPS_READS;
+    return fewer;
   }
 
   private static Set<Object> unordered(Reads reads) {

@@ -25,12 +25,12 @@ public final class Reproduction {
 
   private Reproduction() {}
 
-  /** Ask once the program has run. It costs nothing for code that can keep no state. */
+  /** Ask once the program has run. It costs nothing for code that has nothing else to depend on. */
   public static boolean strays(Executor executor, Program program, Revised stored, Source others) {
     return program instanceof Program.Handled<?> handled
         && handled.handler().version() == stored.action().version()
         && handled.handler().body() instanceof Watched watched
-        && watched.mayKeepState()
+        && watched.mayDependOnItsProcess()
         && fails(executor, handled.release(), stored, others);
   }
 

@@ -13,6 +13,11 @@ public interface Watched {
   /** Ask after a run, which may have loaded more of the code. */
   boolean mayKeepState();
 
+  /** Whether another process might run it differently, even if this one never does. */
+  default boolean mayDependOnItsProcess() {
+    return mayKeepState();
+  }
+
   /** It has kept something that it read, so no later run would record that read. */
   void bar(String reason);
 }

@@ -147,6 +147,7 @@ public final class Requests {
     long recorded = -staging.recordedBytes();
     long rewritten = -staging.rewrittenBytes();
     Runner.Outcome outcome = runner.run(request.task, request.reader, now);
+    growth.endIf(parts.settings().overtime().getAsBoolean());
     recorded += staging.recordedBytes();
     rewritten += staging.rewrittenBytes();
     // An input is in the record twice if it is also written, and the host has bounded the inputs.

@@ -16,6 +16,7 @@ public final class Growth {
 
   private Quota quota = Quota.ofBytes(LIMIT);
   private boolean wasFull;
+  private boolean late;
 
   /** What a step of some size counts for. */
   public static long excess(long step) {
@@ -26,8 +27,13 @@ public final class Growth {
     quota.spend(excess(step));
   }
 
+  /** The work has taken too long, however little it has grown. */
+  public void endIf(boolean overtime) {
+    late |= overtime;
+  }
+
   public boolean isFull() {
-    return quota.isSpent();
+    return late || quota.isSpent();
   }
 
   /** Whether the last drain was full, so that work may have been held back. */
@@ -37,6 +43,7 @@ public final class Growth {
 
   public void drained() {
     wasFull = isFull();
+    late = false;
     quota = Quota.ofBytes(LIMIT);
   }
 }

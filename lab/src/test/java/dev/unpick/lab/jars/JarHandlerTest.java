@@ -31,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SimpleTimeZone;
+import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.jar.JarEntry;
@@ -90,13 +92,25 @@ final class JarHandlerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"millis", "instant", "date", "coin", "random", "local", "uuid"})
+  @ValueSource(
+      strings = {
+        "millis",
+        "instant",
+        "date",
+        "coin",
+        "random",
+        "local",
+        "uuid",
+        "reference",
+        "referredClock",
+        "constantClock"
+      })
   void theClockAndRandomSourcesAreRefusedAndThatCannotBeCaught(String way) {
     inShop(way, shop -> assertFails(shop, 1, "which a replay could not repeat"));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"counter", "atomic", "array", "captured", "seeded", "reference"})
+  @ValueSource(strings = {"counter", "atomic", "array", "captured", "seeded"})
   void stateThatReachesAResultFailsTheFirstAction(String way) {
     inShop(way, shop -> assertFails(shop, 1, "did two different things"));
   }
@@ -108,6 +122,48 @@ final class JarHandlerTest {
         shop -> {
           assertFails(shop, 1, "keeps what it has read");
           assertFails(shop, 1, "keeps what it has read");
+        });
+  }
+
+  @Test
+  void soIsOneThatIsFilledBeforeTheActionWaitsForALookUp() {
+    inShop("keptBeforeLookUp", shop -> assertFails(shop, 1, "keeps what it has read"));
+  }
+
+  @Test
+  void aNewCalendarStandsAtTheActionsTime() {
+    inShop("calendars", shop -> assertThat(sell(shop, 1)).isZero());
+  }
+
+  @Test
+  void aRepairAsksAboutAHandlerThatDependsOnTheTimeZone() {
+    TimeZone usual = TimeZone.getDefault();
+    inShop(
+        "zone",
+        shop -> {
+          shop.as("bot").set(PRICE, "tea", 1L);
+          long total = sell(shop, 3);
+          TimeZone.setDefault(new SimpleTimeZone(usual.getOffset(0) + 3_600_000, "elsewhere"));
+          try {
+            shop.revoke("bot");
+          } finally {
+            TimeZone.setDefault(usual);
+          }
+          assertThat(shop.get(TOTAL, "front")).isEqualTo(total);
+          assertThat(shop.decisions()).hasSize(1);
+        });
+  }
+
+  @Test
+  void aJarWithHashedCollectionsIsCheckedByRepairs_butRunsItsHandlersOnce() {
+    inShop(
+        "hashed",
+        shop -> {
+          sell(shop, 1);
+          Service service = shop.cluster().catalog().serviceOrThrow("shop").service();
+          var code = (Watched) service.handlers().getFirst().body();
+          assertThat(code.mayDependOnItsProcess()).isTrue();
+          assertThat(code.mayKeepState()).isFalse();
         });
   }
 
@@ -136,6 +192,7 @@ final class JarHandlerTest {
   @Test
   void setsAndMapsOfTheJdkHaveOneOrderInEveryProcess() {
     inShop("ordered", shop -> assertThat(sell(shop, 1)).isEqualTo(12_345_678_129L));
+    inShop("copied", shop -> assertThat(sell(shop, 1)).isEqualTo(12_345_678L));
   }
 
   /** Repeated, so that the recursion is interpreted at first and compiled later. */
@@ -224,7 +281,12 @@ final class JarHandlerTest {
     var settings = new Settings("test", Duration.ofDays(30), 2048, 32, Fuel::refill);
     CompletableFuture.runAsync(
             () -> {
-              var shop = TestCluster.of(new Catalog().add(service, 1), settings);
+              var shop =
+                  TestCluster.of(
+                      new Catalog()
+                          .add(service, 1)
+                          .add(Service.named("tax").tables(Tills.RATES).build(), 1),
+                      settings);
               shop.as("ann").insert(MENU, "tea", Map.of("price", 10));
               test.accept(shop);
             },

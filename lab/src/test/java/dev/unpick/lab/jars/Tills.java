@@ -10,12 +10,18 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
 import dev.unpick.sdk.Table;
 import java.math.BigDecimal;
+import java.text.SimpleDateFormat;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Calendar;
+import java.util.GregorianCalendar;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -24,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,6 +50,8 @@ public final class Tills implements ServiceProvider {
   static final Field<Long> TOTAL = TILL.integer("total");
   static final Table SLIP = Table.scannable("shop", "slip");
   static final Field<String> TEXT = SLIP.text("text");
+  static final Table RATES = Table.of("tax", "rates");
+  static final Field<Long> RATE = RATES.integer("rate");
   static final Endpoint<Sale> SELL = new Endpoint<>("shop", "sell", Sale.class, "till");
 
   private interface Way {
@@ -83,6 +93,13 @@ public final class Tills implements ServiceProvider {
       case "captured" -> captured(new AtomicLong());
       case "seeded" -> (_, _) -> Seeded.RANDOM.nextLong();
       case "reference" -> Referred::total;
+      case "keptBeforeLookUp" -> KeptRead::beforeLookUp;
+      case "referredClock" -> (_, _) -> Referred.seconds();
+      case "constantClock" -> (_, _) -> Instant.now(Constant.CLOCK).getEpochSecond();
+      case "calendars" -> (context, _) -> Calendars.lateness(context);
+      case "zone" -> (context, count) -> price(context) * count + Zoned.hour();
+      case "hashed" -> (_, _) -> Hashed.size();
+      case "copied" -> (_, _) -> Referred.copiedDigits();
       case "keptRead" -> KeptRead::total;
       case "property" -> (context, count) -> price(context) * count + Property.surcharge();
       case "ordered" -> (_, _) -> digits(Set.of(4, 7, 1, 8, 3, 6, 2, 5), Map.of(2, 0, 9, 0, 1, 0));
@@ -189,7 +206,43 @@ public final class Tills implements ServiceProvider {
     static final Random RANDOM = new Random(1);
   }
 
+  private static final class Constant {
+    static final Clock CLOCK = Clock.offset(Clock.systemUTC(), Duration.ofHours(1));
+  }
+
+  @SuppressWarnings("JavaUtilDate")
+  private static final class Calendars {
+    static long lateness(Context context) {
+      long now = context.now().toEpochMilli();
+      Supplier<Calendar> referred = GregorianCalendar::new;
+      return Stream.of(Calendar.getInstance(), new GregorianCalendar(), referred.get())
+          .mapToLong(calendar -> calendar.getTimeInMillis() - now)
+          .sum();
+    }
+  }
+
+  private static final class Zoned {
+    static long hour() {
+      return Long.parseLong(new SimpleDateFormat("H", Locale.ROOT).format(0L));
+    }
+  }
+
+  private static final class Hashed {
+    static long size() {
+      return new HashSet<>(List.of(Thread.State.values())).size();
+    }
+  }
+
   private static final class Referred {
+    static long seconds() {
+      return Stream.generate(Instant::now).findFirst().orElseThrow().getEpochSecond();
+    }
+
+    static long copiedDigits() {
+      Function<List<Integer>, Set<Integer>> copy = Set::copyOf;
+      return digits(copy.apply(List.of(4, 7, 1, 8, 3, 6, 2, 5)), Map.of());
+    }
+
     static long total(Context context, long count) {
       return Stream.generate(UUID::randomUUID).findFirst().orElseThrow().getLeastSignificantBits();
     }
@@ -200,6 +253,13 @@ public final class Tills implements ServiceProvider {
 
     static long total(Context context, long count) {
       return PRICES.computeIfAbsent("tea", _ -> price(context)) * count;
+    }
+
+    static long beforeLookUp(Context context, long count) {
+      long sold =
+          PRICES.computeIfAbsent(
+              "sold", _ -> context.row(TILL, context.key() + "/sold").find(TOTAL).orElse(0L));
+      return sold + context.lookUp(RATES, "vat").find(RATE).orElse(count);
     }
   }
 

@@ -151,6 +151,44 @@ public record LayoutRecord(
         format);
   }
 
+  /** Only a replica of the group holds it to small steps. Others may have been down for some. */
+  private void checkMove(Cluster next, GroupSpec now, List<String> before) {
+    List<String> names = next.nodes().stream().map(NodeSpec::name).toList();
+    check(
+        !Collections.disjoint(before.contains(node) ? now.nodeNames() : names, before),
+        "%s must keep at least one of its nodes, %s. To replace them all, move it twice. If that"
+            + " was done while this node was down, delete that %s",
+        now.name(),
+        before,
+        FILE);
+    // An entry's processes, and their ports, follow from the placement.
+    String suffix = Site.processSuffix(now.name());
+    List<String> dropped =
+        before.stream().filter(it -> it.endsWith(suffix) && !names.contains(it)).toList();
+    Stream<String> added =
+        now.nodeNames().stream().filter(it -> it.endsWith(suffix) && !before.contains(it));
+    check(
+        dropped.size() <= before.size() / 2
+            && Stream.concat(dropped.stream(), added)
+                .noneMatch(
+                    it ->
+                        hasLaterProcess(next, now, it.substring(0, it.length() - suffix.length()))),
+        "with processPerReplica, this move of %s would take its processes out of the file, or"
+            + " change the ports of others. First list each process as a node of its own, with its"
+            + " present name and port, and place the groups on those. Then move it",
+        now.name());
+  }
+
+  private boolean hasLaterProcess(Cluster next, GroupSpec moved, String site) {
+    return next.groups().subList(moved.number() + 1, replicas.size()).stream()
+        .anyMatch(
+            later -> {
+              String process = site + Site.processSuffix(later.name());
+              return later.nodeNames().contains(process)
+                  && replicas.get(later.number()).contains(process);
+            });
+  }
+
   private void admit(Cluster next, NodeSpec self) {
     check(
         cluster.equals(next.name()) && node.equals(self.name()),
@@ -164,14 +202,8 @@ public record LayoutRecord(
         services.stream()
             .map(it -> it.name() + " (" + it.partitions() + ")")
             .collect(joining(", ")));
-    // Nodes look for a leader among those that its group is placed on.
     for (int group = 0; group < replicas.size(); group++) {
-      GroupSpec now = next.groups().get(group);
-      check(
-          !Collections.disjoint(now.nodeNames(), replicas.get(group)),
-          "%s must keep at least one of its nodes, %s. To replace them all, move it twice",
-          now.name(),
-          replicas.get(group));
+      checkMove(next, next.groups().get(group), replicas.get(group));
     }
     String moved =
         next.groups().stream()

@@ -77,9 +77,13 @@ final class Site {
     replicas++;
     leaders += leads ? 1 : 0;
     if (isSplit()) {
-      startProcess(name + "-" + group.replace('/', '-'));
+      startProcess(name + processSuffix(group));
     }
     return processes.getLast();
+  }
+
+  static String processSuffix(String group) {
+    return "-" + group.replace('/', '-');
   }
 
   private boolean isSplit() {

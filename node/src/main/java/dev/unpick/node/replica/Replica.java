@@ -158,7 +158,7 @@ final class Replica implements LocalReplica, Whereabouts {
   void scrub(double share) {
     RunningReplica current = running;
     if (current != null) {
-      current.rot().look(share);
+      current.rot().look(share, current.log());
     }
   }
 

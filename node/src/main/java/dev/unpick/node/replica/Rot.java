@@ -1,7 +1,10 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.replication.CorruptionException;
+import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.storage.Scrub;
 import dev.unpick.storage.error.CorruptStoreException;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +18,7 @@ final class Rot {
 
   private final String replica;
   private final Scrub scrub;
-  private volatile @Nullable CorruptStoreException found;
+  private volatile @Nullable Exception found;
 
   Rot(String replica, ReplicaStore store) {
     this.replica = replica;
@@ -23,21 +26,30 @@ final class Rot {
   }
 
   /** Checks a share of the files, from one thread other than the replica's. */
-  void look(double share) {
+  void look(double share, ReplicatedLog log) {
     try {
       if (found == null) {
         scrub.advance(share);
+        log.scrub(share);
       }
+    } catch (CorruptionException e) {
+      LOG.error("{}: its log is damaged", replica, e);
+      found = e;
+      // The store has that entry, and after a snapshot no restart needs it.
+      var _ = log.snapshot();
     } catch (CorruptStoreException e) {
       LOG.error("{}: a stored file is damaged", replica, e);
       found = e;
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.warn("{}: its files could not be checked", replica, e);
+      if (Harm.isDeviceError(e)) {
+        found = new CorruptionException("A file cannot be read: " + e.getMessage(), e);
+      }
     }
   }
 
   /** Any thread may ask. */
-  @Nullable CorruptStoreException found() {
+  @Nullable Exception found() {
     return found;
   }
 }

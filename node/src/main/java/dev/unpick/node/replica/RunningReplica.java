@@ -15,7 +15,6 @@ import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Whereabouts;
 import dev.unpick.replication.disk.Durable;
 import dev.unpick.storage.Checkpoint;
-import dev.unpick.storage.error.CorruptStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -174,7 +173,8 @@ final class RunningReplica implements AutoCloseable {
   void giveUp() {
     post(
         () -> {
-          throw Objects.requireNonNull(rot.found());
+          Exception damage = Objects.requireNonNull(rot.found());
+          throw new IllegalStateException(damage.getMessage(), damage);
         });
   }
 
@@ -211,7 +211,7 @@ final class RunningReplica implements AutoCloseable {
   ReplicaStatus status() {
     LogStatus raft = log().status();
     String problem = leadership.problem();
-    CorruptStoreException damage = rot.found();
+    Exception damage = rot.found();
     State state =
         switch (raft.disk()) {
           case HUNG, SUPERSEDED -> State.FAILED;

@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.node.services.Fuel;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
@@ -14,7 +15,7 @@ final class Stall {
   private static final Set<String> OWN_LOADERS = Set.of("app", "platform");
 
   private final Thread thread;
-  private long lastTurns = -1;
+  private long lastProgress = -1;
   private int looks;
   private volatile @Nullable String problem;
 
@@ -29,11 +30,13 @@ final class Stall {
 
   /** About once a second, with how many turns the thread has finished. */
   void look(long turns) {
+    // One turn may run thousands of handlers.
+    long progress = turns + Fuel.refillsOf(thread);
     Optional<StackTraceElement> inService =
-        turns != lastTurns
+        progress != lastProgress
             ? Optional.empty()
             : Arrays.stream(thread.getStackTrace()).filter(Stall::isServices).findFirst();
-    lastTurns = turns;
+    lastProgress = progress;
     looks = inService.isPresent() ? looks + 1 : 0;
     problem = looks < LOOKS ? null : "It is stuck in " + inService.orElseThrow();
   }

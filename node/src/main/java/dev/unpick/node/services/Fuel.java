@@ -1,8 +1,10 @@
 package dev.unpick.node.services;
 
 import com.sun.management.ThreadMXBean;
+import dev.unpick.sdk.Context;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ public final class Fuel {
   private long allocatedAtPause;
   private long waitingNanos;
   private boolean inHandler;
+  private @Nullable Context context;
   private @Nullable String stoppedFor;
 
   private Fuel(long budget, long waitingNanos) {
@@ -68,6 +71,7 @@ public final class Fuel {
 
   private static final class MeteredThread extends Thread {
     Fuel fuel = endless();
+    final AtomicLong refills = new AtomicLong();
 
     MeteredThread(String name, Runnable task) {
       super(null, task, name, STACK_BYTES);
@@ -97,6 +101,9 @@ public final class Fuel {
 
   /** Gives this thread one handler's budget. This is a host's {@code Settings.beforeHandler}. */
   public static void refill() {
+    if (Thread.currentThread() instanceof MeteredThread thread) {
+      thread.refills.lazySet(thread.refills.get() + 1);
+    }
     Fuel fuel = current();
     fuel.budget = STEPS;
     fuel.steps = STEPS;
@@ -108,16 +115,31 @@ public final class Fuel {
     fuel.stoppedFor = null;
   }
 
+  /** It stands still while the thread is inside one handler. Any thread may ask. */
+  public static long refillsOf(Thread thread) {
+    return thread instanceof MeteredThread metered ? metered.refills.get() : 0;
+  }
+
   /** Whether this is a handler's budget, and not that of a tool or of code that runs once. */
   boolean isHandlers() {
     return budget == STEPS;
   }
 
-  void beginHandler() {
+  /** Null outside a handler. */
+  @Nullable Context context() {
+    return context;
+  }
+
+  void endHandler() {
+    context = null;
+  }
+
+  void beginHandler(Context given) {
     if (!(Thread.currentThread() instanceof MeteredThread)) {
       throw new IllegalStateException("A metered handler needs a thread from Fuel.thread");
     }
     inHandler = true;
+    context = given;
   }
 
   /** Called by metered code on entering a method. Returns the depth inside it. */

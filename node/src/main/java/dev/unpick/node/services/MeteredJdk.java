@@ -8,8 +8,10 @@ import java.net.URLConnection;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What a service's code calls in place of the JDK methods that could hold its partition without
@@ -34,6 +36,26 @@ public final class MeteredJdk {
 
   public static Matcher reset(Matcher matcher, CharSequence text) {
     return matcher.reset(new MeteredText(text));
+  }
+
+  public static Predicate<String> asPredicate(Pattern pattern) {
+    return text -> matcher(pattern, text).find();
+  }
+
+  public static Predicate<String> asMatchPredicate(Pattern pattern) {
+    return text -> matcher(pattern, text).matches();
+  }
+
+  public static Stream<String> splitAsStream(Pattern pattern, CharSequence text) {
+    return pattern.splitAsStream(new MeteredText(text));
+  }
+
+  public static String[] splitWithDelimiters(Pattern pattern, CharSequence text, int limit) {
+    return pattern.splitWithDelimiters(new MeteredText(text), limit);
+  }
+
+  public static String[] splitWithDelimiters(String text, String regex, int limit) {
+    return splitWithDelimiters(Pattern.compile(regex), text, limit);
   }
 
   public static boolean matches(String regex, CharSequence text) {

@@ -22,6 +22,7 @@ import java.lang.classfile.MethodTransform;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -39,7 +40,9 @@ import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
+import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +50,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a class so that every way of running for ever spends {@link Fuel}, and so that it shows
@@ -98,6 +102,7 @@ final class Metering {
 
   private static final Pattern UNORDERED =
       Pattern.compile("java/util/(Set|Map)\\.(of|ofEntries|copyOf)");
+  private static final ClassDesc CLOCKS = ClassDesc.of(Clocks.class.getName());
   private static final ClassDesc FIXED_ORDER = ClassDesc.of(FixedOrder.class.getName());
   private static final ClassDesc OUTSIDE_STATE = ClassDesc.of(OutsideState.class.getName());
 
@@ -116,6 +121,10 @@ final class Metering {
   byte[] apply(byte[] original) {
     ClassModel model = classFile.parse(original);
     boolean isOwnCode = outsideState.inspect(model);
+    var references = new MethodReferences(model, Metering::isRewritten);
+    if (references.areAny()) {
+      model = classFile.parse(classFile.transformClass(model, references));
+    }
     return classFile.transformClass(
         model,
         (builder, element) -> {
@@ -130,6 +139,32 @@ final class Metering {
         });
   }
 
+  /** Whether {@link MeteredCode} may do anything about a call. */
+  private static boolean isRewritten(InvokeInstruction call) {
+    return isReplaced(call)
+        || REFUSED.matcher(nameOf(call)).matches()
+        || UNORDERED.matcher(nameOf(call)).matches()
+        || OutsideState.isRefused(call.method())
+        || Clocks.readsAClock(call.method())
+        || Clocks.makesACalendar(call.method())
+        || (call.opcode() != Opcode.INVOKESPECIAL && Waits.interruptibleFor(call) != null);
+  }
+
+  private static boolean isReplaced(InvokeInstruction call) {
+    return REPLACED_IN.contains(call.owner().asInternalName())
+        && REPLACEMENTS.contains(call.name() + typeWithReceiver(call).descriptorString());
+  }
+
+  private static String nameOf(InvokeInstruction call) {
+    return call.owner().asInternalName() + "." + call.name();
+  }
+
+  private static MethodTypeDesc typeWithReceiver(InvokeInstruction call) {
+    return call.opcode() == Opcode.INVOKESTATIC
+        ? call.typeSymbol()
+        : call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol());
+  }
+
   private static final class MeteredCode implements CodeTransform {
     private final boolean initializer;
     private final boolean linksDynamically;
@@ -137,6 +172,7 @@ final class Metering {
     private final Set<Label> passed = new HashSet<>();
     private final Map<Label, Label> gatesByCatchBlock = new LinkedHashMap<>();
     private final boolean isOwnCode;
+    private final @Nullable ClassEntry parent;
     private final int frames;
 
     // The slots of the locals that are added.
@@ -146,6 +182,7 @@ final class Metering {
 
     MeteredCode(MethodModel method, boolean isOwnCode) {
       this.isOwnCode = isOwnCode;
+      parent = method.parent().orElseThrow().superclass().orElse(null);
       CodeAttribute sizes = method.findAttribute(Attributes.code()).orElseThrow();
       frames = 1 + (sizes.maxLocals() + sizes.maxStack()) / SLOTS_PER_FRAME;
       initializer = method.methodName().equalsString(CLASS_INIT_NAME);
@@ -246,17 +283,14 @@ final class Metering {
     private void invokeMetered(CodeBuilder code, InvokeInstruction call) {
       String owner = call.owner().asInternalName();
       String name = call.name().stringValue();
-      MethodTypeDesc type =
-          call.opcode() == Opcode.INVOKESTATIC
-              ? call.typeSymbol()
-              : call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol());
+      MethodTypeDesc type = typeWithReceiver(call);
       String wait =
           linksDynamically && call.opcode() != Opcode.INVOKESPECIAL
               ? Waits.interruptibleFor(call)
               : null;
-      if (REPLACED_IN.contains(owner) && REPLACEMENTS.contains(name + type.descriptorString())) {
+      if (isReplaced(call)) {
         code.invokestatic(METERED_JDK, name, type);
-      } else if (REFUSED.matcher(owner + "." + name).matches()) {
+      } else if (REFUSED.matcher(nameOf(call)).matches()) {
         code.ldc(owner.replace('/', '.'))
             .invokestatic(
                 METERED_JDK, "refuse", MethodTypeDesc.of(CD_void, ConstantDescs.CD_String))
@@ -267,7 +301,11 @@ final class Metering {
             .invokevirtual(
                 FUEL, "refuseInHandler", MethodTypeDesc.of(CD_void, ConstantDescs.CD_String))
             .with(call);
-      } else if (UNORDERED.matcher(owner + "." + name).matches()) {
+      } else if (isOwnCode && Clocks.readsAClock(call.method())) {
+        code.dup().invokestatic(CLOCKS, "beforeReading", takes(InstantSource.class)).with(call);
+      } else if (Clocks.makesACalendar(call.method()) && leavesItsObject(call)) {
+        code.with(call).dup().invokestatic(CLOCKS, "startAtTheActionsTime", takes(Calendar.class));
+      } else if (UNORDERED.matcher(nameOf(call)).matches()) {
         ClassDesc kind = call.owner().asSymbol();
         code.with(call).invokestatic(FIXED_ORDER, "of", MethodTypeDesc.of(kind, kind));
       } else if (wait != null) {
@@ -283,6 +321,15 @@ final class Metering {
       } else {
         code.with(call);
       }
+    }
+
+    /** A subclass's call of its parent's constructor leaves nothing on the stack. */
+    private boolean leavesItsObject(InvokeInstruction call) {
+      return call.opcode() == Opcode.INVOKESTATIC || !call.owner().equals(parent);
+    }
+
+    private static MethodTypeDesc takes(Class<?> type) {
+      return MethodTypeDesc.of(CD_void, ClassDesc.of(type.getName()));
     }
 
     private boolean jumpsBack(CodeElement element) {

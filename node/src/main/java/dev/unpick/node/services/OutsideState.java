@@ -44,12 +44,25 @@ public final class OutsideState {
               + "|java/lang/reflect/Field\\.set.*|java/util/(Gregorian)?Calendar\\..*"
               + "|java/io/(RandomAccess)?File.*|java/nio/(file|channels)/.*|javax/crypto/.*");
 
+  /** These are steady within a process: its time zone, and the order of identity hashes. */
+  private static final Pattern BY_PROCESS =
+      Pattern.compile(
+          "java/(text/\\w*(Date|Message)Format|sql/(Date|Time|Timestamp)|util/(Date|Formatter))\\..*"
+              + "|java/util/(concurrent/Concurrent|Weak)?Hash(Map|Set|table)\\..*"
+              + "|java/util/stream/Collectors\\.(to(Concurrent)?(Map|Set)|groupingBy).*"
+              + "|java/(lang/(Object|Enum)\\.hashCode|util/(Objects|Arrays)\\.hash).*");
+
   private volatile boolean inReach;
+  private volatile boolean byProcess;
 
   /** The provider's, which is the first class that is loaded. */
   private @Nullable String ownPackage;
 
   OutsideState() {}
+
+  boolean variesByProcess() {
+    return byProcess;
+  }
 
   boolean isInReach() {
     return inReach;
@@ -70,6 +83,14 @@ public final class OutsideState {
       inReach =
           model.methods().stream().anyMatch(OutsideState::changesAStatic)
               || mentions(model, entry -> entry instanceof MemberRefEntry it && mayVary(it));
+    }
+    if (!inReach && !byProcess) {
+      byProcess =
+          mentions(
+              model,
+              entry ->
+                  entry instanceof MemberRefEntry it
+                      && BY_PROCESS.matcher(signature(it)).matches());
     }
     return inPackage.equals(ownPackage)
         || mentions(
@@ -98,7 +119,7 @@ public final class OutsideState {
     return REFUSED.matcher(signature(member)).matches();
   }
 
-  private static String signature(MemberRefEntry member) {
+  static String signature(MemberRefEntry member) {
     return member.owner().asInternalName() + "." + member.name() + member.type();
   }
 

@@ -23,6 +23,7 @@ final class ServiceClassLoader extends URLClassLoader {
           "dev.unpick.sdk.",
           "org.jspecify.annotations.",
           "com.fasterxml.jackson.annotation.",
+          Clocks.class.getName(),
           FixedOrder.class.getName(),
           Fuel.class.getName(),
           MeteredJdk.class.getName(),

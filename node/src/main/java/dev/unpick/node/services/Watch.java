@@ -41,13 +41,15 @@ final class Watch<I> implements Handler.Body<I>, Watched {
     if (barred != null) {
       throw new IllegalStateException(barred);
     }
-    fuel.beginHandler();
+    fuel.beginHandler(context);
     try {
       Object answer = body.run(context, input);
       fuel.throwIfStopped();
       return answer;
     } catch (OutOfMemoryError e) {
       throw fuel.blameOrRethrow(e);
+    } finally {
+      fuel.endHandler();
     }
   }
 
@@ -64,6 +66,11 @@ final class Watch<I> implements Handler.Body<I>, Watched {
   @Override
   public boolean mayKeepState() {
     return capturesState || jar.isInReach();
+  }
+
+  @Override
+  public boolean mayDependOnItsProcess() {
+    return mayKeepState() || jar.variesByProcess();
   }
 
   @Override

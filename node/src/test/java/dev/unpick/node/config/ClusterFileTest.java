@@ -2,12 +2,14 @@ package dev.unpick.node.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +180,53 @@ class ClusterFileTest {
           .isThrownBy(() -> LayoutRecord.verify(after, node))
           .withMessageContaining("would start empty");
     }
+  }
+
+  @Test
+  void aNodeThatNeverHeldAGroupMayHaveMissedItsMoves() throws IOException {
+    String file =
+        USUAL.replace("count: 3", "count: 7").replace("partitions: 2", "placement: [[n1, n2, n7]]");
+    Cluster before = read(file + "coordinator: {placement: [n1, n2, n3]}");
+    NodeSpec node = before.nodeOrThrow("n7");
+    LayoutRecord.save(before, node);
+
+    Cluster after = read(file + "coordinator: {placement: [n4, n5, n6]}");
+    assertThatNoException().isThrownBy(() -> LayoutRecord.verify(after, node));
+  }
+
+  @Test
+  void aMoveThatWouldRenumberProcessesIsRefused_untilEachIsANodeOfItsOwn() throws IOException {
+    String file =
+        """
+        name: shop
+        jars: [{path: shop.jar}]
+        services: [{name: orders, placement: [[%s]]}]
+        coordinator: {placement: [%s]}
+        nodes: [{name: new, port: 7200}, %s]
+        """;
+    String split = "{name: n, count: 3, port: 7100, processPerReplica: true}";
+    Cluster before = read(file.formatted("n", "n", split));
+    NodeSpec node = before.nodeOrThrow("n2-orders-0");
+    LayoutRecord.save(before, node);
+
+    Cluster renumbered = read(file.formatted("n", "new, n2, n3", split));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LayoutRecord.verify(renumbered, node))
+        .withMessageContaining("a node of its own");
+
+    String listed =
+        before.nodes().stream()
+            .skip(1)
+            .map(it -> "{name: %s, port: %d}".formatted(it.name(), it.port()))
+            .collect(Collectors.joining(", "));
+    Cluster moved =
+        read(
+            file.formatted(
+                "n1-orders-0, n2-orders-0, n3-orders-0",
+                "new, n2-coordinator, n3-coordinator",
+                listed));
+    LayoutRecord.verify(moved, node);
+    assertThat(moved.nodes()).containsExactlyInAnyOrderElementsOf(before.nodes());
   }
 
   @Test

@@ -9,9 +9,11 @@ import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.replication.link.Address;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
@@ -172,6 +174,29 @@ class LostCopiesTest {
       cluster.start("c");
       cluster.awaitCaughtUp("c");
       assertThat(Files.isSymbolicLink(file)).isFalse();
+    }
+  }
+
+  @Test
+  void rotInTheLogIsFound_andASnapshotSavesWhatItHeld() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(List.of("a")))) {
+      cluster.scrubPeriod = Duration.ofMillis(200);
+      cluster.startAll().add(0);
+      Path log =
+          GroupsConfig.logFolder(cluster.data("a"), 0).resolve("log/00000000000000000001.log1");
+      try (var file = new RandomAccessFile(log.toFile(), "rw")) {
+        file.seek(10);
+        file.write(0xFF);
+      }
+
+      await("it says so", () -> ("" + cluster.status("a").problem()).contains("checksum"));
+      Path snapshots = GroupsConfig.logFolder(cluster.data("a"), 0).resolve("snapshots");
+      await(
+          "it has a snapshot",
+          () -> Arrays.toString(snapshots.toFile().list()).contains("snapshot_"));
+      cluster.kill("a");
+      cluster.start("a");
+      assertThat(cluster.read(0)).isEqualTo(1);
     }
   }
 

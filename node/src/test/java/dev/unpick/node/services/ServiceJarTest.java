@@ -64,7 +64,20 @@ class ServiceJarTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"loop", "swallow", "locked", "stream", "branch", "trim", "find"})
+  @ValueSource(
+      strings = {
+        "loop",
+        "swallow",
+        "locked",
+        "stream",
+        "branch",
+        "trim",
+        "find",
+        "predicate",
+        "whole",
+        "pieces",
+        "referred"
+      })
   void endlessCodeIsStoppedAndTheNextHandlerRuns(String handler) {
     assertThatThrownBy(() -> run(handler))
         .isInstanceOf(Fuel.Exhausted.class)

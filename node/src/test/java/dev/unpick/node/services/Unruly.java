@@ -53,6 +53,10 @@ public final class Unruly implements ServiceProvider {
     bodies.put("halves", Unruly::hoardAroundAnInitializer);
     bodies.put("trim", () -> BLANKS.replaceAll("\\s+$", ""));
     bodies.put("find", () -> Pattern.compile("\\s+$").matcher(BLANKS).find());
+    bodies.put("predicate", () -> Pattern.compile("\\s+$").asPredicate().test(BLANKS));
+    bodies.put("whole", () -> Pattern.compile("\\s*\\s+").asMatchPredicate().test(BLANKS));
+    bodies.put("pieces", () -> Pattern.compile("\\s+$").splitAsStream(BLANKS).count());
+    bodies.put("referred", () -> Stream.of("\\s*\\s+").anyMatch(BLANKS::matches));
     bodies.put("patterns", Unruly::patterns);
     bodies.put("sleep", Unruly::sleep);
     bodies.put("queue", () -> swallowing(() -> new LinkedBlockingQueue<>().take()));

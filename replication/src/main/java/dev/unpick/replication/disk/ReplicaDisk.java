@@ -31,6 +31,7 @@ public final class ReplicaDisk implements Closeable {
   private final SharedLog shared;
   private final SharedTail tail;
   private boolean provenCurrent;
+  private long scrubbed;
   private List<Outlined> found = new ArrayList<>();
 
   /**
@@ -89,6 +90,15 @@ public final class ReplicaDisk implements Closeable {
     byte[] recent = tail.read(index);
     byte[] record = recent == null ? log.read(index) : recent;
     return record == null ? null : decode(record);
+  }
+
+  /** From one thread: reads the next share of the entries up to one that can no longer be cut. */
+  public void scrub(double share, long through) throws IOException {
+    long first = log.firstIndex();
+    for (long left = (long) Math.ceil(share * (through - first + 1)); left > 0; left--) {
+      scrubbed = scrubbed < first || scrubbed >= through ? first : scrubbed + 1;
+      log.read(scrubbed);
+    }
   }
 
   /** Starts moving the mark, now that the disk is known to be current. Any thread may. */

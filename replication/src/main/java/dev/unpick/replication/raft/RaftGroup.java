@@ -253,6 +253,11 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   @Override
+  public void scrub(double share) throws IOException {
+    disk.scrub(share, applier.applied().index());
+  }
+
+  @Override
   public CompletableFuture<Boolean> snapshot() {
     CompletableFuture<Boolean> saved = promises.make(it -> it.complete(false));
     lock.step(() -> snapshotter.save(saved));
