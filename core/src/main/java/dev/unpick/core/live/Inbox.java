@@ -322,6 +322,7 @@ public final class Inbox {
     long held = parts.staging().heldBytes();
     Runner.Outcome outcome = runner.run(task, worker.reader, now);
     growth.add(parts.staging().heldBytes() - held);
+    growth.endIf(parts.settings().overtime().getAsBoolean());
     worker.awaitsTurn = outcome.equals(Runner.NO_TURN);
     if (outcome instanceof Runner.Committed(Action action)) {
       if (waited) {

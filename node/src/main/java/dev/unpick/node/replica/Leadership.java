@@ -133,7 +133,8 @@ final class Leadership {
               services
                   .workers()
                   .forMachine(room, () -> replica.post(() -> resume(this::jobFinished))),
-              turn::claim);
+              turn::claim,
+              () -> driver != null && driver.isOvertime());
       var pacer =
           new Pacer(System.nanoTime(), Pacer.usualGapNanos(services.config().replicasPerCore()));
       driver =

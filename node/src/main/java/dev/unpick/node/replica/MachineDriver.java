@@ -34,6 +34,9 @@ final class MachineDriver {
    */
   private static final int COMMANDS_PER_MESSAGE_TURN = 8;
 
+  /** Thousands of slow handlers in a row would outlast every request that waits for the thread. */
+  private static final long OVERTIME_NANOS = 2_000_000_000;
+
   private static final long BUSY_TICK_NANOS = 10_000_000;
   private static final long IDLE_TICK_NANOS = 100_000_000;
   private static final long IDLE_AFTER_NANOS = 1_000_000_000;
@@ -91,6 +94,7 @@ final class MachineDriver {
   private boolean mayHaveWork = true;
   private boolean workedSinceDrain;
   private boolean retiring;
+  private long busySinceNanos = System.nanoTime();
   private long nextTickNanos = System.nanoTime();
   private long lastOutputNanos = System.nanoTime();
   private long lastBusyNanos = System.nanoTime();
@@ -124,6 +128,7 @@ final class MachineDriver {
       return gathering;
     }
     long now = clock.micros();
+    busySinceNanos = nowNanos;
     feed(now);
     if (nowNanos - nextTickNanos >= 0) {
       boolean idle = nowNanos - lastBusyNanos > IDLE_AFTER_NANOS && tickets.isEmpty();
@@ -135,6 +140,7 @@ final class MachineDriver {
       }
     }
     if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
+      busySinceNanos = System.nanoTime();
       mayHaveWork = machine.work(now);
       if (mayHaveWork) {
         noteSlice();
@@ -147,6 +153,11 @@ final class MachineDriver {
       drain();
     }
     return sleepNanos();
+  }
+
+  /** For the machine to ask, while it is being fed or works. */
+  boolean isOvertime() {
+    return System.nanoTime() - busySinceNanos > OVERTIME_NANOS;
   }
 
   void activate() {

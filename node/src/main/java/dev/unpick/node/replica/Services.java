@@ -47,15 +47,21 @@ record Services(
   }
 
   Machine openMachine(int group, Store store, long term, long now, Workers jobs) {
-    return openMachine(group, store, term, now, jobs, () -> true);
+    return openMachine(group, store, term, now, jobs, () -> true, () -> false);
   }
 
   Machine openMachine(
-      int group, Store store, long term, long now, Workers jobs, BooleanSupplier largeTurn) {
+      int group,
+      Store store,
+      long term,
+      long now,
+      Workers jobs,
+      BooleanSupplier largeTurn,
+      BooleanSupplier overtime) {
     return machines.open(
         group,
         config.catalog(),
-        config.settings().withLargeTurn(largeTurn),
+        config.settings().withLargeTurn(largeTurn).withOvertime(overtime),
         store,
         term,
         now,

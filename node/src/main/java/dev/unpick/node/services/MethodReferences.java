@@ -3,6 +3,7 @@ package dev.unpick.node.services;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
+import static java.util.Objects.requireNonNull;
 
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
@@ -87,7 +88,8 @@ final class MethodReferences implements ClassTransform {
         && site.bootstrapMethod().owner().equals(FACTORY)
         && site.invokedynamic().bootstrap().arguments().get(TARGET)
             instanceof MethodHandleEntry handle
-        && callOf(handle) instanceof InvokeInstruction call) {
+        && callOf(handle) != null) {
+      InvokeInstruction call = requireNonNull(callOf(handle));
       // What a lambda captures must have the very types of its method's first parameters.
       MethodTypeDesc type = handle.asSymbol().invocationType();
       for (int i = 0; i < site.typeSymbol().parameterCount(); i++) {
