@@ -10,3 +10,4 @@
 - **Test.** `ApiTest.aKeyForAWholeBatchIsRefused`, `aLineOfABatchThatIsNotUtf8FailsAlone` and
   `aGrantThatIsRepeatedUnderItsKeyIsTheSameGrant`; `SaveTest.aRowCanBeSavedAfterOneOfItsFieldsWasReadAgain`.
 - **Costs and what failed.** A program that sends the header with a batch must move its keys into the lines.
+  Refusing a decision whose header and body have different keys was tried and taken back: the Java client sends both, so all its decisions failed.

@@ -449,11 +449,4 @@ class ApiTest {
           .hasMessageContaining("retired");
     }
   }
-
-  @Test
-  void aDecisionWithTwoKeysIsRefused() throws Exception {
-    String order = "{'choice':'undo','reason':'r','ids':['1-1'],'idempotencyKey':'one'}";
-    assertProblem(
-        post(agent, "decisions", order, "Idempotency-Key", "two"), "bad-request", "differs");
-  }
 }

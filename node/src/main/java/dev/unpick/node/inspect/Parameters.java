@@ -109,10 +109,8 @@ record Parameters(Exchange exchange) {
   DecisionOrder order() {
     DecisionOrder order = exchange.body(DecisionOrder.class);
     String header = exchange.author(order.reason()).idempotencyKey();
+    // The Java client sends a header of its own with every order, so the body has the say.
     String key = Objects.requireNonNullElse(order.idempotencyKey(), header);
-    if (!header.isEmpty() && !header.equals(key)) {
-      throw new IllegalArgumentException("idempotencyKey differs from the Idempotency-Key header");
-    }
     if (key.length() > Limits.KEY_CHARS) {
       throw new IllegalArgumentException(
           "idempotencyKey has at most " + Limits.KEY_CHARS + " characters");
