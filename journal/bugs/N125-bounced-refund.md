@@ -8,4 +8,4 @@
 
 **Fix.** A repair that changes an effect reopens its `Offshoots`. A payment or booking then pairs like any twin, and is otherwise asked about again. For a correction, the effect takes over what its recipient still believes.
 
-**Test.** `PeoplesWordsTest.aChargeWhoseRefundBouncedIsNotMadeAgainWhenItComesBack`, and the test after it.
+**Test.** `PeoplesWordsTest.aChargeWhoseRefundBouncedIsNotMadeAgainWhenItComesBack`, and the test after it. The same blind spot for what netting had set aside is held by `whatWasSetAsideAndLeftIsNotSentAgainWhenItComesBack`.

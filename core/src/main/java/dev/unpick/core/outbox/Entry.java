@@ -112,6 +112,9 @@ final class Entry {
   /** The repair that made its last handover, or 0. */
   long movedBy;
 
+  /** The names of the effects that hold what it has set aside. */
+  List<String> spares = List.of();
+
   @Nullable Operation operation;
 
   /** How many of its listings there were when that operation left. */
@@ -163,11 +166,6 @@ final class Entry {
   /** The id of the effect that a late failure of one repair's compensation opens. */
   EffectId linkedId(long repair) {
     return new EffectId(id.action(), id.name() + "#failed-" + repair);
-  }
-
-  /** The id of the effect that holds what a person has left standing, by so many words. */
-  EffectId leftId(int words) {
-    return new EffectId(id.action(), id.name() + "#left-" + words);
   }
 
   /** The idempotency key of one of its operations. */

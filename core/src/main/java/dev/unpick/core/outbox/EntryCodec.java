@@ -78,7 +78,7 @@ final class EntryCodec {
     out.flag(entry.countsAsUnanswered).flag(entry.countsAsAwaited);
     out.map(entry.inherited, Encoder::count, Encoder::text).text(entry.moved);
     out.count(entry.listingsServed).flag(entry.leftOld);
-    out.number(entry.movedBy).number(entry.slowFor);
+    out.number(entry.movedBy).number(entry.slowFor).list(entry.spares, Encoder::text);
     out.flag(entry.operation != null && entry.operation.mayResend);
   }
 
@@ -131,6 +131,7 @@ final class EntryCodec {
 
       entry.movedBy = in.number();
       entry.slowFor = in.number();
+      entry.spares = in.list(Decoder::text);
       if (in.flag()) {
         Objects.requireNonNull(entry.operation).mayResend = true;
       }

@@ -196,8 +196,8 @@ final class Handovers {
 
   /** What nobody wants becomes an effect of its own, which is listed and taken back. */
   private void setAside(Entry holding, Entry origin, Round round, long now) {
-    var id = new EffectId(origin.id.action(), origin.id.name() + "#replaced-" + round.pass());
-    Entry spare = spare(holding, origin, id, round.repair);
+
+    Entry spare = spare(holding, origin, "#replaced-" + round.pass(), round.repair);
     spare.epoch = round.epoch;
     reconciler.reconcile(spare, now);
   }
@@ -210,15 +210,17 @@ final class Handovers {
         spare(
             strip(entry),
             entry,
-            entry.leftId(entry.decisions.size()),
+            "#left-" + entry.decisions.size(),
             entry.listings.getLast().repair());
     spare.left = true;
     spare.decisions = entry.decisions;
     reconciler.reconcile(spare, now);
   }
 
-  private Entry spare(Entry holding, Entry origin, EffectId id, long repair) {
-    var spare = new Entry(id);
+  private Entry spare(Entry holding, Entry origin, String suffix, long repair) {
+    var spare = new Entry(new EffectId(origin.id.action(), origin.id.name() + suffix));
+    origin.spares = Entry.plus(origin.spares, spare.id.name());
+    book.save(origin);
     spare.key = origin.key;
     spare.linkedTo = origin.id.name();
     install(holding, spare);

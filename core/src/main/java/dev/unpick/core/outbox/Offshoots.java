@@ -8,7 +8,7 @@ import java.util.Objects;
 
 /**
  * The entries for what a receiver has of an effect besides what the effect's own entry says: what a
- * failed compensation did not take back, and what a person left standing.
+ * failed compensation did not take back, and what was set aside for another.
  */
 record Offshoots(Book book, Listings listings, Reconciler reconciler) {
   /** The old status stands. What the receiver turns out to hold becomes an effect of its own. */
@@ -34,9 +34,9 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
       if (offshoot.held == null || offshoot.isRight()) {
         continue;
       }
-      if (reconciler.isCorrected(offshoot)) {
+      if (reconciler.isCorrected(offshoot) && !origin.spares.contains(offshoot.id.name())) {
         followCorrection(origin, offshoot, now);
-      } else {
+      } else if (offshoot.left || offshoot.stage == Stage.PARKED) {
         // Netting gives it to the origin if that wants it again. Otherwise a person is asked.
         offshoot.question =
             offshoot.left && offshoot.question == null ? Cause.LEFT_BEFORE : offshoot.question;
@@ -71,15 +71,12 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
     reconciler.reconcile(offshoot, now);
   }
 
-  /** Only a person's word makes one. */
   private List<Entry> of(Entry origin) {
     var ids = new ArrayList<EffectId>();
     if (!origin.decisions.isEmpty()) {
       origin.listings.forEach(listing -> ids.add(origin.linkedId(listing.repair())));
     }
-    for (int words = 1; words <= origin.decisions.size(); words++) {
-      ids.add(origin.leftId(words));
-    }
+    origin.spares.forEach(name -> ids.add(new EffectId(origin.id.action(), name)));
     var all = new ArrayList<Entry>();
     for (Entry offshoot : book.retained(ids)) {
       all.add(offshoot);

@@ -243,4 +243,20 @@ class PeoplesWordsTest {
 
     assertThat(text(rig.next().payload())).isEqualTo("-99");
   }
+
+  @Test
+  void whatWasSetAsideAndLeftIsNotSentAgainWhenItComesBack() {
+    EffectId one = rig.delivered(effect(CHARGE, "ann", "10"));
+    EffectId other = rig.delivered(effect(CHARGE, "ann", "99"));
+    rig.repair(one, null);
+    rig.revise(other, effect(CHARGE, "ann", "10"));
+    rig.answer(rig.next(), REFUSED);
+    say("LEAVE");
+
+    rig.repair(one, effect(CHARGE, "ann", "10"));
+    rig.revise(other, effect(CHARGE, "ann", "99"));
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+  }
 }
