@@ -67,9 +67,9 @@ public final class Links<M> {
     final long[] totals = new long[WINDOW_PACKETS + 1];
 
     /** A packet with a large message in it is as large, so the window is bounded in bytes too. */
-    boolean maySend(long limit) {
+    boolean maySend(long limit, long bytes) {
       return sent < Math.min(Math.min(sealed, limit), acknowledged + window)
-          && totals[slot(sent)] - totals[slot(acknowledged)] < Growth.LIMIT;
+          && totals[slot(sent)] - totals[slot(acknowledged)] < bytes;
     }
 
     void countSent(int bytes) {
@@ -164,7 +164,7 @@ public final class Links<M> {
 
   /** Of the packets that wait to be handed over. */
   public long arrivedBytes() {
-    return arrivals.isEmpty() ? 0 : arrivedBytes;
+    return arrivedBytes;
   }
 
   /** Any thread may read a packet's messages. */
@@ -204,10 +204,16 @@ public final class Links<M> {
 
   /** Stores what is new, and posts what is due. Call it before each seal. */
   public void flush(long now) {
-    peers.get().forEach((number, peer) -> flush(number, peer, now));
+    flush(now, Long.MAX_VALUE);
   }
 
-  private void flush(int to, Peer peer, long now) {
+  /** The same, with about a number of bytes on their way to all peers together. */
+  public void flush(long now, long bytes) {
+    long each = Math.clamp(bytes / Math.max(1, peers.get().size()), 1, Growth.LIMIT);
+    peers.get().forEach((number, peer) -> flush(number, peer, each, now));
+  }
+
+  private void flush(int to, Peer peer, long bytes, long now) {
     seal(to, peer);
     if (peer.owedAck) {
       post.send(to, new Frame.Ack(epoch, peer.received));
@@ -222,7 +228,7 @@ public final class Links<M> {
       peer.window = 1;
       peer.waitingSince = now;
     }
-    while (peer.maySend(limitFor(to))) {
+    while (peer.maySend(limitFor(to), bytes)) {
       Frame.Packet packet = packet(to, peer.sent + 1);
       peer.countSent(packet.messages().length);
       post.send(to, packet);
@@ -287,6 +293,7 @@ public final class Links<M> {
     Peer peer = peers.get().get(from);
     if (peer != null) {
       arrivals.removeIf(arrival -> arrival.from == from);
+      arrivedBytes = arrivals.stream().mapToLong(arrival -> arrival.packet.messages().length).sum();
       peer.early.clear();
       peer.arrived = peer.received;
     }

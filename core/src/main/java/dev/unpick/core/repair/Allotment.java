@@ -27,8 +27,8 @@ record Allotment(Parts parts, IntSupplier epochs) {
     return share() / 8;
   }
 
-  /** For packets that have arrived, and wait for the queue to shorten. */
-  long arrivals() {
+  /** For packets that have arrived and wait for the queue, and again for those on their way out. */
+  long packets() {
     return share() / 8;
   }
 

@@ -211,7 +211,7 @@ public final class Epoch {
 
   void receive(int from, Frame.Packet packet) {
     // Its sender keeps it, and tries again.
-    if (messenger.links().arrivedBytes() <= allotment.arrivals()) {
+    if (messenger.links().arrivedBytes() <= allotment.packets()) {
       messenger.links().receive(from, packet);
     }
   }
@@ -344,7 +344,7 @@ public final class Epoch {
   boolean flush(long now) {
     growth.drained();
     scouting.tick(now);
-    messenger.links().flush(now);
+    messenger.links().flush(now, allotment.packets());
     keys.flush();
     queue.flush();
     sweeps.flush();
