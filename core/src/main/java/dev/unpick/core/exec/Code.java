@@ -127,10 +127,10 @@ public final class Code {
       }
     }
     boolean later = decided != 0;
-    List<Activation> since = releases.from(later ? decided : action.position().clock());
+    List<Activation> since = releases.from(later ? decided : action.codeClock());
     Activation own = since.getFirst();
     int version = later ? own.versionOf(handler) : action.version();
-    boolean numbered = !later && action.position().clock() <= releases.numberedThrough();
+    boolean numbered = !later && action.codeClock() <= releases.numberedThrough();
     if (version != 0 && !own.namesItsCode()) {
       return standIn(since, numbered, handler, version, input, reproduces);
     }

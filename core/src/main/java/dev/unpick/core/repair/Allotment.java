@@ -29,7 +29,7 @@ record Allotment(Parts parts, IntSupplier epochs) {
 
   /** For packets that have arrived and wait for the queue, and again for those on their way out. */
   long packets() {
-    return share() / 8;
+    return Math.max(share() / 8, 64 << 10);
   }
 
   /** For the texts among what other partitions have said of their cells. */

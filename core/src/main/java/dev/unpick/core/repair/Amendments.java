@@ -193,7 +193,7 @@ final class Amendments {
             predecessor(kept.lane(), parent, call.after()));
     Action former = former(kept.lane(), call);
     offer(
-        amendment, parts.code().place(former == null ? created : created.movedFrom(former)), true);
+        amendment, former == null ? parts.code().place(created) : created.movedFrom(former), true);
     return true;
   }
 

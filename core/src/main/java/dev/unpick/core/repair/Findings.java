@@ -89,6 +89,11 @@ final class Findings {
     if (draft.postings().length > 0) {
       key.indexed(position, parts.history().index(position, draft.postings()));
     }
+    if (action.hasMoved() && draft.postings().length > 0) {
+      // An order about one of its other positions may have come while the index lacked this one.
+      key.indexed(position, parts.staging().openBatch());
+      queue.add(key, position, Visit.PLAIN, false);
+    }
     if (!draft.lookedUp().isEmpty()) {
       sweeps.indexed();
       // A notice that came while the job ran could not find this draft in the index.

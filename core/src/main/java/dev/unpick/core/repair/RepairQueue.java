@@ -21,6 +21,7 @@ final class RepairQueue {
   private static final Codec<Queued> CODEC = new Codec<>(Queued::write, Queued::read);
 
   private static final long MOST_BYTES = 48 << 20;
+  private static final int ORDINARY_VISIT_BYTES = 512;
   private static final int AMPLE_PER_SLICE_STEP = 64;
 
   private final Staging staging;
@@ -250,7 +251,8 @@ final class RepairQueue {
    * @param paced running ahead is mostly wasted, so working it off would only fill it again
    */
   boolean isFull(boolean paced) {
-    return weight >= (paced ? MOST_BYTES : Math.min(MOST_BYTES, allotment.queuedVisits()));
+    long least = (long) ample * ORDINARY_VISIT_BYTES;
+    return weight >= (paced ? MOST_BYTES : Math.clamp(allotment.queuedVisits(), least, MOST_BYTES));
   }
 
   static PendingLog<Queued> log(Staging staging, int space) {

@@ -150,7 +150,9 @@ public final class KeyReplay {
     Revision reusable =
         unasked || guessed || (setting.applying() ? previewed : inherited) ? null : was;
     var kind = setting.applying() ? SerialGrant.Kind.ISSUED : SerialGrant.Kind.PREVIEWED;
-    Lineage lineage = offered == null ? Lineage.alone(stored) : Lineage.of(view, stored);
+    Lineage whole = Lineage.of(view, stored);
+    // What stands of a call that has left this position is judged where it is now.
+    Lineage lineage = offered == null && whole.comesFromElsewhere() ? Lineage.alone(stored) : whole;
     var source = new DraftSource(view, lineage, kind, serials(visit, reusable, kind));
     Revision revision;
     RevisionEntry.Waiting waiting = null;
@@ -158,8 +160,10 @@ public final class KeyReplay {
       revision =
           new Judge(bench, lineage.past(), offered, source)
               .judge(reusable, setting.pairings().get(position));
-      if (revision == null && lineage.comesFromElsewhere()) {
-        revision = lineage.past().standing().repeatedBy(setting.rulings().repair());
+      if (lineage.comesFromElsewhere()) {
+        revision =
+            Objects.requireNonNullElse(revision, lineage.past().standing())
+                .movedBy(setting.rulings().repair());
       }
     } catch (Suspended e) {
       if (view.takePause()) {

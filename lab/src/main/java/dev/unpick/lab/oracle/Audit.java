@@ -7,6 +7,7 @@ import static dev.unpick.lab.oracle.Findings.Kind.UNLISTED_EFFECT;
 import static dev.unpick.lab.oracle.Findings.Kind.WRONG_RECORD;
 import static dev.unpick.lab.oracle.Findings.Kind.WRONG_STATUS;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
@@ -82,7 +83,9 @@ final class Audit {
     // A call that the engine never made has no version on record.
     boolean onRecord = latest != null || subject.action().position().isLive();
     checkTrue(
-        !onRecord || deployed.hasRightVersion(subject.partition(), subject.action()),
+        !onRecord
+            || subject.action().hasMoved()
+            || deployed.hasRightVersion(subject.partition(), subject.action()),
         WRONG_RECORD,
         "its version was not the active one",
         subject,
@@ -93,7 +96,12 @@ final class Audit {
   private boolean needsNoListing(Subject subject, Judgement right) {
     return (right.cause() == null || subject.action().run().status() == Run.Status.FAILED)
         && !Boolean.TRUE.equals(right.wouldSucceed())
-        && !rulings.verdicts.names(subject.id());
+        && (!rulings.verdicts.names(subject.id()) || hasLeft(subject));
+  }
+
+  /** Orders follow a call away from a position that it has left. */
+  private boolean hasLeft(Subject subject) {
+    return subject.offered() == null && rulings.moves.original(subject.id()) != null;
   }
 
   private boolean readsAreRight(Subject subject, Run held, Judgement right) {
@@ -128,6 +136,9 @@ final class Audit {
   private boolean recordsOrders(Subject subject, Ruled recorded) {
     Orders.Standing orders = rulings.verdicts.about(subject.id());
     String offered = subject.offered();
+    if (hasLeft(subject)) {
+      return true;
+    }
     return recorded.isCancelled() == orders.isCancelled()
         && recorded.codeClock() == orders.codeClock()
         && (offered == null
@@ -201,9 +212,13 @@ final class Audit {
     }
     Action right = created.action();
     Action held = recorded.action();
+    Action original =
+        held.hasMoved() ? rulings.moves.original(new ActionId(partition, held.position())) : null;
     boolean same =
         partition == created.partition()
-            && held.wallMicros() == right.wallMicros()
+            && held.wallMicros() == (original != null ? original : right).wallMicros()
+            && (original == null
+                || (original.random("") == held.random("") && original.version() == held.version()))
             && isSameCall(held.origin(), (Origin.Called) right.origin())
             && held.key().equals(right.key())
             && held.handler().equals(right.handler())

@@ -58,7 +58,7 @@ final class Deployed {
   boolean goesByNumber(Subject subject, long clock) {
     return clock == 0
         && subject.action().version() != 0
-        && subject.action().position().clock() <= numberedThrough.get(subject.partition() - 1);
+        && subject.action().codeClock() <= numberedThrough.get(subject.partition() - 1);
   }
 
   /** Whether it is a call that found no handler under release 0.3.0. */
@@ -157,7 +157,7 @@ final class Deployed {
       return new Choice(null, Presence.LOADED);
     }
     int partition = subject.partition();
-    Activation own = at(partition, clock == 0 ? action.position().clock() : clock);
+    Activation own = at(partition, clock == 0 ? action.codeClock() : clock);
     int version = clock == 0 ? action.version() : own.versionOf(action.handler());
     Handler<?> handler = service(partition, own).handler(action.handler(), version);
     List<Activation> all = activations.get(partition - 1);

@@ -28,6 +28,7 @@ final class EarlierRepairs {
   private final List<Store> stores;
   private final List<RepairView> repairs;
   private final Deployed deployed;
+  private final Moves moves;
   private final Findings findings = new Findings();
 
   /** A partition's history up to a position, without the revisions of later repairs. */
@@ -55,7 +56,13 @@ final class EarlierRepairs {
     }
   }
 
-  EarlierRepairs(Catalog catalog, List<Store> stores, List<RepairView> repairs, Deployed deployed) {
+  EarlierRepairs(
+      Catalog catalog,
+      List<Store> stores,
+      List<RepairView> repairs,
+      Deployed deployed,
+      Moves moves) {
+    this.moves = moves;
     this.catalog = catalog;
     this.stores = stores;
     this.repairs = repairs;
@@ -83,7 +90,7 @@ final class EarlierRepairs {
   private void check(RepairView repair, Position last, Watched watched, Executor readers) {
     var rulings =
         new Rulings(
-            catalog, repairs.stream().filter(one -> one.order() <= repair.order()).toList());
+            catalog, repairs.stream().filter(one -> one.order() <= repair.order()).toList(), moves);
     var world = new World(catalog, watched.afresh());
     // The replay of all the rulings has judged the live calls.
     var calls = new Calls(catalog, new Findings());

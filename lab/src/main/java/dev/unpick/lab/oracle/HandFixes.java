@@ -64,7 +64,7 @@ final class HandFixes {
 
   /** Whether an action is under suspicion. Call it once for each, in its partition's order. */
   boolean isSuspected(Subject subject) {
-    boolean paired = pays(subject);
+    boolean paired = !subject.action().hasMoved() && pays(subject);
     Revision latest = subject.recorded().latest();
     if (latest == null) {
       return paired;

@@ -40,7 +40,8 @@ final class Judge {
   }
 
   /** Call it once for each action, in the order of its partition. */
-  Judgement judge(Subject subject) {
+  Judgement judge(Subject here) {
+    Subject subject = rulings.moves.whole(here, rulings);
     Judgement right = weigh(subject);
     Orders.Standing orders = orders(subject);
     if (right.cause() != null

@@ -60,7 +60,7 @@ public final class Oracle {
     this.catalog = catalog;
     this.stores = stores;
     this.repairs = repairs;
-    this.rulings = new Rulings(catalog, repairs);
+    this.rulings = new Rulings(catalog, repairs, new Moves(stores));
   }
 
   /**
@@ -134,7 +134,8 @@ public final class Oracle {
    * @param lastPositions how far to check, by the repair's id
    */
   public Report checkEarlier(Map<Long, Position> lastPositions) {
-    return new EarlierRepairs(catalog, stores, repairs, new Deployed(catalog, stores, presence))
+    return new EarlierRepairs(
+            catalog, stores, repairs, new Deployed(catalog, stores, presence), rulings.moves)
         .check(lastPositions);
   }
 

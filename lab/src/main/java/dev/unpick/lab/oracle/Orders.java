@@ -125,6 +125,12 @@ final class Orders {
 
   private final Set<Long> withOtherRulings = new HashSet<>();
 
+  private final Moves moves;
+
+  Orders(Moves moves) {
+    this.moves = moves;
+  }
+
   /** Call it for each repair that is done, in the order of publishing. */
   void add(RepairView repair) {
     long amendments = 0;
@@ -137,7 +143,9 @@ final class Orders {
           var order = new Order(repair.id(), verdict, amendments-- > 0);
           if (!Set.of(Choice.RETRY, Choice.TAKE_BACK, Choice.RESTORE, Choice.REVIEW)
               .contains(verdict.choice())) {
-            given.computeIfAbsent(verdict.action(), _ -> new ArrayList<>()).add(order);
+            given
+                .computeIfAbsent(moves.homeOf(verdict.action()), _ -> new ArrayList<>())
+                .add(order);
           }
         }
         default -> {}
@@ -160,12 +168,12 @@ final class Orders {
   }
 
   Standing about(ActionId action) {
-    List<Order> all = given.isEmpty() ? null : given.get(action);
+    List<Order> all = given.isEmpty() ? null : given.get(moves.homeOf(action));
     return all == null ? NONE : new Standing(all.stream().filter(this::stands).toList());
   }
 
   boolean names(ActionId action) {
-    return !given.isEmpty() && given.containsKey(action);
+    return !given.isEmpty() && given.containsKey(moves.homeOf(action));
   }
 
   /** Whether a repair gave an order about an action, or took one back, or brought one back. */
@@ -174,7 +182,7 @@ final class Orders {
     for (var back = takeBacks.get(repair); back != null; back = takeBacks.get(back.repair())) {
       repairs.add(back.repair());
     }
-    return given.getOrDefault(action, List.of()).stream()
+    return given.getOrDefault(moves.homeOf(action), List.of()).stream()
         .anyMatch(
             order ->
                 order.repair == repair
@@ -195,7 +203,7 @@ final class Orders {
 
   /** Whether a repair gave an action other input by an amendment. */
   boolean amends(long repair, ActionId action) {
-    return given.getOrDefault(action, List.of()).stream()
+    return given.getOrDefault(moves.homeOf(action), List.of()).stream()
         .anyMatch(order -> order.repair == repair && order.amendment && order.reruns());
   }
 

@@ -54,7 +54,7 @@ final class Patches {
       return NONE;
     }
     Action action = subject.action();
-    long clock = action.position().clock();
+    long clock = action.codeClock();
     var versions =
         new HashSet<>(
             List.of(action.version(), codeClock == 0 ? 0 : deployed.versionAt(subject, codeClock)));

@@ -27,7 +27,8 @@ final class Rulings {
 
   private final Map<Long, Long> orders = new HashMap<>();
   final Patches patches = new Patches();
-  final Orders verdicts = new Orders();
+  final Orders verdicts;
+  final Moves moves;
 
   /** The repairs that are stopped and taken back. They count as never ordered. */
   private final Set<Long> stopped = new HashSet<>();
@@ -38,7 +39,9 @@ final class Rulings {
   private long last;
   private final Catalog catalog;
 
-  Rulings(Catalog catalog, List<RepairView> repairs) {
+  Rulings(Catalog catalog, List<RepairView> repairs, Moves moves) {
+    this.moves = moves;
+    verdicts = new Orders(moves);
     this.catalog = catalog;
     for (RepairView repair : repairs) {
       if (repair.doneMicros() != 0

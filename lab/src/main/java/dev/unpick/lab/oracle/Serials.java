@@ -33,10 +33,10 @@ final class Serials {
       var block = new SerialBlock(service, serial.sequence(), serial.number() / Long.SIZE);
       long bit = 1L << (serial.number() % Long.SIZE);
       long issued = issuedSerials.getOrDefault(block, 0L);
-      // A replay-only call that moves among its siblings is a new action with the old numbers.
+      // A call that moves among its siblings is a new action with the old numbers.
       Action action = subject.action();
       Long holder =
-          action.position().isLive()
+          action.position().isLive() && subject.recorded().revisions().isEmpty()
               ? null
               : replayedSerials.put(List.of(service, serial), action.random(""));
       unique &= (issued & bit) == 0 || Objects.equals(holder, action.random(""));

@@ -56,7 +56,9 @@ enum Feature {
   /** Clients upsert rows, and run read-only handlers. */
   UPSERTS_AND_QUERIES(35),
   /** Handlers are patched with the code of later deployments. */
-  PATCHES(20);
+  PATCHES(20),
+  /** The order of a handler's calls to one key depends on what it has read. */
+  REORDERED_CALLS(25);
 
   private final int percent;
 

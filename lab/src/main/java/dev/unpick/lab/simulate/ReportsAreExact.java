@@ -3,6 +3,7 @@ package dev.unpick.lab.simulate;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
@@ -87,10 +88,19 @@ final class ReportsAreExact implements Checker {
             .anyMatch(
                 ruling ->
                     ruling instanceof Ruling.Verdict verdict
-                        ? verdict.action().equals(last.id())
+                        ? homeOf(verdict.action()).equals(homeOf(last.id()))
                         : ruling instanceof Ruling.OnHandler on
                             ? on.patch().handler().equals(last.handler())
                             : last.principal() != null && !last.principal().equals(Clients.STAFF));
+  }
+
+  /** An order follows a call that has moved. */
+  private ActionId homeOf(ActionId action) {
+    Revised revised =
+        new Archive(cluster.groups().get(action.partition()).store()).revised(action.position());
+    return revised == null
+        ? action
+        : new ActionId(action.partition(), revised.action().home().position());
   }
 
   private void check(long repair, List<ActionId> ids) {

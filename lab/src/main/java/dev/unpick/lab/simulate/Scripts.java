@@ -86,6 +86,7 @@ final class Scripts {
     offer(Feature.REJECTIONS, List.of(() -> refuse(() -> new Rejection("generated"))));
     offer(Feature.FAILURES, List.of(() -> refuse(() -> new ArithmeticException("generated"))));
     offer(Feature.RETRY_LOOPS, List.of(this::startRetrying));
+    offer(Feature.REORDERED_CALLS, List.of(this::callsInAnyOrder, this::callsInAnyOrder));
   }
 
   private void offer(Feature feature, List<Supplier<Step>> steps) {
@@ -248,6 +249,21 @@ final class Scripts {
         var job =
             new Job(Blueprint.key(key.apply(frame)), value.apply(frame), frame.job.fuel() - 1);
         frame.context.call(name, callee, job);
+      }
+    };
+  }
+
+  /** Three calls to one key, of which one may be left out. */
+  private Step callsInAnyOrder() {
+    Endpoint<Job> callee = dice.pick(dice.pick(services).jobs);
+    String key = Blueprint.key(dice.skewed(keys));
+    String name = name();
+    int leftOutAt = dice.below(Blueprint.VALUES);
+    return frame -> {
+      int calls = frame.job.fuel() == 0 ? 0 : frame.number == leftOutAt ? 2 : 3;
+      for (int turn = 0; turn < calls; turn++) {
+        int which = (frame.number + (frame.number < 3 ? turn : 2 * turn)) % 3;
+        frame.context.call(name + "-" + which, callee, new Job(key, which, frame.job.fuel() / 2));
       }
     };
   }

@@ -55,6 +55,13 @@ public record Action(
     return origin instanceof Origin.Called call && call.home() != null;
   }
 
+  /** The clock value whose release it runs. A call that has moved keeps its own. */
+  public long codeClock() {
+    return origin instanceof Origin.Called call && call.home() != null
+        ? call.home().position().clock()
+        : position.clock();
+  }
+
   /** What it shares with the same call at any other position. */
   public Origin.Home home() {
     if (!(origin instanceof Origin.Called call)) {
@@ -67,7 +74,10 @@ public record Action(
     return new Origin.Home(position, call.target() == 0 ? seed : Hashes.of(seed, call.target()));
   }
 
-  /** The same call, as the successor of one at another position. It keeps that one's time. */
+  /**
+   * The same call, as the successor of one at another position. It keeps that one's time and
+   * version.
+   */
   public Action movedFrom(Action former) {
     var call = (Origin.Called) origin;
     var moved =
@@ -79,7 +89,7 @@ public record Action(
             call.depth(),
             call.target(),
             former.home());
-    return new Action(position, former.wallMicros, moved, key, handler, version, run);
+    return new Action(position, former.wallMicros, moved, key, handler, former.version, run);
   }
 
   /** What {@code Context.random} returns. It does not depend on where a call lands. */

@@ -50,10 +50,17 @@ public record Revision(
     return doubt != null && doubt.cause() == Doubt.Cause.ROW_INCOMPLETE;
   }
 
-  /** The same for a call that another repair has moved, and otherwise left as it was. */
-  public Revision repeatedBy(long other) {
+  /** The same, as what a repair makes of a call that it moves. */
+  public Revision movedBy(long other) {
     return new Revision(
-        other, offered, verdicts, run, doubt, wouldSucceed, new Trigger.Amended(), List.of());
+        other,
+        offered,
+        verdicts,
+        run,
+        doubt,
+        wouldSucceed,
+        new Trigger.Amended(),
+        other == repair ? voids : List.of());
   }
 
   /** Whether its handler really ran, so that its results are not those of an earlier run. */

@@ -179,7 +179,7 @@ public sealed interface Ruling {
       return handler.equals(action.handler())
           && sinceMicros <= action.wallMicros()
           && action.wallMicros() < untilMicros
-          && action.position().clock() <= lastClock;
+          && action.codeClock() <= lastClock;
     }
   }
 
