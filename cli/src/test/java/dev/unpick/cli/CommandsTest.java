@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +60,12 @@ class CommandsTest {
     }
     clusterFile = Files.writeString(folder.resolve("cluster.yaml"), file);
     LocalCluster.of(clusterFile).up(_ -> {});
+  }
+
+  /** Tests share a user, and one's repair would make stale what another then cites. */
+  @BeforeEach
+  void beginUnrelatedWork() {
+    ok("get", "cafe.menu", "nothing", "--forget-reads");
   }
 
   @AfterAll

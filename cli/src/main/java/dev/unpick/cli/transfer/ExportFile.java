@@ -4,13 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
 import dev.unpick.model.NumberStyle;
-import dev.unpick.replication.disk.Durable;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -83,7 +83,9 @@ final class ExportFile implements AutoCloseable {
   /** Returns how many records it has. */
   long finish() throws IOException {
     out.close();
-    Durable.sync(partial);
+    try (var written = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+      written.force(true);
+    }
     if (overwrite) {
       Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     } else {
