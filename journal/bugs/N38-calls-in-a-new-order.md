@@ -18,3 +18,7 @@ handler's order.
 **Cost, and what is left.** A first design made each move a new action that pointed at the one before. It was dropped before it was written:
 a stop would then not put the call back ahead of the actions that had run between the two places. A moved call is listed twice, as undone
 and as re-executed, and it looks rows up as of its new position. Calls and origins have new stored forms, and the old ones are still read.
+
+**What the simulator then found.** With handlers that reorder their calls, about one seed in 200 failed. An order about a position that
+the call had left was lost if the call was withdrawn everywhere, and so was one that came while the new position was not yet indexed. A
+call that moved past a deployment changed its code, and `why` lost the trail at a call that had moved. All four are mended.

@@ -9,4 +9,4 @@ what the second had gained.
 **Fix.** `KeyReplay` answers one ask at a time, and takes it off the visit. A judgement reads each cell at one position, so it has no such
 pair.
 
-**Test.** `RepairsEndTest.anActionThatReadsOneCounterAtTwoPointsIsRepaired`.
+**Test.** `KeyReplayTest`. A first test of the whole story in the test kit passed without the fix at every speed that was tried, and was dropped.

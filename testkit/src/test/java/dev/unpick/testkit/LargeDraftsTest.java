@@ -15,6 +15,7 @@ import dev.unpick.sdk.RowView;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,6 +151,24 @@ final class LargeDraftsTest {
     for (int number = 0; number < orders; number++) {
       assertThat(unpick.get(body, "k" + number % 2 + "/" + number)).startsWith("1x");
     }
+  }
+
+  @Test
+  void aLeaderThatIsShortOfMemoryTakesTurnsWithMediumActions() {
+    var turns = new AtomicInteger();
+    var unpick =
+        TestCluster.of(
+            catalog, Settings.defaults("test").withLargeTurn(() -> turns.incrementAndGet() > 0));
+    unpick.as("ann").insert(menu, "tea", Map.of("price", 1));
+    var medium = new Order("a", 0, 250_000);
+    unpick.as("till").call(order, medium);
+    unpick.as("till").call(order, medium);
+    assertThat(turns).hasValue(0);
+
+    unpick.cluster().setConditions(SHORT_OF_MEMORY);
+    unpick.as("till").call(order, medium);
+
+    assertThat(turns).hasPositiveValue();
   }
 
   @ParameterizedTest

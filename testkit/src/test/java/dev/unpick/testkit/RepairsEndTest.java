@@ -39,9 +39,6 @@ final class RepairsEndTest {
   private final Field<Long> amount = line.integer("amount");
   private final Table bin = Table.of("stock", "bin");
   private final Field<Long> held = bin.counter("held");
-  private final Endpoint<Job> copy = shop("copy");
-  private final Endpoint<Job> supply = shop("supply");
-  private final Endpoint<Job> count = shop("count");
   private final Endpoint<Job> post = shop("post");
   private final Endpoint<Job> number = shop("number");
   private final Endpoint<Job> fill = shop("fill");
@@ -58,9 +55,6 @@ final class RepairsEndTest {
               .add(
                   Service.named("shop")
                       .tables(item, line)
-                      .handler(Handler.of(copy, 1, this::copy))
-                      .handler(Handler.of(supply, 1, this::supply))
-                      .handler(Handler.of(count, 1, this::count))
                       .handler(Handler.of(post, 1, this::post))
                       .handler(Handler.of(number, 1, this::number))
                       .handler(Handler.of(fill, 1, this::fill))
@@ -82,19 +76,6 @@ final class RepairsEndTest {
 
   private static Endpoint<Job> shop(String name) {
     return new Endpoint<>("shop", name, Job.class, "key");
-  }
-
-  private void copy(Context context, Job in) {
-    context.row(item, in.key()).upsert().set(price, context.lookUp(item, in.other()).get(price));
-  }
-
-  private void supply(Context context, Job in) {
-    int units = context.row(item, in.key()).get(price).intValue();
-    context.call("it", adjust, new Job(in.other(), "", units));
-  }
-
-  private void count(Context context, Job in) {
-    context.row(item, in.key()).upsert().set(price, context.lookUp(bin, in.other()).get(held));
   }
 
   private void post(Context context, Job in) {
@@ -161,30 +142,6 @@ final class RepairsEndTest {
     long before = storeReads();
     unpick.revoke("bot");
     return storeReads() - before;
-  }
-
-  @Test
-  void anActionThatReadsOneCounterAtTwoPointsIsRepaired() {
-    ann.insert(item, "i0", Map.of("price", 1));
-    bot.set(price, "i0", 2L);
-    for (int hop = 1; hop <= 60; hop++) {
-      ann.call(copy, new Job("i" + hop, "i" + (hop - 1), 0));
-      ann.call(supply, new Job("i" + hop, "tea", 0));
-    }
-    Receipt early = ann.readRow(bin, "tea").receipt();
-    unpick.settleAfterEachWrite(false);
-    for (int add = 0; add < 3000; add++) {
-      ann.call(adjust, new Job("tea", "", 1));
-    }
-    unpick.as("clerk").cite(early).call(count, new Job("total", "tea", 0));
-    unpick.as("other").call(adjust, new Job("tea", "", 5));
-    unpick.revoke("other");
-    // A second notice about the counter then comes while the first ask is still being answered.
-    slowDown(unpick.cluster().partitionOf("stock", "tea"), 3000);
-
-    unpick.revoke("bot");
-
-    assertThat(unpick.get(held, "tea")).isEqualTo(3060);
   }
 
   @Test

@@ -14,11 +14,23 @@ final class FenceWidth {
   /** A wide fence lasts through an election, but not through a longer outage. */
   private static final long OUTAGE_MICROS = 1_000_000;
 
+  /** After this many outages in a row, partitions are taking turns to be down. */
+  private static final int TURNS = 3;
+
+  private static final long LONGEST_TURN_MICROS = 300_000_000;
+
   private boolean losing;
+
+  /** How many outages have ended with no steady progress in between, and the longest of them. */
+  private int outages;
+
+  private long longestOutage;
+  private long outageEndedAt;
   private Sighting longAgo = Sighting.NONE;
   private Sighting latest = Sighting.NONE;
   private long movedAt;
   private long usefulAt;
+  private long futileAt;
 
   /** Where the frontier was at a time. */
   private record Sighting(long frontierClock, long at) {
@@ -41,7 +53,28 @@ final class FenceWidth {
   }
 
   boolean isWide() {
-    return losing && latest.at - usefulAt < OUTAGE_MICROS;
+    return losing && (latest.at - usefulAt < OUTAGE_MICROS || isTakingTurns());
+  }
+
+  /**
+   * The frontier is then always a turn behind, so a key that is written in every turn would never
+   * switch. An outage that lasts much longer than the others is no turn.
+   */
+  private boolean isTakingTurns() {
+    return outages >= TURNS
+        && latest.at - movedAt < Math.min(2 * longestOutage, LONGEST_TURN_MICROS);
+  }
+
+  private void countOutages(boolean moved, long now) {
+    if (moved && movedAt != 0 && now - movedAt >= OUTAGE_MICROS && futileAt > movedAt) {
+      outages++;
+      longestOutage = Math.max(longestOutage, now - movedAt);
+      outageEndedAt = now;
+      losing |= outages >= TURNS;
+    } else if (moved && now - outageEndedAt >= PATIENCE_MICROS) {
+      outages = 0;
+      longestOutage = 0;
+    }
   }
 
   /**
@@ -54,6 +87,8 @@ final class FenceWidth {
   void observe(long frontierClock, boolean futile, boolean old, long now) {
     var sighting = new Sighting(frontierClock, now);
     usefulAt = futile && usefulAt != 0 ? usefulAt : now;
+    countOutages(frontierClock > latest.frontierClock, now);
+    futileAt = futile ? now : futileAt;
     movedAt = frontierClock > latest.frontierClock ? now : movedAt;
     if (longAgo.frontierClock == 0) {
       longAgo = sighting;

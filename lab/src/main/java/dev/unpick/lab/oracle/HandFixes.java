@@ -64,7 +64,8 @@ final class HandFixes {
 
   /** Whether an action is under suspicion. Call it once for each, in its partition's order. */
   boolean isSuspected(Subject subject) {
-    boolean paired = !subject.action().hasMoved() && pays(subject);
+    Subject here = rulings.moves.alone(subject);
+    boolean paired = pays(here);
     Revision latest = subject.recorded().latest();
     if (latest == null) {
       return paired;
@@ -74,7 +75,7 @@ final class HandFixes {
     }
     boolean undone = rulings.verdicts.about(subject.id()).isUndoneByDecision();
     if (latest.run().isCancelled() && !undone && !deployed.wasRevisedBeforeUpgrade(subject)) {
-      amounts(subject, subject.earlier().current()).forEach(amount -> takeBack(subject, amount));
+      amounts(here, here.earlier().current()).forEach(amount -> takeBack(subject, amount));
     }
     return paired || wasAsked(subject);
   }

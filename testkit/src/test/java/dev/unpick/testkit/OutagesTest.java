@@ -1,0 +1,155 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Repairs while services are down, and what others can do meanwhile. */
+final class OutagesTest {
+  record Sale(String key, boolean billed) {}
+
+  private static final Duration TURN = Duration.ofSeconds(4);
+
+  /** A service with a price, and a total that each sale reads and writes. */
+  private static final class Shop {
+    final Table tab;
+    final Field<Long> price;
+    final Field<Long> total;
+    final Endpoint<Sale> sell;
+    final Service service;
+
+    Shop(String name, String partner) {
+      tab = Table.of(name, "tab");
+      price = tab.integer("price");
+      total = tab.integer("total");
+      sell = new Endpoint<>(name, "sell", Sale.class, "key");
+      var bill = new Endpoint<>(partner, "sell", Sale.class, "key");
+      Handler<Sale> handler =
+          Handler.of(
+              sell,
+              1,
+              (context, in) -> {
+                Row row = context.row(tab, in.key());
+                row.set(total, row.get(total) + row.get(price));
+                if (in.billed() && row.get(price) > 1) {
+                  context.call("it", bill, new Sale(in.key(), false));
+                }
+              });
+      service = Service.named(name).tables(tab).handler(handler).build();
+    }
+  }
+
+  private final List<Shop> shops = List.of(new Shop("east", "west"), new Shop("west", "east"));
+  private final TestCluster unpick =
+      TestCluster.of(
+          new Catalog().add(shops.get(0).service, 1).add(shops.get(1).service, 1),
+          Settings.defaults("test"));
+  private final List<Group> groups = unpick.cluster().partitions();
+  private final Shop east = shops.getFirst();
+  private final long[] sold = new long[2];
+  private int requests;
+
+  @BeforeEach
+  void open() {
+    shops.forEach(shop -> unpick.as("ann").insert(shop.tab, "a", Map.of("price", 1, "total", 0)));
+  }
+
+  /** Each shop is up alone for a turn, and sells all the while. */
+  private RepairView takeTurns(int turns) {
+    groups.get(1).stop(0);
+    RepairView repair = unpick.startRevoking("bot");
+    for (int turn = 0; turn < turns; turn++) {
+      int up = turn % 2;
+      groups.get(1 - up).stop(0);
+      groups.get(up).start();
+      for (int sale = 0; sale < 20; sale++) {
+        String input = Json.write(new Sale("a", false));
+        groups
+            .get(up)
+            .submit(
+                new Command.Invoke(
+                    Caller.of("till"), "sale-" + ++requests, "sell", input, List.of()),
+                reply -> sold[up] += reply instanceof Reply.Done ? 1 : 0);
+        unpick.cluster().timeline().runFor(TURN.dividedBy(20));
+      }
+    }
+    return unpick.show(repair);
+  }
+
+  @Test
+  void aRepairEndsThoughTwoServicesWithBusyKeysAreNeverUpTogether() {
+    shops.forEach(shop -> unpick.as("bot").set(shop.price, "a", 9L));
+
+    RepairView repair = takeTurns(12);
+
+    assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.get(shops.get(1).total, "a")).isEqualTo(sold[1]).isGreaterThan(40);
+  }
+
+  @Test
+  void aRepairEndsThoughServicesThatOweEachOtherMessagesAreNeverUpTogether() {
+    unpick.as("bot").set(east.price, "a", 9L);
+    unpick.as("till").call(east.sell, new Sale("a", true));
+
+    RepairView repair = takeTurns(12);
+
+    KnownBug.stillBreaks(() -> assertThat(repair.state()).isEqualTo(RepairView.State.DONE));
+    groups.forEach(Group::start);
+    unpick.finish(repair);
+  }
+
+  @Test
+  void aServiceThatIsDownAndWasNeverTouchedHoldsUpNoRepair() {
+    unpick.as("bot").set(east.price, "a", 9L);
+    groups.get(1).stop(0);
+
+    RepairView repair = unpick.startRevoking("bot");
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(30));
+
+    Long price = unpick.get(east.price, "a");
+    KnownBug.stillBreaks(() -> assertThat(price).isEqualTo(1));
+    groups.get(1).start();
+    unpick.finish(repair);
+  }
+
+  @Test
+  void aReceiptFromBeforeAnEmptyRepairCanBeCitedWhileItsSourceIsDown() {
+    Table west = shops.get(1).tab;
+    Actor ann = unpick.as("ann");
+    ann.cite(ann.readRow(west, "a").receipt()).set(east.total, "a", 1L);
+    Receipt receipt = ann.readRow(west, "a").receipt();
+    unpick.revoke("idle");
+    groups.get(1).stop(0);
+
+    var replies = new ArrayList<Reply>();
+    var edit = new EditInput(EditInput.Kind.UPSERT, "tab", "b", null, null);
+    groups
+        .getFirst()
+        .submit(new Command.Edit(Caller.of("ann"), "", edit, List.of(receipt)), replies::add);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(10));
+
+    assertThat(replies).hasSize(1);
+    KnownBug.stillBreaks(() -> assertThat(replies.getFirst()).isInstanceOf(Reply.Done.class));
+  }
+}
