@@ -67,7 +67,7 @@ final class Comparison {
   }
 
   private static String note(Revision revision) {
-    Doubt doubt = revision.doubt();
+    Doubt doubt = revision.isDormant() ? null : revision.doubt();
     if (doubt != null) {
       String kept = revision.restoresIncompleteRow() ? "Seen to" : "Kept as recorded";
       return (doubt.kept() ? kept + ", by a decision. " : "") + doubt.detail();

@@ -119,8 +119,9 @@ final class Judge {
    */
   private @Nullable Revision unlessFixedByHand(@Nullable Revision replayed) {
     Revision outcome = Objects.requireNonNullElse(replayed, published);
-    if (outcome.doubt() != null) {
-      return replayed;
+    if (outcome.doubt() != null) { return replayed; }
+    if (outcome.run().isCancelled()) {
+      return revision(Run.CANCELLED, Suspicion.DORMANT, false);
     }
     boolean stays = Suspicion.isAskedIn(published) && !setting.rulings().bringsBack();
     var repeated = new HashSet<>(Add.of(outcome.run()));
@@ -469,8 +470,7 @@ final class Judge {
     if (!orders.isNone() || !past.voids().isEmpty()) {
       for (Revision revision : stored.revisions().reversed()) {
         Doubt asked = revision.doubt();
-        if (asked != null
-            && asked.cause() == cause
+        if (asked != null && !revision.isDormant() && asked.cause() == cause
             && (asked.seen() == seen || trigger instanceof Trigger.Ruled)) {
           return asked.subject();
         }

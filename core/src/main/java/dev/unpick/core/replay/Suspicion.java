@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether an earlier repair's question about a fix by hand still hangs over an action. */
 final class Suspicion {
+  /** On a cancelled action. Nobody is asked unless that comes back. */
+  static final Doubt DORMANT = new Doubt(Doubt.Cause.FIXED_BY_HAND, "", "", 0, true);
+
   private Suspicion() {}
 
   static boolean isAskedIn(@Nullable Revision revision) {

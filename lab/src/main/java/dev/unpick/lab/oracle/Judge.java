@@ -60,9 +60,10 @@ final class Judge {
     boolean suspected = handFixes.isSuspected(subject);
     Judgement replayed = replay(isRecodedSince(subject) ? withoutChange(subject) : subject);
     Orders.Standing orders = orders(subject);
-    if (suspected
-        && replayed.cause() == null
-        && handFixes.addsToChangedCounter(subject, replayed.run())) {
+    if (suspected && replayed.run().isCancelled()) {
+      return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, true, false, false);
+    }
+    if (suspected && replayed.cause() == null && handFixes.addsToChangedCounter(subject, replayed.run())) {
       boolean kept = isKeptAgain(subject, Cause.FIXED_BY_HAND, replayed.run());
       return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, kept, false, false);
     }

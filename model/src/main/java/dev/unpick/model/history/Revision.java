@@ -75,6 +75,11 @@ public record Revision(
         && (doubt == null || restoresIncompleteRow() || doubt.cause() == Doubt.Cause.MAYBE_SLIPPED);
   }
 
+  /** Whether it is cancelled, and its doubt only notes what to ask if it comes back. */
+  public boolean isDormant() {
+    return run.isCancelled() && doubt != null && doubt.cause() == Doubt.Cause.FIXED_BY_HAND;
+  }
+
   public Revision withDoubt(@Nullable Doubt other) {
     return new Revision(repair, offered, verdicts, run, other, wouldSucceed, trigger, voids);
   }

@@ -77,13 +77,14 @@ final class FixByHandTest {
   }
 
   @Test
-  void oneThatWasCancelledBeforeItsCauseDoesNotCountTwiceUnasked() {
+  void oneThatWasCancelledBeforeItsCauseIsAskedAboutWhenItComesBack() {
     spoilAndFix();
-    unpick.revoke("clerk", "bot");
+    unpick.revoke("clerk");
+    unpick.revoke("bot");
+    assertThat(depot.asked()).isEmpty();
 
     unpick.reinstate("clerk");
 
-    KnownBug.stillBreaks(
-        () -> assertThat(depot.owed() == 100 || !depot.asked().isEmpty()).isTrue());
+    assertAsked();
   }
 }
