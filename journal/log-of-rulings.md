@@ -21,8 +21,8 @@ What about a run that a later repair made meanwhile? The run that there would ha
 - Voiding all later runs is exact if one repair came between. With more, it can bring back a value that a standing revocation had removed, and charge it again.
 - Voiding none leaves a stopped amendment's value in place.
 
-So later runs are void if there is only one, or if they certainly rest on the stopped repair: it gave the action its input or code, or let it succeed.
-In the remaining case the action keeps a run that may have read the stopped repair's values. It sends nothing new, and it is asked about.
+So later runs are void if there is only one, or if the stopped repair let the action succeed at all.
+In the remaining case the action keeps a run that may have the stopped repair's values in it. It sends nothing new, and it is asked about.
 
 ## Stored data
 
@@ -39,6 +39,9 @@ written from the manual, and a cluster in which a repair is taken back with one 
 - Reopening counted decisions about expired actions as taken back, and partitions dropped them. The simulator found that in 2 of 2,500 seeds.
 - A question that came back was in another group, since a cancelled revision has no subject.
 - A take-back named the position that a call had when it was amended. An order now reaches every position that a replay has moved the call to.
+- It voided every run after an amendment that was taken back, since each had the amended input. That charged a revoked price again.
+- It voided a revoked decider's runs for every action, whatever the filter, and nothing ever made a run count again.
+- It let a reopening be ordered while the stop of an earlier one was still to be carried out, which then undid it.
 
 ## Costs
 

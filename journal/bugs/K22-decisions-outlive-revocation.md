@@ -5,4 +5,4 @@
 - **Cause:** A revocation covered only requests.
 - **Fix:** A repair that changes a principal's revocations reviews the orders that it gave, and each entry of the log is marked while one covers it. See [the log of rulings](../log-of-rulings.md).
 - **Test:** `RepeatedOrdersTest.anAgentsDecisionsComeAndGoWithItsRequests` and `anOperatorsAmendmentsAreRevokedWithIt_andComeBackIfThatIsStopped`.
-- **Also:** An order records its author's name, and not the grant that it came through. Its time is the coordinator's.
+- **Also:** An order's time is the coordinator's.

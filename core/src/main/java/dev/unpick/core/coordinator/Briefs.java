@@ -22,7 +22,9 @@ final class Briefs {
   private static final int ENOUGH_CHARS = 1024 * 1024;
   private static final Selector EVERYTHING = new Selector(null, null, null);
 
-  private final Repair repair;
+  private static final String UNCOVERED = "[]";
+
+ private final Repair repair;
   private final Docket docket;
   private final Map<Integer, Directive.Brief> latest = new HashMap<>();
 
@@ -51,7 +53,7 @@ final class Briefs {
         end < repair.rulings.size() && count < ENOUGH_VERDICTS && chars < ENOUGH_CHARS;
         end++) {
       for (VerdictLog.Entry entry :
-          docket.verdicts().at(repair, end, order -> covering(order, after))) {
+          entries(end, after)) {
         count++;
         chars += entry.verdict().input().length();
         if (entry.verdict().action().partition() == partition) {
@@ -72,11 +74,23 @@ final class Briefs {
         List.copyOf(repair.voids));
   }
 
+  /** An order on a plan may be published after its author's revocation, which then covers it. */
+  private List<VerdictLog.Entry> entries(int index, Revocations after) {
+    List<VerdictLog.Entry> given = docket.verdicts().at(repair, index, order -> covering(order, after));
+    Authority author = repair.rulings.get(index).verdicts() == 0 ? null : repair.authorityOf(index);
+    if (author == null || covering(author, after).equals(UNCOVERED)) {
+      return given;
+    }
+    var review = new Ruling.Recall(repair.id, index, index + 1, Ruling.Choice.REVIEW);
+    var all = new ArrayList<>(given);
+    all.addAll(docket.verdicts().recalled(review, order -> covering(order, after)));
+    return all;
+  }
+
   /** The selectors of the revocations that cover an order, as JSON. */
-  private String covering(RepairView.Order order, Revocations revocations) {
+  private String covering(Authority order, Revocations revocations) {
     var selectors = new ArrayList<Selector>();
-    for (PrincipalState state : revocations.ofWithDelegators(order.principal())) {
-      for (PrincipalState.InForce each : state.inForce()) {
+    for (String name : order.names()) { for (PrincipalState.InForce each : revocations.of(name).inForce()) {
         Ruling.Revoke revocation = each.revocation();
         if (revocation.spans(order.atMicros()) && !isAfterUnblocking(order, each)) {
           selectors.add(Objects.requireNonNullElse(revocation.only(), EVERYTHING));
@@ -87,7 +101,7 @@ final class Briefs {
   }
 
   /** A principal gives no order while it is blocked, so any after a revocation's came later. */
-  private boolean isAfterUnblocking(RepairView.Order order, PrincipalState.InForce revocation) {
+  private boolean isAfterUnblocking(Authority order, PrincipalState.InForce revocation) {
     if (revocation.revocation().lastClock() == null) {
       return false;
     }

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.core.state.Shelf;
@@ -10,7 +11,7 @@ import dev.unpick.model.store.Spaces;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** By principal, the repairs in which it has given decisions or amendments. */
+/** By principal or grant, the repairs in which it has given decisions or amendments. */
 public final class Deciders {
   private static final char TAG = 'd';
 
@@ -33,7 +34,13 @@ public final class Deciders {
     }
   }
 
-  void add(String principal, long repair) {
+  /** Notes a repair's last order. */
+  void add(Repair repair) {
+    add(repair.orders.getLast().principal(), repair.id);
+    repair.via.getOrDefault(repair.orders.size() - 1, List.of()).forEach(grant -> add(grant, repair.id));
+  }
+
+  private void add(String principal, long repair) {
     repairs.put(principal + "\0" + repair, repair);
   }
 

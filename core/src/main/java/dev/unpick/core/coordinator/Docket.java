@@ -81,7 +81,8 @@ final class Docket {
   }
 
   Standing standing(String principal) {
-    for (PrincipalState state : revocations.current().ofWithDelegators(principal)) {
+    for (String name : Authority.withDelegators(principal)) {
+ PrincipalState state = stateOf(name);
       if (state.isBlocked()) {
         return new Standing(state.principal(), state.blockedBy(), state.blockedMicros());
       }
@@ -163,19 +164,15 @@ final class Docket {
         if (other.discarded || (other.doneMicros != 0 && other.doneMicros < books().horizon)) {
           continue;
         }
-        List<Ruling.Recall> own =
-            Verdicts.recalls(
+        reviews.addAll(Verdicts.recalls(
                 other,
                 Ruling.Choice.REVIEW,
                 order ->
                     order != null
-                        && (order.principal() + "~").startsWith(name + "~")
+                        && order.names().contains(name)
                         && (!(ruling instanceof Ruling.Revoke range)
-                            || range.spans(order.atMicros())));
-        if (reviews.addAll(own) && ruling instanceof Ruling.Revoke && other.hasOnlyVerdicts()) {
-          repair.voids.add(id);
-        }
-      }
+                            || range.spans(order.atMicros()))));
+}
     }
     repair.rulings.addAll(reviews);
   }

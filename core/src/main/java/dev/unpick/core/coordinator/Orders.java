@@ -171,7 +171,7 @@ final class Orders {
     return repair.rulingsOf(Ruling.Revoke.class).stream()
         .allMatch(
             revocation ->
-                !ending.contains(revocation.principal())
+                !ending.contains(revocation.principal()) && !(repair.isOfEarlierFormat() && !docket.deciders().of(revocation.principal()).isEmpty())
                     && (docket.isOpen(repair)
                         || docket.stateOf(revocation.principal()).inForce().stream()
                             .anyMatch(
@@ -352,7 +352,7 @@ final class Orders {
             + " back, nor can a run");
     Repair earlier = docket.find(repair.reopenedBy);
     require(
-        !repair.stopped && (earlier == null || earlier.discarded || earlier.stopped),
+        !repair.stopped && (earlier == null || earlier.discarded || (earlier.stopped && !docket.isWithheld(earlier))),
         Problem.CONFLICT,
         "The decisions of repair " + repair.id + " have been taken back already");
     return reversals.reopen(repair, command.author(), now);
@@ -397,7 +397,7 @@ final class Orders {
       repair.earliestClock = Math.min(repair.earliestClock, verdict.action().position().clock());
     }
     answers.note(repair, repair.orders.size() - 1, verdicts);
-    docket.deciders().add(repair.orders.getLast().principal(), repair.id);
+    docket.deciders().add(repair);
   }
 
   Repair amend(Control.Amend command, long now) {

@@ -66,7 +66,10 @@ final class Repair {
   /** By the first of a run of rulings, the place of the order that gave them. */
   TreeMap<Integer, Integer> givenBy = new TreeMap<>();
 
-  /** More amendments are on their way. */
+  /** By the place of an order, the grants that it was given through. */
+ TreeMap<Integer, List<String>> via = new TreeMap<>();
+
+ /** More amendments are on their way. */
   boolean incomplete;
 
   int fences;
@@ -130,7 +133,21 @@ final class Repair {
     return orders.getFirst().principal().startsWith("$");
   }
 
+  /** Whether an earlier release, of value format 2 or 1, took its first order. */
+  boolean isOfEarlierFormat() {
+    return earliestClock == 0;
+  }
+
+  /** Who gave a ruling, unless that was not noted. */
+  @Nullable Authority authorityOf(int ruling) {
+    RepairView.Order order = orderOf(ruling);
+    return order == null ? null : Authority.of(order, via.getOrDefault(orderNumberOf(ruling), List.of()));
+  }
+
   void record(String command, Control.Author author, long now) {
+    if (author.via() != null) {
+      via.put(orders.size(), author.via());
+    }
     orders.add(new RepairView.Order(command, author.principal(), author.reason(), now));
   }
 }

@@ -1,5 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
@@ -46,9 +48,11 @@ final class Verdicts {
   private final Shelf<PageKey, List<Ruling.Verdict>> pages;
 
   private final LongFunction<Repair> repairs;
+ private final VerdictIndex earlier;
 
   Verdicts(Staging staging, LongFunction<Repair> repairs) {
     this.repairs = repairs;
+ earlier = new VerdictIndex(staging);
     pages =
         staging.shelf(
             Spaces.CONTROL,
@@ -81,7 +85,7 @@ final class Verdicts {
 
   /** Rulings that between them name each verdict that some of a repair's orders gave. */
   static List<Ruling.Recall> recalls(
-      Repair repair, Ruling.Choice choice, Predicate<RepairView.@Nullable Order> isWanted) {
+      Repair repair, Ruling.Choice choice, Predicate<@Nullable Authority> isWanted) {
     var recalls = new ArrayList<Ruling.Recall>();
     for (int from = 0, to; from < repair.rulings.size(); from = to) {
       to = from + 1;
@@ -91,7 +95,7 @@ final class Verdicts {
           && repair.orderNumberOf(to) == repair.orderNumberOf(from)) {
         to++;
       }
-      if (repair.rulings.get(from).verdicts() > 0 && isWanted.test(repair.orderOf(from))) {
+      if (repair.rulings.get(from).verdicts() > 0 && isWanted.test(repair.authorityOf(from))) {
         recalls.add(new Ruling.Recall(repair.id, from, to, choice));
       }
     }
@@ -101,7 +105,7 @@ final class Verdicts {
   /** How many of a repair's verdicts can still be taken back. It holds one page at a time. */
   long recallable(Repair repair, long horizon) {
     return recalls(repair, Ruling.Choice.TAKE_BACK, _ -> true).stream()
-        .flatMap(recall -> recalled(recall, _ -> "").stream())
+        .flatMap(recall -> reopened(recall).stream())
         .filter(entry -> entry.verdict().action().position().clock() >= horizon)
         .count();
   }
@@ -111,7 +115,7 @@ final class Verdicts {
    *
    * @param review the input of a review of an order
    */
-  List<VerdictLog.Entry> at(Repair repair, int index, Function<RepairView.Order, String> review) {
+  List<VerdictLog.Entry> at(Repair repair, int index, Function<Authority, String> review) {
     return switch (repair.rulings.get(index)) {
       case Ruling.Verdict verdict ->
           List.of(new VerdictLog.Entry(repair.id, VerdictLog.Entry.WHOLE, verdict));
@@ -123,18 +127,33 @@ final class Verdicts {
             .map(verdict -> new VerdictLog.Entry(repair.id, order, verdict))
             .toList();
       }
-      case Ruling.Recall recall -> recalled(recall, review);
+      case Ruling.Recall recall ->
+          repair.rulings.getFirst() instanceof Ruling.TakeBack back && !back.stopped()
+              ? reopened(recall)
+              : recalled(recall, review);
       default -> List.of();
     };
   }
 
-  private List<VerdictLog.Entry> recalled(
-      Ruling.Recall recall, Function<RepairView.Order, String> review) {
+  /** A verdict that an earlier release has replaced by another cannot be told apart from that. */
+  private List<VerdictLog.Entry> reopened(Ruling.Recall recall) {
+    Repair source = repairs.apply(recall.repair());
+    var orders = new HashMap<>(Map.of(0L, 0L));
+    return recalled(recall, _ -> "").stream()
+        .filter(
+            entry ->
+                !source.isOfEarlierFormat()
+                    || orders.computeIfAbsent(earlier.repairOf(entry.verdict().action()), id -> repairs.apply(id).order) <= source.order)
+        .toList();
+  }
+
+  List<VerdictLog.Entry> recalled(
+      Ruling.Recall recall, Function<Authority, String> review) {
     Repair source = repairs.apply(recall.repair());
     boolean reviews = recall.choice() == Ruling.Choice.REVIEW;
     boolean all = reviews || source.rulings.get(recall.from()) instanceof Ruling.Amend;
     String input =
-        reviews ? review.apply(Objects.requireNonNull(source.orderOf(recall.from()))) : "";
+        reviews ? review.apply(Objects.requireNonNull(source.authorityOf(recall.from()))) : "";
     int order = source.orderNumberOf(recall.from());
     return IntStream.range(recall.from(), recall.to())
         .boxed()

@@ -281,8 +281,7 @@ final class Deciding {
     var decide =
         new Leaders.Ask(
             Catalog.COORDINATOR,
-            new Control.Decide(
-                author,
+            new Control.Decide(author.through(inbox.viewer.caller().via()),
                 order.plan(),
                 verdicts,
                 cascades() ? order.group() : null,

@@ -186,7 +186,7 @@ public final class Inspection implements Inspector {
 
   /** The caller checks that the author is an operator. */
   public RepairView amend(Control.Author author, AmendmentOrder order) {
-    return Amending.carryOut(partitions, author, order);
+    return Amending.carryOut(partitions, author.through(inbox.viewer.caller().via()), order);
   }
 
   /** The caller checks that the author is an operator. */

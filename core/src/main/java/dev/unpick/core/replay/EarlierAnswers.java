@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.model.history.Write;
 import dev.unpick.model.Cells;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
@@ -33,7 +34,7 @@ record EarlierAnswers(Revised stored, Ruled ruled, DraftSource source) {
   }
 
   private static long seenOnceKept(Run run) {
-    return Doubt.seenOf(withoutImages(KeptWrites.kept(run)));
+    return Doubt.seenOf(run.withWrites(KeptWrites.kept(run).writes().stream().map(Write::effect).toList()));
   }
 
   static Run withoutImages(Run run) {

@@ -63,7 +63,7 @@ final class Judge {
             rulings.service());
     ruled = orders.after().sum();
     patches = setting.code().patchesOf(action, ruled.codeClock());
-    past = PastRuns.without(stored, offered, rulings.takenBack(), orders.endedReruns());
+    past = PastRuns.without(stored, offered, rulings.takenBack(), orders.endedReruns(), orders.restored());
   }
 
   /** Whether this very repair gives it other code. */
@@ -156,13 +156,18 @@ final class Judge {
     return add.read(Cells.EMPTY.with(add.cell(), source.cell(add.row(), add.cell())));
   }
 
+  /** The repairs whose orders to run a fact are carried out anew. None, if it is in question. */
+  private List<Long> voidedRuns() {
+    return published.isExecuted() ? past.voids() : List.of();
+  }
+
   /** A fact is run again for a patch. When that ends, it is as it was before, or else in doubt. */
   private boolean isGivenCode(Run last, String input) {
     if (past.voids().isEmpty()) {
       return isRecoded();
     }
     return patches.stream()
-            .anyMatch(each -> each.endedBy() == 0 && past.voids().contains(each.madeBy()))
+            .anyMatch(each -> each.endedBy() == 0 && voidedRuns().contains(each.madeBy()))
         || (!patches.isEmpty()
             && last.input().equals(input)
             && source.firstChange(last.reads()) == null);
@@ -206,7 +211,7 @@ final class Judge {
     Doubt doubt = drafted.doubt();
     return doubt != null
         && doubt.cause() == Doubt.Cause.FACT_CHANGED
-        && orders.givesInput(past.voids());
+        && orders.givesInput(voidedRuns());
   }
 
   /** Its last run may have come to hold again, which the reads of other code cannot tell. */
@@ -237,8 +242,7 @@ final class Judge {
   }
 
   /** Its published run was made under today's patches and verdict, though its offer may differ. */
-  private boolean standsOnItsCode() {
-    return !isRecoded()
+  private boolean standsOnItsCode() { return !isRecoded() && past.voids().isEmpty()
         && published.doubt() == null
         && !published.run().isCancelled()
         && orders.isNone();
@@ -300,7 +304,7 @@ final class Judge {
     }
     if (program.isFact()
         && (last.isDone() || neverHappened(last))
-        && !orders.givesInput(past.voids())
+        && !orders.givesInput(voidedRuns())
         && !isGivenCode(plain, input)) {
       return doubt(
           Doubt.Cause.FACT_CHANGED,

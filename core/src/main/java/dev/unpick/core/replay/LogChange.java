@@ -39,6 +39,13 @@ record LogChange(List<VerdictLog.Entry> given, VerdictLog before, VerdictLog aft
             .collect(Collectors.toSet());
   }
 
+  /** The repairs whose verdict it puts in force again. */
+  Set<Long> restored() {
+    return given.isEmpty()
+        ? Set.of()
+        : after.beyond(before).filter(entry -> !given.contains(entry)).map(VerdictLog.Entry::repair).collect(Collectors.toSet());
+  }
+
   /** Whether it undoes the action, or has it run again. */
   boolean doesMoreThanKeep() {
     return !given.isEmpty()

@@ -42,7 +42,7 @@ final class Suspicion {
           && !Collections.disjoint(adds, Add.of(revision.run()))) {
         return false;
       }
-      ended.addAll(revision.voids());
+      if (!ended.contains(revision.repair())) { ended.addAll(revision.voids()); }
     }
     return false;
   }

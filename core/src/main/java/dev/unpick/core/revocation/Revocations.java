@@ -32,15 +32,6 @@ public final class Revocations {
     return state == null ? new PrincipalState(principal, 0, 0, List.of()) : state;
   }
 
-  /** A delegate's name is that of its delegator, a tilde, and its own. Its own state is first. */
-  public List<PrincipalState> ofWithDelegators(String principal) {
-    var all = new ArrayList<PrincipalState>();
-    for (int end = principal.length(); end > 0; end = principal.lastIndexOf('~', end - 1)) {
-      all.add(of(principal.substring(0, end)));
-    }
-    return all;
-  }
-
   public boolean isBlocked(String principal) {
     PrincipalState state = states.get(principal);
     return state != null && state.isBlocked();

@@ -1,5 +1,6 @@
 package dev.unpick.lab.oracle;
 
+import dev.unpick.model.history.VerdictLog;
 import static dev.unpick.lab.oracle.Findings.Kind.CHANGED_OUTSIDE_CLOSURE;
 import static dev.unpick.lab.oracle.Findings.Kind.MISSING_DECISION;
 import static dev.unpick.lab.oracle.Findings.Kind.NEEDLESS_DECISION;
@@ -127,20 +128,22 @@ final class Audit {
         (doubt == null ? null : doubt.cause()) == right.cause()
             && latest.run().isCancelled() == right.run().isCancelled()
             && Objects.equals(latest.offered(), subject.offered())
-            && recordsOrders(subject, latest.verdicts().sum())
+            && recordsOrders(subject, latest.verdicts())
             && (right.wouldSucceed() == null || right.wouldSucceed() == latest.wouldSucceed());
     checkTrue(statusRight, WRONG_STATUS, "its latest revision", subject, right);
   }
 
   /** Later repairs go by the record, so it must be right even about an action that is cancelled. */
-  private boolean recordsOrders(Subject subject, Ruled recorded) {
+  private boolean recordsOrders(Subject subject, VerdictLog log) {
+ Ruled recorded = log.sum();
+ boolean earlier = log.entries().stream().anyMatch(entry -> entry.order() == VerdictLog.Entry.WHOLE);
     Orders.Standing orders = rulings.verdicts.about(subject.id());
     String offered = subject.offered();
     if (hasLeft(subject)) {
       return true;
     }
     return recorded.isCancelled() == orders.isCancelled()
-        && recorded.codeClock() == orders.codeClock()
+        && orders.keepsJust(recorded.kept(), earlier) && recorded.codeClock() == orders.codeClock()
         && (offered == null
             || orders.isCancelled()
             || recorded.input(offered).equals(orders.input(offered)));

@@ -23,12 +23,21 @@ final class Fallback {
     newlyVoid = count == 0 ? Set.of() : voidedAt(count - 1);
   }
 
+  /** What a repair had made void counts again once that is taken back itself. */
   Set<Long> allVoid() {
     var voided = new HashSet<Long>();
-    for (int index = 0; index < subject.recorded().revisions().size(); index++) {
-      voided.addAll(voidedAt(index));
+    List<Revision> all = subject.recorded().revisions();
+    for (int index = all.size() - 1; index >= 0; index--) {
+      if (!voided.contains(all.get(index).repair())) {
+        voided.addAll(voidedAt(index));
+      }
     }
     return voided;
+  }
+
+  /** Those of the newly void whose orders run a fact again. None do if it was in question. */
+  Set<Long> rerun() {
+    return ran(subject.earlier().standing()) ? newlyVoid : Set.of();
   }
 
   private Set<Long> voidedAt(int index) {
@@ -42,8 +51,12 @@ final class Fallback {
         boolean hadSucceeded =
             at == 0 ? subject.action().run().isDone() : succeeds(all.get(at - 1));
         boolean letSucceed = succeeds(all.get(at)) && !hadSucceeded;
-        boolean laterToo = ran(all.get(at)) && (amended || letSucceed || at + 2 == index);
-        all.subList(at, laterToo ? index : at + 1).forEach(each -> voided.add(each.repair()));
+        boolean laterToo = ran(all.get(at)) && (letSucceed || at + 2 == index);
+        voided.add(gone);
+        for (int later = at + 1; laterToo && later < index; later++) {
+          voided.add(all.get(later).repair());
+          voided.addAll(voidedAt(later));
+        }
       }
     }
     return voided;

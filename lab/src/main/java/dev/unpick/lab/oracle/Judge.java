@@ -264,8 +264,7 @@ final class Judge {
   private boolean isUndisturbed(Subject subject, String input) {
     Revision latest = subject.recorded().latest();
     Revision previous = subject.earlier().standing();
-    return patches(subject).lastOrder() != 0
-        && (previous.doubt() == null || previous.doubt().cause() == Cause.MAYBE_SLIPPED)
+    return patches(subject).lastOrder() != 0 && (isRecodedSince(subject) || !new Fallback(subject, rulings.verdicts).newlyVoid.contains(previous.repair())) && (previous.doubt() == null || previous.doubt().cause() == Cause.MAYBE_SLIPPED)
         && (isRecodedSince(subject)
             || latest == null
             || !rulings.verdicts.isChangedBy(latest.repair(), subject.id()))
@@ -287,7 +286,7 @@ final class Judge {
     if (latest == null) {
       return false;
     }
-    var repairs = new HashSet<>(new Fallback(subject, rulings.verdicts).newlyVoid);
+    var repairs = new HashSet<>(new Fallback(subject, rulings.verdicts).rerun());
     repairs.add(latest.repair());
     // To stop a reopening is to give the amendments again.
     long again = rulings.verdicts.takenBackBy(rulings.verdicts.takenBackBy(latest.repair()));
@@ -304,7 +303,7 @@ final class Judge {
       return isRecoded(subject);
     }
     Patches.Naming patches = patches(subject);
-    return !Collections.disjoint(patches.makers(), fallback.newlyVoid)
+    return !Collections.disjoint(patches.makers(), fallback.rerun())
         || (patches.lastOrder() != 0 && stands(subject, fallback.run(false), input));
   }
 

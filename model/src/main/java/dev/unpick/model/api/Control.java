@@ -1,5 +1,6 @@
 package dev.unpick.model.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,20 @@ import org.jspecify.annotations.Nullable;
  * {@link Reply.Repairs} of the one repair concerned, and change nothing when repeated.
  */
 public sealed interface Control extends Command {
-  /** Who orders something and why. The same key from the same principal is the same order. */
-  record Author(String principal, String reason, String idempotencyKey) {}
+  /**
+   * Who orders something and why. The same key from the same principal is the same order.
+   *
+   * @param via for a decision or an amendment, the grants through which it has its authority, if any
+   */
+  record Author(String principal, String reason, String idempotencyKey, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> via) {
+    public Author(String principal, String reason, String idempotencyKey) {
+      this(principal, reason, idempotencyKey, null);
+    }
+
+    public Author through(List<String> grants) {
+      return new Author(principal, reason, idempotencyKey, grants.isEmpty() ? null : grants);
+    }
+  }
 
   /**
    * Blocks principals at once and drafts their repair. {@code apply} publishes it as it goes.

@@ -21,26 +21,31 @@ public record PastRuns(Revised revised, @Nullable String offered, List<Long> voi
   }
 
   /**
-   * For a repair that takes others back. Their runs are void. So are later ones that rest on
-   * theirs, and that of a single later repair, since the action is now judged as that would have.
+   * For a repair that takes others back. Their runs are void, and what they had made void counts
+   * again. Later runs are void if such a repair had let the action succeed at all. So is that of a
+   * single later repair, since the action is now judged as that would have. Any others count: to go
+   * back behind them could bring back a value that they removed.
    *
    * @param ended the repairs whose verdict to run it, or to change its input, no longer holds
+   * @param restored those whose verdict holds again
    */
   public static PastRuns without(
-      Revised revised, @Nullable String offered, Set<Long> takenBack, Set<Long> ended) {
-    List<Revision> all = takenBack.isEmpty() && ended.isEmpty() ? List.of() : revised.revisions();
+      Revised revised, @Nullable String offered, Set<Long> takenBack, Set<Long> ended, Set<Long> restored) {
+    List<Revision> all = takenBack.isEmpty() && ended.isEmpty() && restored.isEmpty() ? List.of() : revised.revisions();
     var voids = new ArrayList<Long>();
     boolean resting = false;
     boolean succeeded = revised.action().run().isDone();
     for (int index = 0; index < all.size(); index++) {
       Revision revision = all.get(index);
       boolean succeeds = revision.isExecuted() && revision.run().isDone();
-      boolean own = ended.contains(revision.repair());
-      if (own || takenBack.contains(revision.repair())) {
+      if (ended.contains(revision.repair()) || takenBack.contains(revision.repair())) {
         voids.add(revision.repair());
         resting |=
-            revision.isExecuted() && (own || (succeeds && !succeeded) || index == all.size() - 2);
+            revision.isExecuted() && ((succeeds && !succeeded) || index == all.size() - 2);
       } else if (resting) {
+        voids.add(revision.repair());
+        voids.addAll(revision.voids());
+      } else if (!revision.isExecuted() && revision.voids().stream().anyMatch(restored::contains)) {
         voids.add(revision.repair());
       }
       succeeded = succeeds;
@@ -65,7 +70,7 @@ public record PastRuns(Revised revised, @Nullable String offered, List<Long> voi
     boolean withdrawn = false;
     for (Revision revision : revised.revisions().reversed()) {
       boolean counts = !ended.contains(revision.repair());
-      ended.addAll(revision.voids());
+      if (counts) { ended.addAll(revision.voids()); }
       if (counts && revision.offered() == null) {
         withdrawn = later != null;
       } else if (counts) {

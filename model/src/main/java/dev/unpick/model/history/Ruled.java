@@ -39,7 +39,8 @@ public record Ruled(
       // An answer to a question, perhaps on an old plan, does not overrule an undo.
       case EDIT ->
           new Ruled(next.seen() == 0 ? undo : null, answer, with(edits, next), run, List.of());
-      case ANSWERED -> new Ruled(undo, next.input(), edits, run, List.of());
+      // Changes were to the answer about another booking.
+ case ANSWERED -> new Ruled(undo, next.input(), List.of(), run, List.of());
       case RETRY, TAKE_BACK, RESTORE, REVIEW -> this;
     };
   }

@@ -254,6 +254,11 @@ public sealed interface Ruling {
       return choice == Choice.REPLACE && input.isEmpty();
     }
 
+    /** Whether it is somebody's answer to a question, and no amendment. */
+    public boolean answers() {
+      return choice == Choice.KEEP || runs() || ((choice == Choice.UNDO || choice == Choice.EDIT) && seen == 0);
+    }
+
     /** Whether, as a decision, it stands when its repair is stopped or reopened. */
     public boolean lasts() {
       return choice != Choice.KEEP && choice != Choice.UNDO;

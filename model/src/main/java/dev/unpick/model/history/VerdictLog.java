@@ -72,7 +72,15 @@ public record VerdictLog(List<Entry> entries) {
     for (Entry next : given) {
       switch (next.verdict.choice()) {
         case RETRY -> {}
-        case KEEP, UNDO, REPLACE, EDIT -> all.add(next);
+        case KEEP, UNDO, REPLACE, EDIT -> {
+          // A question takes one answer, so one that was revoked does not come back over this.
+          all.replaceAll(
+              old ->
+                  old.revoked && old.verdict.answers() && next.verdict.answers()
+                      ? new Entry(old.repair, old.order, old.verdict, true, true)
+                      : old);
+          all.add(next);
+        }
         case ANSWERED -> {
           all.removeIf(old -> old.verdict.choice() == Choice.ANSWERED || old.order == Entry.WHOLE);
           all.add(next);

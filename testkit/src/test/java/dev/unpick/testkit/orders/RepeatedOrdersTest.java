@@ -65,7 +65,7 @@ final class RepeatedOrdersTest {
     unpick.cluster().partitions().forEach(partition -> partition.holdRepair(true));
     Decided undone = depot.operator.decide(depot.answer(null, "undo"));
 
-    assertThatThrownBy(() -> agent("till").decide(keep)).hasMessageContaining("has already ruled");
+    assertThatThrownBy(() -> depot.as(Caller.of("till")).decide(keep)).hasMessageContaining("has already ruled");
 
     unpick.cluster().partitions().forEach(partition -> partition.holdRepair(false));
     depot.reopen(depot.finish(undone));
@@ -103,7 +103,7 @@ final class RepeatedOrdersTest {
     DecisionOrder replace =
         depot.answer(null, "replace").withInput(Depot.members("amount", 999_999));
 
-    assertThatThrownBy(() -> agent("till").decide(replace))
+    assertThatThrownBy(() -> depot.as(Caller.of("till")).decide(replace))
         .hasMessageContaining("can no longer call");
 
     depot.replace("amount", 20);
@@ -117,7 +117,7 @@ final class RepeatedOrdersTest {
     unpick.revoke("bot");
     Instant since = unpick.now();
     depot.finish(
-        agent("till")
+        depot.as(Caller.of("till"))
             .decide(depot.answer(null, "replace").withInput(Depot.members("amount", 999_999))));
 
     unpick.revoke("till", since.plusSeconds(3600), since.plusSeconds(7200));
@@ -164,7 +164,4 @@ final class RepeatedOrdersTest {
     assertThat(largest).hasValueBetween(1, 20_000);
   }
 
-  private Inspection agent(String name) {
-    return unpick.cluster().inspector(Viewer.agent(Caller.of(name)));
-  }
 }

@@ -1,0 +1,27 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.model.api.RepairView;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * On whose authority an order was given, and when.
+ *
+ * @param names its author, those that delegated to that, and their grants
+ */
+record Authority(List<String> names, long atMicros) {
+  static Authority of(RepairView.Order order, List<String> via) {
+    List<String> names = withDelegators(order.principal());
+    names.addAll(via);
+    return new Authority(names, order.atMicros());
+  }
+
+  /** A delegate's name is that of its delegator, a tilde, and its own. Its own is first. */
+  static List<String> withDelegators(String principal) {
+    var names = new ArrayList<String>();
+    for (int end = principal.length(); end > 0; end = principal.lastIndexOf('~', end - 1)) {
+      names.add(principal.substring(0, end));
+    }
+    return names;
+}
+}

@@ -1,0 +1,64 @@
+package dev.unpick.testkit.orders;
+
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.testkit.TestCluster;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A revocation covers the answers that were given on its principal's authority. */
+final class RevokedDecidersTest {
+  private final Depot depot = new Depot();
+  private final TestCluster unpick = depot.unpick;
+
+  RevokedDecidersTest() {
+    depot.price("bot", 999);
+    depot.citingCharge("till", 5);
+  }
+
+  private DecisionOrder raise(@Nullable RepairView plan) {
+    return depot.answer(plan, "replace").withInput(Depot.members("amount", 999_999));
+  }
+
+
+@Test
+void alsoOnAPlanThatIsAppliedLater() {
+RepairView plan = unpick.plan("bot");
+unpick.cluster().inspector(Viewer.operator("rogue")).decide(raise(plan));
+unpick.revoke("rogue");
+
+unpick.apply(plan);
+
+depot.assertOwed(5);
+assertThat(depot.asked()).containsExactly("cited-read-changed");
+}
+
+@Test
+void alsoUnderAGrant() {
+unpick.revoke("bot");
+depot.finish(depot.as(new Caller("till", List.of("leaked"))).decide(raise(null)));
+
+unpick.revoke("leaked");
+
+depot.assertOwed(5);
+}
+
+@Test
+void andALaterAnswerStandsWhenItIsReinstated() {
+unpick.revoke("bot");
+Instant since = unpick.now();
+depot.finish(depot.as(Caller.of("till")).decide(raise(null)));
+unpick.revoke("till", since, since.plusSeconds(3600));
+depot.decide("keep");
+
+unpick.reinstate("till");
+
+depot.assertOwed(5);
+assertThat(depot.asked()).isEmpty();
+}
+}
