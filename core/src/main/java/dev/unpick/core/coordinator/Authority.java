@@ -23,5 +23,5 @@ record Authority(List<String> names, long atMicros) {
       names.add(principal.substring(0, end));
     }
     return names;
-}
+  }
 }

@@ -4,7 +4,6 @@ import dev.unpick.core.control.Directive;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.model.Json;
-import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
 import dev.unpick.model.history.VerdictLog;
@@ -24,7 +23,7 @@ final class Briefs {
 
   private static final String UNCOVERED = "[]";
 
- private final Repair repair;
+  private final Repair repair;
   private final Docket docket;
   private final Map<Integer, Directive.Brief> latest = new HashMap<>();
 
@@ -52,8 +51,7 @@ final class Briefs {
     for (int count = 0;
         end < repair.rulings.size() && count < ENOUGH_VERDICTS && chars < ENOUGH_CHARS;
         end++) {
-      for (VerdictLog.Entry entry :
-          entries(end, after)) {
+      for (VerdictLog.Entry entry : entries(end, after)) {
         count++;
         chars += entry.verdict().input().length();
         if (entry.verdict().action().partition() == partition) {
@@ -76,7 +74,8 @@ final class Briefs {
 
   /** An order on a plan may be published after its author's revocation, which then covers it. */
   private List<VerdictLog.Entry> entries(int index, Revocations after) {
-    List<VerdictLog.Entry> given = docket.verdicts().at(repair, index, order -> covering(order, after));
+    List<VerdictLog.Entry> given =
+        docket.verdicts().at(repair, index, order -> covering(order, after));
     Authority author = repair.rulings.get(index).verdicts() == 0 ? null : repair.authorityOf(index);
     if (author == null || covering(author, after).equals(UNCOVERED)) {
       return given;
@@ -90,7 +89,8 @@ final class Briefs {
   /** The selectors of the revocations that cover an order, as JSON. */
   private String covering(Authority order, Revocations revocations) {
     var selectors = new ArrayList<Selector>();
-    for (String name : order.names()) { for (PrincipalState.InForce each : revocations.of(name).inForce()) {
+    for (String name : order.names()) {
+      for (PrincipalState.InForce each : revocations.of(name).inForce()) {
         Ruling.Revoke revocation = each.revocation();
         if (revocation.spans(order.atMicros()) && !isAfterUnblocking(order, each)) {
           selectors.add(Objects.requireNonNullElse(revocation.only(), EVERYTHING));

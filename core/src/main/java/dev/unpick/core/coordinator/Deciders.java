@@ -1,6 +1,5 @@
 package dev.unpick.core.coordinator;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.core.state.Shelf;
@@ -8,6 +7,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -37,7 +37,10 @@ public final class Deciders {
   /** Notes a repair's last order. */
   void add(Repair repair) {
     add(repair.orders.getLast().principal(), repair.id);
-    repair.via.getOrDefault(repair.orders.size() - 1, List.of()).forEach(grant -> add(grant, repair.id));
+    repair
+        .via
+        .getOrDefault(repair.orders.size() - 1, List.of())
+        .forEach(grant -> add(grant, repair.id));
   }
 
   private void add(String principal, long repair) {

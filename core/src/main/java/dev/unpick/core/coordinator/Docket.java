@@ -82,7 +82,7 @@ final class Docket {
 
   Standing standing(String principal) {
     for (String name : Authority.withDelegators(principal)) {
- PrincipalState state = stateOf(name);
+      PrincipalState state = stateOf(name);
       if (state.isBlocked()) {
         return new Standing(state.principal(), state.blockedBy(), state.blockedMicros());
       }
@@ -164,7 +164,8 @@ final class Docket {
         if (other.discarded || (other.doneMicros != 0 && other.doneMicros < books().horizon)) {
           continue;
         }
-        reviews.addAll(Verdicts.recalls(
+        reviews.addAll(
+            Verdicts.recalls(
                 other,
                 Ruling.Choice.REVIEW,
                 order ->
@@ -172,7 +173,7 @@ final class Docket {
                         && order.names().contains(name)
                         && (!(ruling instanceof Ruling.Revoke range)
                             || range.spans(order.atMicros()))));
-}
+      }
     }
     repair.rulings.addAll(reviews);
   }

@@ -171,7 +171,9 @@ final class Orders {
     return repair.rulingsOf(Ruling.Revoke.class).stream()
         .allMatch(
             revocation ->
-                !ending.contains(revocation.principal()) && !(repair.isOfEarlierFormat() && !docket.deciders().of(revocation.principal()).isEmpty())
+                !ending.contains(revocation.principal())
+                    && !(repair.isOfEarlierFormat()
+                        && !docket.deciders().of(revocation.principal()).isEmpty())
                     && (docket.isOpen(repair)
                         || docket.stateOf(revocation.principal()).inForce().stream()
                             .anyMatch(
@@ -352,7 +354,10 @@ final class Orders {
             + " back, nor can a run");
     Repair earlier = docket.find(repair.reopenedBy);
     require(
-        !repair.stopped && (earlier == null || earlier.discarded || (earlier.stopped && !docket.isWithheld(earlier))),
+        !repair.stopped
+            && (earlier == null
+                || earlier.discarded
+                || (earlier.stopped && !docket.isWithheld(earlier))),
         Problem.CONFLICT,
         "The decisions of repair " + repair.id + " have been taken back already");
     return reversals.reopen(repair, command.author(), now);

@@ -67,9 +67,9 @@ final class Repair {
   TreeMap<Integer, Integer> givenBy = new TreeMap<>();
 
   /** By the place of an order, the grants that it was given through. */
- TreeMap<Integer, List<String>> via = new TreeMap<>();
+  TreeMap<Integer, List<String>> via = new TreeMap<>();
 
- /** More amendments are on their way. */
+  /** More amendments are on their way. */
   boolean incomplete;
 
   int fences;
@@ -141,7 +141,9 @@ final class Repair {
   /** Who gave a ruling, unless that was not noted. */
   @Nullable Authority authorityOf(int ruling) {
     RepairView.Order order = orderOf(ruling);
-    return order == null ? null : Authority.of(order, via.getOrDefault(orderNumberOf(ruling), List.of()));
+    return order == null
+        ? null
+        : Authority.of(order, via.getOrDefault(orderNumberOf(ruling), List.of()));
   }
 
   void record(String command, Control.Author author, long now) {

@@ -70,10 +70,15 @@ final class Reversals {
     long all = repair.verdicts() - repair.lastingVerdicts();
     long horizon = docket.books().horizon;
     long taken =
-        repair.earliestClock >= Math.max(1, horizon) ? all : docket.verdicts().recallable(repair, horizon);
+        repair.earliestClock >= Math.max(1, horizon)
+            ? all
+            : docket.verdicts().recallable(repair, horizon);
     if (taken == 0) {
       throw new Refusal(
-          Problem.CONFLICT, "The actions that repair " + repair.id + " decided about have expired, or were ruled on again under an earlier release");
+          Problem.CONFLICT,
+          "The actions that repair "
+              + repair.id
+              + " decided about have expired, or were ruled on again under an earlier release");
     }
     Repair reverse = docket.create(withoutVerdicts(repair, false, taken), "decide", author, now);
     reverse.expiredBeforeMicros = taken < all ? horizon : 0;

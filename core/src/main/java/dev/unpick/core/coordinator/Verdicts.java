@@ -1,14 +1,11 @@
 package dev.unpick.core.coordinator;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Quota;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
-import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
@@ -18,7 +15,9 @@ import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Paging;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -48,11 +47,11 @@ final class Verdicts {
   private final Shelf<PageKey, List<Ruling.Verdict>> pages;
 
   private final LongFunction<Repair> repairs;
- private final VerdictIndex earlier;
+  private final VerdictIndex earlier;
 
   Verdicts(Staging staging, LongFunction<Repair> repairs) {
     this.repairs = repairs;
- earlier = new VerdictIndex(staging);
+    earlier = new VerdictIndex(staging);
     pages =
         staging.shelf(
             Spaces.CONTROL,
@@ -143,12 +142,14 @@ final class Verdicts {
         .filter(
             entry ->
                 !source.isOfEarlierFormat()
-                    || orders.computeIfAbsent(earlier.repairOf(entry.verdict().action()), id -> repairs.apply(id).order) <= source.order)
+                    || orders.computeIfAbsent(
+                            earlier.repairOf(entry.verdict().action()),
+                            id -> repairs.apply(id).order)
+                        <= source.order)
         .toList();
   }
 
-  List<VerdictLog.Entry> recalled(
-      Ruling.Recall recall, Function<Authority, String> review) {
+  List<VerdictLog.Entry> recalled(Ruling.Recall recall, Function<Authority, String> review) {
     Repair source = repairs.apply(recall.repair());
     boolean reviews = recall.choice() == Ruling.Choice.REVIEW;
     boolean all = reviews || source.rulings.get(recall.from()) instanceof Ruling.Amend;

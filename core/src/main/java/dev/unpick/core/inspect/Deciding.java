@@ -281,7 +281,8 @@ final class Deciding {
     var decide =
         new Leaders.Ask(
             Catalog.COORDINATOR,
-            new Control.Decide(author.through(inbox.viewer.caller().via()),
+            new Control.Decide(
+                author.through(inbox.viewer.caller().via()),
                 order.plan(),
                 verdicts,
                 cascades() ? order.group() : null,

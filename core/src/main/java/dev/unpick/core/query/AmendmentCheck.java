@@ -146,7 +146,7 @@ final class AmendmentCheck {
       return Optional.of(TextNode.valueOf(text));
     }
     if (old.isBoolean()) {
-      return FlagWords.parse(Json.admit(text)).map(BooleanNode::valueOf);
+      return FlagWords.parse(text).map(BooleanNode::valueOf);
     }
     if (old.isNumber()) {
       boolean staysWhole = keepWhole && old.isIntegralNumber();

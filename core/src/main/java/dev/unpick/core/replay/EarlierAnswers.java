@@ -1,6 +1,5 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.model.history.Write;
 import dev.unpick.model.Cells;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
@@ -8,6 +7,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import org.jspecify.annotations.Nullable;
 
 /** Finds whether a question about an action is one that somebody has already kept. */
@@ -34,7 +34,8 @@ record EarlierAnswers(Revised stored, Ruled ruled, DraftSource source) {
   }
 
   private static long seenOnceKept(Run run) {
-    return Doubt.seenOf(run.withWrites(KeptWrites.kept(run).writes().stream().map(Write::effect).toList()));
+    return Doubt.seenOf(
+        run.withWrites(KeptWrites.kept(run).writes().stream().map(Write::effect).toList()));
   }
 
   static Run withoutImages(Run run) {

@@ -63,7 +63,9 @@ final class Judge {
             rulings.service());
     ruled = orders.after().sum();
     patches = setting.code().patchesOf(action, ruled.codeClock());
-    past = PastRuns.without(stored, offered, rulings.takenBack(), orders.endedReruns(), orders.restored());
+    past =
+        PastRuns.without(
+            stored, offered, rulings.takenBack(), orders.endedReruns(), orders.restored());
   }
 
   /** Whether this very repair gives it other code. */
@@ -119,7 +121,9 @@ final class Judge {
    */
   private @Nullable Revision unlessFixedByHand(@Nullable Revision replayed) {
     Revision outcome = Objects.requireNonNullElse(replayed, published);
-    if (outcome.doubt() != null) { return replayed; }
+    if (outcome.doubt() != null) {
+      return replayed;
+    }
     if (outcome.run().isCancelled()) {
       return revision(Run.CANCELLED, Suspicion.DORMANT, false);
     }
@@ -242,7 +246,9 @@ final class Judge {
   }
 
   /** Its published run was made under today's patches and verdict, though its offer may differ. */
-  private boolean standsOnItsCode() { return !isRecoded() && past.voids().isEmpty()
+  private boolean standsOnItsCode() {
+    return !isRecoded()
+        && past.voids().isEmpty()
         && published.doubt() == null
         && !published.run().isCancelled()
         && orders.isNone();
@@ -474,7 +480,9 @@ final class Judge {
     if (!orders.isNone() || !past.voids().isEmpty()) {
       for (Revision revision : stored.revisions().reversed()) {
         Doubt asked = revision.doubt();
-        if (asked != null && !revision.isDormant() && asked.cause() == cause
+        if (asked != null
+            && !revision.isDormant()
+            && asked.cause() == cause
             && (asked.seen() == seen || trigger instanceof Trigger.Ruled)) {
           return asked.subject();
         }

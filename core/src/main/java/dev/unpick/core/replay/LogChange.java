@@ -43,7 +43,11 @@ record LogChange(List<VerdictLog.Entry> given, VerdictLog before, VerdictLog aft
   Set<Long> restored() {
     return given.isEmpty()
         ? Set.of()
-        : after.beyond(before).filter(entry -> !given.contains(entry)).map(VerdictLog.Entry::repair).collect(Collectors.toSet());
+        : after
+            .beyond(before)
+            .filter(entry -> !given.contains(entry))
+            .map(VerdictLog.Entry::repair)
+            .collect(Collectors.toSet());
   }
 
   /** Whether it undoes the action, or has it run again. */

@@ -42,7 +42,9 @@ final class Suspicion {
           && !Collections.disjoint(adds, Add.of(revision.run()))) {
         return false;
       }
-      if (!ended.contains(revision.repair())) { ended.addAll(revision.voids()); }
+      if (!ended.contains(revision.repair())) {
+        ended.addAll(revision.voids());
+      }
     }
     return false;
   }

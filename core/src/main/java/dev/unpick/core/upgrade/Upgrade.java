@@ -12,7 +12,8 @@ import java.util.List;
  */
 public final class Upgrade {
   private static final List<Conversion> FROM_FIRST =
-      List.of(new EarlierCode(), new EarlierTexts(), new RevocationLists(), new PublishedVerdicts());
+      List.of(
+          new EarlierCode(), new EarlierTexts(), new RevocationLists(), new PublishedVerdicts());
 
   /** These also meet what {@link #FROM_FIRST} has just written, in today's encodings. */
   private static final List<Conversion> FROM_SECOND = List.of(new EarlierDeciders());

@@ -1,6 +1,5 @@
 package dev.unpick.lab.oracle;
 
-import dev.unpick.model.history.VerdictLog;
 import static dev.unpick.lab.oracle.Findings.Kind.CHANGED_OUTSIDE_CLOSURE;
 import static dev.unpick.lab.oracle.Findings.Kind.MISSING_DECISION;
 import static dev.unpick.lab.oracle.Findings.Kind.NEEDLESS_DECISION;
@@ -17,6 +16,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.history.Write;
 import java.util.List;
 import java.util.Objects;
@@ -135,15 +135,17 @@ final class Audit {
 
   /** Later repairs go by the record, so it must be right even about an action that is cancelled. */
   private boolean recordsOrders(Subject subject, VerdictLog log) {
- Ruled recorded = log.sum();
- boolean earlier = log.entries().stream().anyMatch(entry -> entry.order() == VerdictLog.Entry.WHOLE);
+    Ruled recorded = log.sum();
+    boolean earlier =
+        log.entries().stream().anyMatch(entry -> entry.order() == VerdictLog.Entry.WHOLE);
     Orders.Standing orders = rulings.verdicts.about(subject.id());
     String offered = subject.offered();
     if (hasLeft(subject)) {
       return true;
     }
     return recorded.isCancelled() == orders.isCancelled()
-        && orders.keepsJust(recorded.kept(), earlier) && recorded.codeClock() == orders.codeClock()
+        && orders.keepsJust(recorded.kept(), earlier)
+        && recorded.codeClock() == orders.codeClock()
         && (offered == null
             || orders.isCancelled()
             || recorded.input(offered).equals(orders.input(offered)));

@@ -63,7 +63,9 @@ final class Judge {
     if (suspected && replayed.run().isCancelled()) {
       return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, true, false, false);
     }
-    if (suspected && replayed.cause() == null && handFixes.addsToChangedCounter(subject, replayed.run())) {
+    if (suspected
+        && replayed.cause() == null
+        && handFixes.addsToChangedCounter(subject, replayed.run())) {
       boolean kept = isKeptAgain(subject, Cause.FIXED_BY_HAND, replayed.run());
       return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, kept, false, false);
     }
@@ -264,7 +266,10 @@ final class Judge {
   private boolean isUndisturbed(Subject subject, String input) {
     Revision latest = subject.recorded().latest();
     Revision previous = subject.earlier().standing();
-    return patches(subject).lastOrder() != 0 && (isRecodedSince(subject) || !new Fallback(subject, rulings.verdicts).newlyVoid.contains(previous.repair())) && (previous.doubt() == null || previous.doubt().cause() == Cause.MAYBE_SLIPPED)
+    return patches(subject).lastOrder() != 0
+        && (isRecodedSince(subject)
+            || !new Fallback(subject, rulings.verdicts).newlyVoid.contains(previous.repair()))
+        && (previous.doubt() == null || previous.doubt().cause() == Cause.MAYBE_SLIPPED)
         && (isRecodedSince(subject)
             || latest == null
             || !rulings.verdicts.isChangedBy(latest.repair(), subject.id()))

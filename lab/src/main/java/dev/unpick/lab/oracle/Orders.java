@@ -74,13 +74,14 @@ final class Orders {
 
     boolean isReplaced() {
       int answer = last(order -> order.is(Choice.ANSWERED));
- return last(Order::givesInput) >= Math.max(0, answer);
+      return last(Order::givesInput) >= Math.max(0, answer);
     }
 
     String input(String offered) {
       int answer = last(order -> order.is(Choice.ANSWERED));
       String input = answer < 0 ? offered : orders.get(answer).verdict.input();
-      for (Order order : orders.subList(answer + 1, orders.size())) { if (order.is(Choice.EDIT)) {
+      for (Order order : orders.subList(answer + 1, orders.size())) {
+        if (order.is(Choice.EDIT)) {
           JsonNode changes = Json.read(order.verdict.input(), JsonNode.class);
           input = Json.write(changed(Json.read(input, JsonNode.class), changes));
         } else if (order.is(Choice.REPLACE) && order.givesInput()) {
@@ -105,7 +106,9 @@ final class Orders {
           > last(order -> order.reruns() || (order.is(Choice.KEEP) && order.verdict.seen() == 0));
     }
 
-    /** Whether these are just the questions that are kept. An earlier release held only the last. */
+    /**
+     * Whether these are just the questions that are kept. An earlier release held only the last.
+     */
     boolean keepsJust(List<Long> seen, boolean onlyLast) {
       return seen.stream().allMatch(each -> each == 0 || keeps(each))
           && (onlyLast
@@ -207,7 +210,8 @@ final class Orders {
   /** Whether none of the runs of the repair that this one takes back count any longer. */
   boolean voidsAll(long repair) {
     Ruling.TakeBack back = takeBacks.get(repair);
-    return back != null && (back.stopped() || (back.left() == 0 && !withOtherRulings.contains(back.repair())));
+    return back != null
+        && (back.stopped() || (back.left() == 0 && !withOtherRulings.contains(back.repair())));
   }
 
   /** Whether a repair gave an action other input by an amendment. */

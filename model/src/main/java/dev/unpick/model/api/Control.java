@@ -13,9 +13,14 @@ public sealed interface Control extends Command {
   /**
    * Who orders something and why. The same key from the same principal is the same order.
    *
-   * @param via for a decision or an amendment, the grants through which it has its authority, if any
+   * @param via for a decision or an amendment, the grants through which it has its authority, if
+   *     any
    */
-  record Author(String principal, String reason, String idempotencyKey, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> via) {
+  record Author(
+      String principal,
+      String reason,
+      String idempotencyKey,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> via) {
     public Author(String principal, String reason, String idempotencyKey) {
       this(principal, reason, idempotencyKey, null);
     }

@@ -30,8 +30,15 @@ public record PastRuns(Revised revised, @Nullable String offered, List<Long> voi
    * @param restored those whose verdict holds again
    */
   public static PastRuns without(
-      Revised revised, @Nullable String offered, Set<Long> takenBack, Set<Long> ended, Set<Long> restored) {
-    List<Revision> all = takenBack.isEmpty() && ended.isEmpty() && restored.isEmpty() ? List.of() : revised.revisions();
+      Revised revised,
+      @Nullable String offered,
+      Set<Long> takenBack,
+      Set<Long> ended,
+      Set<Long> restored) {
+    List<Revision> all =
+        takenBack.isEmpty() && ended.isEmpty() && restored.isEmpty()
+            ? List.of()
+            : revised.revisions();
     var voids = new ArrayList<Long>();
     boolean resting = false;
     boolean succeeded = revised.action().run().isDone();
@@ -40,8 +47,7 @@ public record PastRuns(Revised revised, @Nullable String offered, List<Long> voi
       boolean succeeds = revision.isExecuted() && revision.run().isDone();
       if (ended.contains(revision.repair()) || takenBack.contains(revision.repair())) {
         voids.add(revision.repair());
-        resting |=
-            revision.isExecuted() && ((succeeds && !succeeded) || index == all.size() - 2);
+        resting |= revision.isExecuted() && ((succeeds && !succeeded) || index == all.size() - 2);
       } else if (resting) {
         voids.add(revision.repair());
         voids.addAll(revision.voids());
@@ -70,7 +76,9 @@ public record PastRuns(Revised revised, @Nullable String offered, List<Long> voi
     boolean withdrawn = false;
     for (Revision revision : revised.revisions().reversed()) {
       boolean counts = !ended.contains(revision.repair());
-      if (counts) { ended.addAll(revision.voids()); }
+      if (counts) {
+        ended.addAll(revision.voids());
+      }
       if (counts && revision.offered() == null) {
         withdrawn = later != null;
       } else if (counts) {

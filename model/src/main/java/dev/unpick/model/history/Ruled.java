@@ -40,7 +40,7 @@ public record Ruled(
       case EDIT ->
           new Ruled(next.seen() == 0 ? undo : null, answer, with(edits, next), run, List.of());
       // Changes were to the answer about another booking.
- case ANSWERED -> new Ruled(undo, next.input(), List.of(), run, List.of());
+      case ANSWERED -> new Ruled(undo, next.input(), List.of(), run, List.of());
       case RETRY, TAKE_BACK, RESTORE, REVIEW -> this;
     };
   }

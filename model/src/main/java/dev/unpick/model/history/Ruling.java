@@ -256,7 +256,9 @@ public sealed interface Ruling {
 
     /** Whether it is somebody's answer to a question, and no amendment. */
     public boolean answers() {
-      return choice == Choice.KEEP || runs() || ((choice == Choice.UNDO || choice == Choice.EDIT) && seen == 0);
+      return choice == Choice.KEEP
+          || runs()
+          || ((choice == Choice.UNDO || choice == Choice.EDIT) && seen == 0);
     }
 
     /** Whether, as a decision, it stands when its repair is stopped or reopened. */

@@ -3,8 +3,6 @@ package dev.unpick.testkit.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.core.inspect.Inspection;
-import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -65,7 +63,8 @@ final class RepeatedOrdersTest {
     unpick.cluster().partitions().forEach(partition -> partition.holdRepair(true));
     Decided undone = depot.operator.decide(depot.answer(null, "undo"));
 
-    assertThatThrownBy(() -> depot.as(Caller.of("till")).decide(keep)).hasMessageContaining("has already ruled");
+    assertThatThrownBy(() -> depot.as(Caller.of("till")).decide(keep))
+        .hasMessageContaining("has already ruled");
 
     unpick.cluster().partitions().forEach(partition -> partition.holdRepair(false));
     depot.reopen(depot.finish(undone));
@@ -117,7 +116,8 @@ final class RepeatedOrdersTest {
     unpick.revoke("bot");
     Instant since = unpick.now();
     depot.finish(
-        depot.as(Caller.of("till"))
+        depot
+            .as(Caller.of("till"))
             .decide(depot.answer(null, "replace").withInput(Depot.members("amount", 999_999))));
 
     unpick.revoke("till", since.plusSeconds(3600), since.plusSeconds(7200));
@@ -163,5 +163,4 @@ final class RepeatedOrdersTest {
     depot.assertOwed(100);
     assertThat(largest).hasValueBetween(1, 20_000);
   }
-
 }

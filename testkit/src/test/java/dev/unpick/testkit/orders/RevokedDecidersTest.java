@@ -1,5 +1,7 @@
 package dev.unpick.testkit.orders;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.RepairView;
@@ -9,7 +11,6 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A revocation covers the answers that were given on its principal's authority. */
 final class RevokedDecidersTest {
@@ -25,40 +26,39 @@ final class RevokedDecidersTest {
     return depot.answer(plan, "replace").withInput(Depot.members("amount", 999_999));
   }
 
+  @Test
+  void alsoOnAPlanThatIsAppliedLater() {
+    RepairView plan = unpick.plan("bot");
+    unpick.cluster().inspector(Viewer.operator("rogue")).decide(raise(plan));
+    unpick.revoke("rogue");
 
-@Test
-void alsoOnAPlanThatIsAppliedLater() {
-RepairView plan = unpick.plan("bot");
-unpick.cluster().inspector(Viewer.operator("rogue")).decide(raise(plan));
-unpick.revoke("rogue");
+    unpick.apply(plan);
 
-unpick.apply(plan);
+    depot.assertOwed(5);
+    assertThat(depot.asked()).containsExactly("cited-read-changed");
+  }
 
-depot.assertOwed(5);
-assertThat(depot.asked()).containsExactly("cited-read-changed");
-}
+  @Test
+  void alsoUnderAGrant() {
+    unpick.revoke("bot");
+    depot.finish(depot.as(new Caller("till", List.of("leaked"))).decide(raise(null)));
 
-@Test
-void alsoUnderAGrant() {
-unpick.revoke("bot");
-depot.finish(depot.as(new Caller("till", List.of("leaked"))).decide(raise(null)));
+    unpick.revoke("leaked");
 
-unpick.revoke("leaked");
+    depot.assertOwed(5);
+  }
 
-depot.assertOwed(5);
-}
+  @Test
+  void andALaterAnswerStandsWhenItIsReinstated() {
+    unpick.revoke("bot");
+    Instant since = unpick.now();
+    depot.finish(depot.as(Caller.of("till")).decide(raise(null)));
+    unpick.revoke("till", since, since.plusSeconds(3600));
+    depot.decide("keep");
 
-@Test
-void andALaterAnswerStandsWhenItIsReinstated() {
-unpick.revoke("bot");
-Instant since = unpick.now();
-depot.finish(depot.as(Caller.of("till")).decide(raise(null)));
-unpick.revoke("till", since, since.plusSeconds(3600));
-depot.decide("keep");
+    unpick.reinstate("till");
 
-unpick.reinstate("till");
-
-depot.assertOwed(5);
-assertThat(depot.asked()).isEmpty();
-}
+    depot.assertOwed(5);
+    assertThat(depot.asked()).isEmpty();
+  }
 }

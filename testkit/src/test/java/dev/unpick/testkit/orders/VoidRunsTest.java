@@ -1,5 +1,7 @@
 package dev.unpick.testkit.orders;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -10,98 +12,99 @@ import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Taking an order back ends its own runs, and leaves what standing repairs have done. */
 final class VoidRunsTest {
   private final Depot depot = new Depot();
   private final TestCluster unpick = depot.unpick;
 
+  @Test
+  void reopeningAnAmendmentBringsNoRevokedPriceBack() {
+    depot.cap("owner", 5);
+    depot.cap("lax", 5000);
+    depot.price("bot", 999);
+    RepairView amendment = unpick.amend(Depot.change(depot.place(), "note", "second"));
+    unpick.revoke("bot");
+    unpick.revoke("lax");
 
-@Test
-void reopeningAnAmendmentBringsNoRevokedPriceBack() {
-depot.cap("owner", 5);
-depot.cap("lax", 5000);
-depot.price("bot", 999);
-RepairView amendment = unpick.amend(Depot.change(depot.place(), "note", "second"));
-unpick.revoke("bot");
-unpick.revoke("lax");
+    depot.reopen(amendment);
 
-depot.reopen(amendment);
+    assertThat(depot.card()).containsExactly(999L, -999L, 70L);
+  }
 
-assertThat(depot.card()).containsExactly(999L, -999L, 70L);
-}
+  @Test
+  void aFactThatIsInQuestionStaysSo() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("bot", 999);
+    ActionId call = depot.place();
+    RepairView first = unpick.amend(Depot.change(call, "note", "second"));
+    unpick.amend(Depot.change(call, "note", "third"));
+    unpick.revoke("bot");
 
-@Test
-void aFactThatIsInQuestionStaysSo() {
-depot.deploy(Depot.ledger(2).fact());
-depot.price("bot", 999);
-ActionId call = depot.place();
-RepairView first = unpick.amend(Depot.change(call, "note", "second"));
-unpick.amend(Depot.change(call, "note", "third"));
-unpick.revoke("bot");
+    depot.reopen(first);
 
-depot.reopen(first);
+    depot.assertOwed(999);
+    assertThat(depot.asked()).containsExactly("fact-changed");
+  }
 
-depot.assertOwed(999);
-assertThat(depot.asked()).containsExactly("fact-changed");
-}
+  @Test
+  void aFactThatComesBackWithAnotherInputIsAskedAbout() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("bot", 999);
+    depot.place();
+    unpick.revoke("till");
+    unpick.revoke("bot");
 
-@Test
-void aFactThatComesBackWithAnotherInputIsAskedAbout() {
-depot.deploy(Depot.ledger(2).fact());
-depot.price("bot", 999);
-depot.place();
-unpick.revoke("till");
-unpick.revoke("bot");
+    unpick.reinstate("till");
 
-unpick.reinstate("till");
+    assertThat(depot.card()).doesNotContain(70L);
+    assertThat(depot.asked()).containsExactly("fact-changed");
+  }
 
-assertThat(depot.card()).doesNotContain(70L);
-assertThat(depot.asked()).containsExactly("fact-changed");
-}
+  @Test
+  void aPatchOutlastsTheStopOfAnEarlierRepair() {
+    depot.price("bot", 999);
+    depot.place();
+    RepairView revocation = depot.withhold(() -> depot.revocation("bot"));
+    depot.deploy(Depot.ledger(3));
+    unpick.patch(Depot.CHARGE, 1, 3);
 
-@Test
-void aPatchOutlastsTheStopOfAnEarlierRepair() {
-depot.price("bot", 999);
-depot.place();
-RepairView revocation = depot.withhold(() -> depot.revocation("bot"));
-depot.deploy(Depot.ledger(3));
-unpick.patch(Depot.CHARGE, 1, 3);
+    unpick.stop(revocation);
 
-unpick.stop(revocation);
+    depot.assertOwed(1002);
+  }
 
-depot.assertOwed(1002);
-}
+  @Test
+  void aFilterThatMissesADecisionLeavesItsRuns() {
+    depot.cap("owner", 5);
+    depot.cap("clerk", 5000);
+    ActionId mistake = unpick.as("clerk").set(Depot.PRICE, "ann", 999L).action();
+    depot.place();
+    var undo = new AmendmentOrder(List.of(Amendment.undo(mistake)), "a test", null, null);
+    unpick.apply(depot.operator.amend(new Control.Author("clerk", "a test", ""), undo));
 
-@Test
-void aFilterThatMissesADecisionLeavesItsRuns() {
-depot.cap("owner", 5);
-depot.cap("clerk", 5000);
-ActionId mistake = unpick.as("clerk").set(Depot.PRICE, "ann", 999L).action();
-depot.place();
-var undo = new AmendmentOrder(List.of(Amendment.undo(mistake)), "a test", null, null);
-unpick.apply(depot.operator.amend(new Control.Author("clerk", "a test", ""), undo));
+    var billing =
+        new Ruling.Revoke("clerk", 0, Long.MAX_VALUE).narrowedTo(new Selector("bill", null, null));
+    unpick.finish(unpick.order(new Control.Revoke(unpick.author(), List.of(billing), true)));
 
-var billing = new Ruling.Revoke("clerk", 0, Long.MAX_VALUE).narrowedTo(new Selector("bill", null, null));
-unpick.finish(unpick.order(new Control.Revoke(unpick.author(), List.of(billing), true)));
+    assertThat(depot.card()).containsExactly(999L, -999L, 70L);
+  }
 
-assertThat(depot.card()).containsExactly(999L, -999L, 70L);
-}
+  @Test
+  void anAuthorsRunsCountAgainOnceItsRevocationEnds() {
+    depot.cap("owner", 5);
+    depot.cap("lax", 5000);
+    var raise =
+        new AmendmentOrder(
+            List.of(Depot.change(depot.charge("till", 30), "amount", 300)), "a test", null, null);
+    unpick.apply(depot.operator.amend(new Control.Author("deputy", "a test", ""), raise));
+    unpick.revoke("lax");
 
-@Test
-void anAuthorsRunsCountAgainOnceItsRevocationEnds() {
-depot.cap("owner", 5);
-depot.cap("lax", 5000);
-var raise = new AmendmentOrder(List.of(Depot.change(depot.charge("till", 30), "amount", 300)), "a test", null, null);
-unpick.apply(depot.operator.amend(new Control.Author("deputy", "a test", ""), raise));
-unpick.revoke("lax");
-
-unpick.stop(depot.withhold(() -> depot.revocation("deputy")));
-assertThat(depot.card()).containsExactly(30L, -30L, 300L);
-unpick.revoke("deputy");
-depot.assertOwed(30);
-unpick.reinstate("deputy");
-depot.assertOwed(300);
-}
+    unpick.stop(depot.withhold(() -> depot.revocation("deputy")));
+    assertThat(depot.card()).containsExactly(30L, -30L, 300L);
+    unpick.revoke("deputy");
+    depot.assertOwed(30);
+    unpick.reinstate("deputy");
+    depot.assertOwed(300);
+  }
 }
