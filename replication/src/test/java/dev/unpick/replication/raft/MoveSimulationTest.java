@@ -1,5 +1,6 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.replication.LogStatus;
@@ -255,6 +256,45 @@ class MoveSimulationTest {
     }
     assertThat(names("ab")).allMatch(name -> status(name).disk() == Disk.SUPERSEDED);
     assertThat(leader().state).hasSize(3);
+  }
+
+  @Test
+  void aGoneMajorityThatReachesNoSurvivorElectsNobody() throws IOException {
+    found(1);
+    names("ab").forEach(cluster::kill);
+    cluster.resume(1);
+    leader();
+    cluster.kill("c");
+    cluster.forgetTerms();
+
+    start("ab", "abc");
+    network.runFor(5000);
+
+    KnownBug.stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
+  }
+
+  @Test
+  void aFolderOnAMachineThatTheNodeHadLeftIsUnproven() throws IOException {
+    found(1);
+    cluster.kill("b");
+    Path left = Files.createDirectory(root.resolve("left"));
+    List<String> machine = List.of("b", "marks-b");
+    for (String name : machine) {
+      Files.move(root.resolve(name), left.resolve(name));
+    }
+    start("b", "abc");
+    write(3);
+    finishMove();
+    names("abc").forEach(cluster::kill);
+    for (String name : machine) {
+      FileUtils.deleteDirectory(root.resolve(name).toFile());
+      Files.move(left.resolve(name), root.resolve(name));
+    }
+
+    start("b", "abc");
+    network.runFor(100);
+
+    KnownBug.stillBreaks(() -> assertThat(status("b").disk()).isEqualTo(Disk.UNPROVEN));
   }
 
   @Test

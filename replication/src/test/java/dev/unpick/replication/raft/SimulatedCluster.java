@@ -107,7 +107,7 @@ final class SimulatedCluster implements AutoCloseable {
   void resume(int keptEntries) {
     int applied = replicas.values().stream().mapToInt(it -> it.state.size()).max().orElse(0);
     history.subList(Math.max(keptEntries, applied), history.size()).clear();
-    leaders.clear();
+    forgetTerms();
     var census = new Census();
     replicas.values().forEach(replica -> census.add(replica.log.status()));
     Resumption order = census.resumption(network.now());
@@ -118,7 +118,12 @@ final class SimulatedCluster implements AutoCloseable {
     }
   }
 
-  /** All that think they lead. */
+  /** Each lineage counts its own. */
+ void forgetTerms() {
+ leaders.clear();
+ }
+
+ /** All that think they lead. */
   List<Replica> leaders() {
     return replicas.values().stream().filter(replica -> replica.term > 0).toList();
   }
