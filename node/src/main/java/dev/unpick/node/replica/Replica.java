@@ -288,10 +288,11 @@ final class Replica implements LocalReplica, Whereabouts {
 
   /** Otherwise a follower would pass for sound, and a rolling restart go on to the last node. */
   private void checkTables(RunningReplica replica) {
+    Catalog catalog = services.config().catalog();
     misfit =
-        group == Catalog.COORDINATOR
+        group == Catalog.COORDINATOR || group > catalog.partitionCount()
             ? null
-            : Schema.misfit(replica.store(), services.config().catalog().ofPartition(group));
+            : Schema.misfit(replica.store(), catalog.ofPartition(group));
     if (misfit != null) {
       LOG.error("group-{}: this replica cannot lead: {}", group, misfit);
     }

@@ -1,8 +1,8 @@
 package dev.unpick.replication.raft;
 
-import dev.unpick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.LogStatus.Disk;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;

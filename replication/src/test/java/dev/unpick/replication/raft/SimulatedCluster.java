@@ -119,11 +119,11 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   /** Each lineage counts its own. */
- void forgetTerms() {
- leaders.clear();
- }
+  void forgetTerms() {
+    leaders.clear();
+  }
 
- /** All that think they lead. */
+  /** All that think they lead. */
   List<Replica> leaders() {
     return replicas.values().stream().filter(replica -> replica.term > 0).toList();
   }
