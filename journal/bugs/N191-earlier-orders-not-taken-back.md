@@ -4,4 +4,4 @@
 - **How it showed:** A reopened amendment stayed, since a later whole verdict had it in it. `revoke` named an old repair, and the decisions stayed.
 - **Cause:** The check for overruling had been dropped for old verdicts too. An old revocation passed for a repeat, though it reviewed no decision.
 - **Fix:** Old verdicts that were replaced are left and counted, as before. An old revocation is no repeat if its principal has given decisions.
-- **Test:** `PublishedVerdictsTest` holds the first half. Only the check's own script holds the second.
+- **Test:** `PublishedVerdictsTest` and `EarlierRevocationTest.aRevocationOfSomebodyWhoHasAmendedIsGivenAnew`.

@@ -3,10 +3,17 @@ package dev.unpick.testkit;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
@@ -14,12 +21,13 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Release 0.3.0 did not note which repair made a revocation. */
+/** An order is no repeat of one that an earlier release carried out differently. */
 final class EarlierRevocationTest {
   private final Table item = Table.of("shop", "item");
   private final Field<Long> price = item.integer("price");
   private final TestCluster unpick = TestCluster.of(Service.named("shop").tables(item).build());
 
+  /** Release 0.3.0 did not note which repair made a revocation. */
   @Test
   void anOlderReinstatementDoesNotPassForOneThatEndsIt() {
     unpick.as("bot").insert(item, "tea", Map.of("price", 5));
@@ -43,5 +51,29 @@ final class EarlierRevocationTest {
     unpick.reinstate("bot");
 
     assertThat(unpick.get(price, "tea")).isEqualTo(5);
+  }
+
+  /** Earlier releases revoked no decisions. */
+  @Test
+  void aRevocationOfSomebodyWhoHasAmendedIsGivenAnew() {
+    unpick.amend(Amendment.undo(unpick.as("ann").insert(item, "tea", Map.of("price", 5)).action()));
+    var chief = new Control.Author("chief", "a test", "");
+    var order =
+        new Control.Revoke(chief, List.of(new Ruling.Revoke("operator", 0, Long.MAX_VALUE)), true);
+    long earlier = unpick.finish(unpick.order(order)).id();
+    assertThat(unpick.order(order).id()).isEqualTo(earlier);
+    Group coordinator = unpick.cluster().coordinator();
+    coordinator.stop(0);
+    Codec<ObjectNode> json = Codec.json(ObjectNode.class);
+    ObjectNode stored =
+        json.decode(requireNonNull(coordinator.store().get(Spaces.REPAIRS, Keys.of(earlier))));
+    var put =
+        new Batch.Put(
+            Spaces.REPAIRS, Keys.of(earlier), json.encode(stored.remove(List.of("earliestClock"))));
+    long last = coordinator.store().lastBatch();
+    coordinator.commit(new Batch(last + 1, last, List.of(put), List.of(), List.of(), 0));
+    coordinator.start();
+
+    assertThat(unpick.order(order).id()).isGreaterThan(earlier);
   }
 }

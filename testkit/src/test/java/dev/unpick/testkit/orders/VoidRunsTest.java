@@ -2,6 +2,7 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -106,5 +107,21 @@ final class VoidRunsTest {
     depot.assertOwed(30);
     unpick.reinstate("deputy");
     depot.assertOwed(300);
+  }
+
+  @Test
+  void aStoppedAmendmentIsNotInTheResultsThatAQuestionKeeps() {
+    depot.cap("owner", 5);
+    depot.cap("lax", 5000);
+    ActionId charge = depot.charge("till", 100);
+    RepairView mistake =
+        depot.withhold(() -> depot.plan(null, Depot.change(charge, "amount", 200)));
+    unpick.amend(Depot.change(charge, "note", "second"));
+    unpick.revoke("lax");
+
+    unpick.stop(mistake);
+
+    assertThat(depot.asked()).containsExactly("now-rejected");
+    KnownBug.stillBreaks(() -> depot.assertOwed(100));
   }
 }
