@@ -54,8 +54,10 @@ class GroupsTest {
   void aRevocationIsDatedAfterTheClockOfANodeThatNoLongerAnswers() throws IOException {
     try (var cluster = new CounterCluster(root, List.of(List.of("a"), List.of("d")))) {
       cluster.skews.put("d", Duration.ofMinutes(9));
+      // A node that was never heard would count as being as fast as any can be.
+      cluster.addresses.keySet().retainAll(List.of("a", "d", "out"));
       cluster.startAll();
-      await("its time is known", () -> datedAhead(cluster).toMinutes() >= 8);
+      await("its time is known", () -> datedAhead(cluster).minusSeconds(30).toMinutes() == 8);
       cluster.kill("d");
 
       assertThat(datedAhead(cluster)).isBetween(Duration.ofMinutes(8), Duration.ofMinutes(10));
