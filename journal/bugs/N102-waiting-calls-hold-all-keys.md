@@ -14,3 +14,6 @@ full.
 
 **Cost, and what is left.** Keeping only the lanes in memory was considered, but a bound on those would again hold up all keys. A call that
 waits across a commit writes two more small entries. The first leader after an upgrade chains the calls that it finds.
+
+`FullInboxTest` had asserted the fault, that a call to another key does not run while 110,000 wait. It now asserts that the call runs. Its
+workload and its other assertions are as they were.

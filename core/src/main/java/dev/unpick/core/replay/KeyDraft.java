@@ -12,6 +12,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.RevisionRef;
+import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -156,17 +157,17 @@ public final class KeyDraft {
 
   DraftRow row(RowRef ref) {
     DraftRow row = rows.get(ref);
-    if (row == null) {
-      byte[] bytes = spill == null ? null : store.get(spill.space(), spill.rowKey(ref));
-      row = bytes == null ? new DraftRow(ref, this) : DraftRow.decode(ref, bytes, this);
-      // A long chain's list of pages does not count, since spilling would not shorten it.
-      weight +=
-          spill == null
-              ? 0
-              : BYTES_PER_ITEM
-                  + (bytes == null ? 0 : Math.min(bytes.length, Footprint.LARGE_BYTES));
-      rows.put(ref, row);
-    }
+    return row != null
+        ? row
+        : hold(ref, spill == null ? null : store.get(spill.space(), spill.rowKey(ref)));
+  }
+
+  private DraftRow hold(RowRef ref, byte @Nullable [] spilled) {
+    DraftRow row = spilled == null ? new DraftRow(ref, this) : DraftRow.decode(ref, spilled, this);
+    // A long chain's list of pages does not count, since spilling would not shorten it.
+    int bytes = spilled == null ? 0 : Math.min(spilled.length, Footprint.LARGE_BYTES);
+    weight += spill == null ? 0 : BYTES_PER_ITEM + bytes;
+    rows.put(ref, row);
     return row;
   }
 
@@ -235,7 +236,20 @@ public final class KeyDraft {
   /** A page of the keys that are rows at some position, in history or in the spill. */
   Rows.Candidates pastKeys(CommittedHistory history, int table, String from, String to, int limit) {
     Rows.Candidates page = history.pastKeys(table, from, to, limit);
-    return spill == null ? page : spill.plus(page, table, from, limit, store);
+    if (spill == null) {
+      return page;
+    }
+    var keys = new ArrayList<>(page.keys());
+    var quota = Quota.page(limit);
+    for (Store.Entry stored : spill.rows(table, from, page.until(), quota, store)) {
+      RowRef row = Spill.rowOf(stored);
+      keys.add(row.key());
+      // The scan is about to ask whether it exists.
+      if (!rows.containsKey(row)) {
+        hold(row, stored.value());
+      }
+    }
+    return new Rows.Candidates(keys, quota.isSpent() ? keys.getLast() + "\0" : page.until());
   }
 
   /** Live actions have inserted or deleted rows since the last job. Null if they are not known. */

@@ -1,6 +1,5 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.core.history.Rows;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
@@ -11,7 +10,6 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
@@ -89,14 +87,8 @@ public record Spill(int space, long number, Position lastEntry, long lastPage) {
     return bytes == null ? null : DraftRow.readMark(row, new Decoder(bytes));
   }
 
-  /** Adds its keys to a page of candidates for a scan, which may end sooner for that. */
-  Rows.Candidates plus(Rows.Candidates page, int table, String from, int limit, StoreReader store) {
-    var keys = new ArrayList<>(page.keys());
-    var quota = Quota.page(limit);
-    byte[] end = rowKey(new RowRef(table, page.until()));
-    for (Store.Entry entry : store.scan(space, rowKey(new RowRef(table, from)), end, quota)) {
-      keys.add(rowOf(entry).key());
-    }
-    return new Rows.Candidates(keys, quota.isSpent() ? keys.getLast() + "\0" : page.until());
+  /** A page of the rows of a table, with {@code from <= key < to}. */
+  List<Store.Entry> rows(int table, String from, String to, Quota quota, StoreReader store) {
+    return store.scan(space, rowKey(new RowRef(table, from)), rowKey(new RowRef(table, to)), quota);
   }
 }

@@ -22,7 +22,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
- * Calls that a slow repair holds back fill the inbox, and the repair needs new calls of its own.
+ * Calls that a slow repair holds back pile up in the inbox, and the repair needs new calls of its
+ * own.
  */
 final class FullInboxTest {
   private static final int BUMPS = 30_000;
@@ -73,7 +74,7 @@ final class FullInboxTest {
   }
 
   @Test
-  void aRepairEndsAlthoughTheCallsThatItHoldsBackFillTheInbox() {
+  void aRepairEndsAlthoughTheCallsThatItHoldsBackPileUp() {
     unpick.settleAfterEachWrite(false);
     unpick.as("ann").insert(GAUGE, "hot", Map.of("level", 0));
     unpick.as("ann").insert(GAUGE, "log", Map.of());
@@ -91,7 +92,7 @@ final class FullInboxTest {
     unpick.as("ann").call(RELAY, new Key("elsewhere"));
     timeline.runFor(Duration.ofMillis(100));
     assertThat(unpick.get(LEVEL, "hot")).as("the fence holds every call").isEqualTo(before);
-    assertThat(unpick.get(NOTES, "elsewhere")).as("the inbox takes no more").isZero();
+    assertThat(unpick.get(NOTES, "elsewhere")).as("another key goes on").isEqualTo(1);
     partition.holdRepair(false);
     unpick.finish(repair);
 
