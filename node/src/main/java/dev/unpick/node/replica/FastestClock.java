@@ -93,8 +93,8 @@ final class FastestClock implements Links.Service {
       return order;
     }
     long unknown = leads.keySet().containsAll(members) ? 0 : Timestamps.MAX_SKEW_MICROS;
-    long slowest = times.getMin() - unknown;
-    long fastest = times.getMax() + unknown;
+    long slowest = Math.min(times.getMin(), times.getMax() - unknown);
+    long fastest = Math.max(times.getMax(), times.getMin() + unknown);
     return order.between(
         fastest - slowest > AGREEING_MICROS ? slowest : null,
         order.dateAt(Math.max(micros(), fastest)));

@@ -130,6 +130,10 @@ final class HostedGroups implements Groups {
     Thread.ofPlatform().daemon().name("warm-up").start(this::warmUp);
     Chores.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
     scheduleScrub(config.scrubPeriod());
+    // The links come up meanwhile. Until a clock is heard, revocations ask about recent work.
+    for (int millis = 100; millis < 3000; millis += 100) {
+      var _ = upkeep.schedule(this::tellTime, millis, TimeUnit.MILLISECONDS);
+    }
   }
 
   @Override
@@ -307,6 +311,9 @@ final class HostedGroups implements Groups {
   }
 
   private void tellTime() {
+    if (closed.get()) {
+      return;
+    }
     byte[] times = services.fastestClock().tell(services.clock().microsAtMost());
     placedOn(Catalog.COORDINATOR).stream()
         .filter(node -> !node.equals(links.self()))

@@ -60,7 +60,7 @@ class GroupsTest {
       await("its time is known", () -> datedAhead(cluster).minusSeconds(30).toMinutes() == 8);
       cluster.kill("d");
 
-      assertThat(datedAhead(cluster)).isBetween(Duration.ofMinutes(8), Duration.ofMinutes(10));
+      assertThat(datedAhead(cluster)).isBetween(Duration.ofSeconds(510), Duration.ofSeconds(570));
     }
   }
 
