@@ -11,3 +11,6 @@
   `aGrantThatIsRepeatedUnderItsKeyIsTheSameGrant`; `SaveTest.aRowCanBeSavedAfterOneOfItsFieldsWasReadAgain`.
 - **Costs and what failed.** A program that sends the header with a batch must move its keys into the lines.
   Refusing a decision whose header and body have different keys was tried and taken back: the Java client sends both, so all its decisions failed.
+- **Found in the fix** by an outside check of the fixes, by a model. A `save` that put back a value which a later read had overtaken was
+  acknowledged and not written. It could mean either, so it is now refused (`SaveTest.aSaveOfAValueThatALaterReadHasOvertakenIsRefused`).
+  Two different grants under one key shared an id, which now also depends on the request.

@@ -8,3 +8,5 @@
   cursor. They leave it when they change, or when a retry succeeds. `current_at` stands still meanwhile.
 - **Test.** `MirrorTest.aRefusedRowIsNamedAndHoldsUpNoOther_untilItOrTheConstraintIsPutRight` and
   `aRunningMirrorFindsANewServiceAndADroppedTable`.
+- **Found in the fix** by an outside check of the fixes, by a model. Deferred constraints were made immediate before the writes, so two rows
+  that needed each other never arrived. They are now checked after (`MirrorTest.rowsThatOnlyTogetherMeetADeferredConstraintArrive`).

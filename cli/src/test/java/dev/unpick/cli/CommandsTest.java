@@ -279,11 +279,10 @@ class CommandsTest {
     String rows =
         """
         {"key":"large","front":"%s","back":"%s","length":1.234}
-        {"key":"begun","front":"%s","back":"%s"}
+        {"key":"edited","front":"%s","back":"%s"}
         {"key":"long","length":0.%s}
         """
             .formatted(half, half, half, half, "1".repeat(99));
-    ok("edit", "cafe.scroll", "begun", "front=" + half, "--insert");
     Path file = Files.writeString(folder.resolve("scrolls.jsonl"), rows);
     assertThat(ok("import", "cafe.scroll", file.toString()).out()).contains("3 inserted");
 
@@ -294,6 +293,10 @@ class CommandsTest {
       assertThat(ok("import", "cafe.scroll", folder.resolve(name).toString()).out())
           .contains("3 already there");
     }
+
+    ok("edit", "cafe.scroll", "edited", "--clear=back");
+    assertThat(run("import", "cafe.scroll", file.toString()).out())
+        .contains("0 inserted", "1 there with other values");
   }
 
   @Test

@@ -428,7 +428,10 @@ class ApiTest {
     for (String key : List.of("one", "one", "two")) {
       ids.add(ok(post(agent, "grants", "{'name':'scout'}", "Idempotency-Key", key)).get("id"));
     }
-    assertThat(ids.getFirst()).isEqualTo(ids.get(1)).isNotEqualTo(ids.get(2));
+    String other = "{'name':'scout','scope':'shop:read'}";
+    ids.add(ok(post(agent, "grants", other, "Idempotency-Key", "one")).get("id"));
+
+    assertThat(ids.getFirst()).isEqualTo(ids.get(1)).isNotIn(ids.get(2), ids.get(3));
   }
 
   @Test

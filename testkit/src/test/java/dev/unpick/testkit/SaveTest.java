@@ -74,4 +74,17 @@ final class SaveTest {
     assertThat(unpick.get(note, "tea")).isEqualTo("loose");
     assertThat(unpick.get(price, "tea")).isEqualTo(new BigDecimal("6.00"));
   }
+
+  @Test
+  void aSaveOfAValueThatALaterReadHasOvertakenIsRefused() {
+    Receipt whole = unpick.as("bob").readRow(item, "tea").receipt();
+    unpick.as("bot").set(price, "tea", new BigDecimal("5.00"));
+    ann.readRow(item, "tea", "price");
+
+    assertThatThrownBy(
+            () ->
+                ann.cite(whole)
+                    .save(item, "tea", Map.of("price", new BigDecimal("4.00"), "note", "loose")))
+        .hasMessageContaining("read with different values");
+  }
 }

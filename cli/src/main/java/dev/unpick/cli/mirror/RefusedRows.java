@@ -62,14 +62,16 @@ final class RefusedRows {
           service,
           rows.stream().map(RefusedRows::name).toArray(String[]::new));
     }
-    sql.run("set constraints all immediate");
     return writeOrHalve(rows, writer);
   }
 
   private int writeOrHalve(List<FeedPage.Row> rows, Writer writer) throws SQLException {
     Savepoint before = sql.connection().setSavepoint();
     try {
+      sql.run("set constraints all deferred");
       writer.write(rows);
+      // A deferred constraint is checked here, where its rows can be found, and not at the commit.
+      sql.run("set constraints all immediate");
       sql.connection().releaseSavepoint(before);
       return rows.size();
     } catch (SQLException e) {

@@ -82,17 +82,10 @@ final class RowLoader {
       return write(Request.insert(table.service(), table.name(), row.key(), parts.getFirst()))
           .thenCompose(_ -> complete(row, parts.subList(1, parts.size())));
     }
-    List<ObjectNode> lacking =
-        parts.stream()
-            .dropWhile(part -> part.propertyStream().allMatch(field -> has(stored, field)))
-            .toList();
-    if (!lacking.isEmpty()
-        && lacking.size() < parts.size()
-        && lacking.stream()
-            .flatMap(ObjectNode::propertyStream)
-            .noneMatch(field -> stored.has(field.getKey()))) {
-      return complete(row, lacking); // An earlier run was interrupted in this row.
-    }
+    String hint =
+        parts.size() > 1
+            ? ". If an import was interrupted in this row, delete it and import again"
+            : "";
     row.fields()
         .propertyStream()
         .filter(field -> !has(stored, field))
@@ -102,12 +95,13 @@ final class RowLoader {
                 differing.add(
                     new RowFile.Fault(
                         row.line(),
-                        "%s exists, with %s %s and not %s"
+                        "%s exists, with %s %s and not %s%s"
                             .formatted(
                                 row.key(),
                                 field.getKey(),
                                 Words.value(stored.get(field.getKey())),
-                                Words.value(field.getValue())))),
+                                Words.value(field.getValue()),
+                                hint))),
             unchanged::incrementAndGet);
     return CompletableFuture.allOf();
   }

@@ -406,6 +406,20 @@ class MirrorTest {
   }
 
   @Test
+  void rowsThatOnlyTogetherMeetADeferredConstraintArrive() throws Exception {
+    mirror();
+    String link =
+        "alter table \"Shop\".%s add foreign key (_key) references \"Shop\".%s initially deferred";
+    sql(link.formatted("order", "secret"));
+    sql(link.formatted("secret", "order"));
+    test.as("ann").insert(THING, "pair", Map.of());
+    test.as("ann").insert(SECRET, "pair", Map.of());
+
+    assertThat(mirror()).isEqualTo(2);
+    assertThat(keys("secret")).containsExactly("pair");
+  }
+
+  @Test
   void itOverwritesNeitherAnothersTableNorAnotherClustersRows() throws Exception {
     TestPostgres.run(database, "create schema \"Shop\"; create table \"Shop\".secret as select 7");
     assertThatThrownBy(this::mirror).hasMessageContaining("no mirror made it");

@@ -74,7 +74,7 @@ public final class Edits {
 
   /**
    * A whole-row save, as a set of only the fields that differ from what its author read. That is
-   * the latest read of all that is saved. A field that was read again since may have either value.
+   * the latest read of all that is saved. A field that was read again since may have its new value.
    * One that the author has edited since is compared with what those edits may have {@code left}.
    */
   public static EditInput narrow(Program.Edit save, List<Receipt> reads, List<Cells> left) {
@@ -110,6 +110,8 @@ public final class Edits {
         if (!Cells.has(save.mask(), cell)) {
           cleared.add(field.name());
         }
+      } else {
+        requireOneMeaning(field, saved, read, reads, left);
       }
     }
     ObjectNode fields = JsonValues.fields(save.table(), save.values(), changed & save.mask());
@@ -119,6 +121,31 @@ public final class Edits {
         save.key(),
         fields,
         cleared.isEmpty() ? null : cleared);
+  }
+
+  /**
+   * For a field that is not written. If it was read again with another value, an earlier one may be
+   * meant to be put back, or may only be left over in the author's copy of the row.
+   */
+  private static void requireOneMeaning(
+      Field<?> field, Value saved, Receipt whole, List<Receipt> reads, List<Cells> left) {
+    int cell = field.number();
+    List<Value> seen =
+        reads.stream()
+            .filter(each -> each.clock() >= whole.clock() && Cells.has(each.mask(), cell))
+            .sorted(Comparator.comparingLong(Receipt::clock))
+            .map(each -> each.values().get(cell))
+            .toList();
+    boolean readsDiffer = seen.stream().anyMatch(value -> !isSame(value, seen.getLast()));
+    boolean isLatest =
+        isSame(seen.getLast(), saved)
+            && left.stream().allMatch(row -> isSame(row.get(cell), saved));
+    if (readsDiffer && !isLatest) {
+      throw new IllegalArgumentException(
+          ("%s has been read with different values, so this save may or may not mean to change it."
+                  + " Read the whole row again, or set the field")
+              .formatted(field));
+    }
   }
 
   /**

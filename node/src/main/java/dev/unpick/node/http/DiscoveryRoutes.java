@@ -82,7 +82,7 @@ final class DiscoveryRoutes {
     if (seconds != null && seconds < 1) {
       throw new IllegalArgumentException("lifetimeSeconds must be 1 or more");
     }
-    String grant = "grant:" + HexFormat.of().toHexDigits(grantNumber(exchange, request.name()));
+    String grant = "grant:" + HexFormat.of().toHexDigits(grantNumber(exchange, request));
     Identity child =
         parent.delegate(
             request.name(),
@@ -97,12 +97,15 @@ final class DiscoveryRoutes {
   }
 
   /** A repeat under an idempotency key names the same grant, so that one revocation covers both. */
-  private static long grantNumber(Exchange exchange, String name) {
+  private static long grantNumber(Exchange exchange, Grants.Delegate asked) {
     String key = exchange.request().getHeader(Exchange.IDEMPOTENCY_KEY);
     if (key == null || key.isEmpty()) {
       return ThreadLocalRandom.current().nextLong();
     }
-    String request = Json.write(List.of(exchange.identity().caller(), name, key));
+    String request =
+        Json.write(
+            List.of(
+                exchange.identity().caller(), exchange.identity().scope().toString(), asked, key));
     return UUID.nameUUIDFromBytes(request.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
