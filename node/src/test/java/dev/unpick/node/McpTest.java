@@ -198,6 +198,11 @@ class McpTest {
       assertThat(threads.invokeAll(Collections.nCopies(1200, read)))
           .extracting(answer -> answer.resultNow().statusCode())
           .containsOnly(200);
+
+      Callable<HttpResponse<String>> poll = () -> down.send(token, "GET", "/v1/decisions", "");
+      assertThat(threads.invokeAll(Collections.nCopies(1200, poll)))
+          .extracting(answer -> answer.resultNow().statusCode())
+          .containsOnly(503);
     }
   }
 }

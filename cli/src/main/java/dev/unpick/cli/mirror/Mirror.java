@@ -111,6 +111,9 @@ final class Mirror {
         begun = true;
         Thread.sleep(RETRY);
       }
+      if (begun) {
+        target.requireNotEmptied();
+      }
       Future<Fetched> next = fetch(prepare(target), Duration.ZERO);
       begun = true;
       for (int silentPages = 0; ; ) {

@@ -65,6 +65,20 @@ final class Target implements AutoCloseable {
         .contains("t");
   }
 
+  /**
+   * For a mirror that has run here before. A restore would load its old rows into tables that were
+   * made meanwhile, and nothing would show it.
+   */
+  void requireNotEmptied() throws SQLException {
+    if (sql.texts("select 1 from pg_namespace where nspname in ('unpick_mirror', ?)", service)
+        .isEmpty()) {
+      throw new SQLException(
+          "All that was mirrored is gone, as before a restore. To copy it again instead, restart"
+              + " the mirror",
+          Postgres.NO_TABLE);
+    }
+  }
+
   /** Creates what is missing, and returns the cursor to go on from: null to copy every row. */
   @Nullable String prepare(
       String cluster, Schema.Service schema, Selection selection, boolean recopy)

@@ -24,7 +24,7 @@ import dev.unpick.terminal.Terminal;
 import dev.unpick.testkit.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -77,6 +77,7 @@ class MirrorTest {
   private volatile Supplier<List<Schema.Service>> schema = () -> List.of(described("Shop"));
   private String cluster = "test";
   private String database;
+  private final StringWriter said = new StringWriter();
 
   @BeforeAll
   static void start() throws Exception {
@@ -118,7 +119,7 @@ class MirrorTest {
   }
 
   private long mirror(boolean once, String... names) throws Exception {
-    var quiet = new PrintWriter(Writer.nullWriter());
+    var quiet = new PrintWriter(said, true);
     while (!ask(database, "select 1 from pg_locks where locktype = 'advisory'").isEmpty()) {
       Thread.sleep(10); // The server ends the last run's session a moment after it was closed.
     }
@@ -347,6 +348,28 @@ class MirrorTest {
 
         assertThat(awaitRow("Shop", "secret")).isEqualTo("quiet");
         assertThat(awaitRow("later", "excluded")).isEqualTo("new");
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  @Test
+  void aRunningMirrorLeavesAnEmptiedDatabaseToItsRestore() throws Exception {
+    test.as("ann").insert(SECRET, "quiet", Map.of());
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      var _ = threads.submit(() -> mirror(false));
+      try {
+        awaitRow("Shop", "secret");
+        String schemas = "select 1 from pg_namespace where nspname in ('Shop', 'unpick_mirror')";
+        sql(
+            "alter schema \"Shop\" rename to dumped; alter schema unpick_mirror rename to"
+                + " dumped_state");
+
+        while (!said.toString().contains("as before a restore")) {
+          assertThat(ask(database, schemas)).isEmpty();
+          Thread.sleep(50);
+        }
       } finally {
         threads.shutdownNow();
       }

@@ -140,9 +140,16 @@ public final class InspectRoutes {
 
   /** Every role sees decisions: operators and auditors all of them, and the others their own. */
   private void mountDecisions() {
-    get("/v1/decisions/groups", SIGN_IN, (cluster, in) -> cluster.decisionGroups(in.decisions()));
-    get("/v1/decisions", SIGN_IN, (cluster, in) -> cluster.decisions(in.decisions(), in.paging()));
-    routes.post("/v1/decisions", DECIDE_OWN, endpoint((cluster, in) -> cluster.decide(in.order())));
+    routes.get(
+        "/v1/decisions/groups",
+        SIGN_IN,
+        forEveryRole((cluster, in) -> cluster.decisionGroups(in.decisions())));
+    routes.get(
+        "/v1/decisions",
+        SIGN_IN,
+        forEveryRole((cluster, in) -> cluster.decisions(in.decisions(), in.paging())));
+    routes.post(
+        "/v1/decisions", DECIDE_OWN, forEveryRole((cluster, in) -> cluster.decide(in.order())));
     routes.post(
         "/v1/amendments",
         Permission.OPERATE,
@@ -278,6 +285,15 @@ public final class InspectRoutes {
   private List<Integer> holderOfCell(Parameters in) {
     CellName cell = in.cell();
     return catalog.find(cell.service()).map(it -> it.partitionOf(cell.key())).stream().toList();
+  }
+
+  /** Agents are many, and all wait while one partition that they reach is down. */
+  private Routes.Endpoint forEveryRole(BiFunction<Inspection, Parameters, Object> answer) {
+    return endpoint(
+        (cluster, in) ->
+            in.exchange().identity().may(INSPECT)
+                ? answer.apply(cluster, in)
+                : routes.awaitGroup(() -> answer.apply(cluster, in)));
   }
 
   private Routes.Endpoint endpoint(BiFunction<Inspection, Parameters, Object> answer) {

@@ -170,8 +170,8 @@ final class Tools {
         (identity, given) -> {
           identity.require(Permission.DECIDE_OWN);
           given.putArray("ids").add(given.remove("id"));
-          return Json.write(
-              inspectors.apply(identity).decide(Json.read(Json.write(given), DecisionOrder.class)));
+          DecisionOrder order = Json.read(Json.write(given), DecisionOrder.class);
+          return Json.write(routes.awaitGroup(() -> inspectors.apply(identity).decide(order)));
         });
   }
 
