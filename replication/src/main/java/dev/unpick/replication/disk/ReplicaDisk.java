@@ -54,7 +54,7 @@ public final class ReplicaDisk implements Closeable {
             directory.resolve("log"),
             segmentBytes,
             this::note,
-            rest -> checkTorn(rest, snapshot, promised));
+            rest -> checkTorn(rest, directory, snapshot, promised));
     tail = new SharedTail(shared, log, directory);
     try {
       tail.recover(this::note);
@@ -190,13 +190,15 @@ public final class ReplicaDisk implements Closeable {
   }
 
   /**
-   * A write that a crash interrupted was never acknowledged, so it may be cut. Nothing else may.
+   * A write that a crash or a full disk interrupted may be cut: its entries were never
+   * acknowledged, or the shared log still has them. Nothing else may.
    */
-  private static void checkTorn(
-      SegmentLog.Remains rest, Position snapshot, Mark.@Nullable Promises promised)
-      throws CorruptionException {
+  private void checkTorn(
+      SegmentLog.Remains rest, Path directory, Position snapshot, Mark.@Nullable Promises promised)
+      throws IOException {
     long written = promised == null ? rest.writtenThrough() : promised.last().index();
-    if (written >= rest.index() && written > snapshot.index()) {
+    long firstLost = rest.index() + SharedTail.leftIn(shared, directory, rest.index()).size();
+    if (written >= firstLost && written > snapshot.index()) {
       throw new CorruptionException(
           "Entry " + rest.index() + " in " + rest.file() + " fails its checksum");
     }

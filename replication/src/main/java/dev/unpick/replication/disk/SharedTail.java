@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * to the folder, entries that follow on from its log and have its token are that log's own.
  */
 final class SharedTail {
+  private static final String TOKEN_FILE = "shared-log-token";
   private static final int MAX_BYTES = 1 << 20;
 
   /** More costs more to write twice than to sync by itself. */
@@ -41,7 +42,7 @@ final class SharedTail {
     this.shared = shared;
     this.own = own;
     this.directory = directory;
-    tokenFile = directory.resolve("shared-log-token");
+    tokenFile = directory.resolve(TOKEN_FILE);
   }
 
   /** Null if there is none. */
@@ -54,14 +55,18 @@ final class SharedTail {
     }
   }
 
+  /** What an earlier process left in the shared log, from an index on. It changes nothing. */
+  static List<byte[]> leftIn(SharedLog shared, Path directory, long from) throws IOException {
+    Path file = directory.resolve(TOKEN_FILE);
+    Long token = readToken(file);
+    return token == null ? List.of() : shared.recover(shared.owner(file, token), from);
+  }
+
   /** Takes back what an earlier process left in the shared log. */
   void recover(Consumer<byte[]> found) throws IOException {
-    Long token = readToken(tokenFile);
-    if (token != null) {
-      List<byte[]> left = shared.recover(shared.owner(tokenFile, token), own.lastIndex() + 1);
-      moveToOwnLog(left);
-      left.forEach(found);
-    }
+    List<byte[]> left = leftIn(shared, directory, own.lastIndex() + 1);
+    moveToOwnLog(left);
+    left.forEach(found);
     deleteToken();
   }
 

@@ -121,6 +121,20 @@ class SharedLogTest {
   }
 
   @Test
+  void aCopyFromTheSharedLogThatWasCutShortIsNoDamage() throws IOException {
+    ReplicaDisk disk = open("replica");
+    share(disk, 1, "acknowledged");
+    crash();
+    // What a full disk leaves of the move to the replica's own log.
+    Files.write(root.resolve("replica/log/00000000000000000001.log1"), new byte[] {0, 0, 0, 21, 7});
+
+    ReplicaDisk again = open("replica");
+
+    assertThat(entriesOf(again)).containsExactly("acknowledged");
+    assertThat(again.provenCurrent()).isTrue();
+  }
+
+  @Test
   void aFailedWriteIsLeftToEachReplicasOwnLog() throws IOException {
     ReplicaDisk disk = open("replica");
     Path obstacle = Files.createFile(root.resolve("shared"));
