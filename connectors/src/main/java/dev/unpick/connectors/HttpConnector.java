@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -132,8 +133,7 @@ final class HttpConnector implements Connector {
       ClassicHttpResponse response = client().executeOpen(null, request, context);
       return judge(attempt, response, body(response));
     } catch (IOException e) {
-      // In TLS 1.3 a receiver refuses its client after the client has finished its handshake.
-      if (context.getAttribute(CONNECTED) == null || e instanceof SSLHandshakeException) {
+      if (context.getAttribute(CONNECTED) == null || refusesTheClient(e)) {
         return Outcome.notSent("Cannot connect to " + base + ": " + e.getMessage(), 0);
       }
       return Outcome.unknown(
@@ -147,8 +147,18 @@ final class HttpConnector implements Connector {
     }
   }
 
-  /** Empty if it is too long or breaks off. The status has been given all the same. */
-  private static String body(ClassicHttpResponse response) {
+  /**
+   * In TLS 1.3 that comes after the client's handshake has ended. The exception's type alone proves
+   * nothing: the JDK may also use it for a connection that closes after the request.
+   */
+  private static boolean refusesTheClient(IOException failure) {
+    return failure instanceof SSLHandshakeException
+        && String.valueOf(failure.getMessage())
+            .contains("Received fatal alert: certificate_required");
+  }
+
+  /** Null if it breaks off, and empty if it is too long. The status has been given all the same. */
+  private static @Nullable String body(ClassicHttpResponse response) {
     HttpEntity entity = response.getEntity();
     try {
       byte[] bytes =
@@ -161,7 +171,7 @@ final class HttpConnector implements Connector {
       String text = new String(bytes, charset);
       return text.startsWith("\uFEFF") ? text.substring(1) : text;
     } catch (IOException _) {
-      return "";
+      return null;
     }
   }
 
@@ -191,14 +201,14 @@ final class HttpConnector implements Connector {
     return request;
   }
 
-  private Outcome judge(Attempt attempt, ClassicHttpResponse response, String body) {
+  private Outcome judge(Attempt attempt, ClassicHttpResponse response, @Nullable String body) {
     int status = response.getCode();
     if (status == 200 || status == 201 || status == 204) {
-      return Outcome.done(body);
+      return Outcome.done(Objects.requireNonNullElse(body, ""));
     }
     Header retryAfter = response.getFirstHeader("Retry-After");
     long wait = retryAfter == null ? 0 : micros(retryAfter.getValue());
-    String reason = "HTTP " + status + " " + body;
+    String reason = "HTTP " + status + " " + Objects.requireNonNullElse(body, "");
     boolean lookUp = attempt.verb() == Attempt.Verb.LOOK_UP;
     return switch (status) {
       case 202 -> Outcome.pending(wait);

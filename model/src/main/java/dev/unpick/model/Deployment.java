@@ -6,6 +6,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -128,16 +129,28 @@ public final class Deployment {
         var old = new Deployment(before, firstPartition, partitions);
         old.handlers.forEach(
             (name, versions) ->
-                requireKey(latest(name), versions.lastEntry().getValue().endpoint().keyField()));
+                requireKey(latest(name), versions.lastEntry().getValue().endpoint()));
       }
     }
   }
 
-  private static void requireKey(@Nullable Handler<?> handler, String oldKey) {
+  /** Whether one input has all the members that another requires. */
+  private static boolean covers(Endpoint<?> one, Endpoint<?> other) {
+    List<String> names =
+        Arrays.stream(one.input().getRecordComponents()).map(RecordComponent::getName).toList();
+    return Arrays.stream(other.input().getRecordComponents())
+        .allMatch(
+            part ->
+                names.contains(part.getName())
+                    || part.getAnnotatedType().isAnnotationPresent(Nullable.class));
+  }
+
+  private static void requireKey(@Nullable Handler<?> handler, Endpoint<?> old) {
+    String oldKey = old.keyField();
     if (handler != null
         && !handler.endpoint().keyField().equals(oldKey)
-        && Arrays.stream(handler.endpoint().input().getRecordComponents())
-            .anyMatch(part -> part.getName().equals(oldKey))) {
+        && covers(handler.endpoint(), old)
+        && covers(old, handler.endpoint())) {
       throw new IllegalArgumentException(
           "%s had the key %s, and now has %s, so a retry could run twice. Give the new handler another name"
               .formatted(handler.endpoint(), oldKey, handler.endpoint().keyField()));

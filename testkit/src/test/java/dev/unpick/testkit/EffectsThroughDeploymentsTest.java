@@ -1,11 +1,13 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
@@ -42,6 +44,8 @@ final class EffectsThroughDeploymentsTest {
   record PayIn(String key, long amount, String currency) {}
 
   record Paid(String key, String receipt) {}
+
+  record PaidAt(String key, String receipt, String desk) {}
 
   private final Table menu = Table.of("shop", "menu");
   private final Field<Long> price = menu.integer("price");
@@ -203,6 +207,86 @@ final class EffectsThroughDeploymentsTest {
 
     assertThat(unpick.get(receipt, "ann")).isEqualTo("R");
     assertThat(questions(unpick)).isEmpty();
+  }
+
+  @Test
+  void anAnswerIsTakenByTheVersionOfItsHandlerThatIsActiveWhenItComes() {
+    var kind = pay("bank", "pay").onResult(paid);
+    var unpick = start(shop(kind));
+    unpick.receivers().behave(kind, _ -> Outcome.pending(5_000_000));
+    sell(unpick, "ann");
+    var paidAt = new Endpoint<>("shop", "paid", PaidAt.class, "key");
+    unpick.deploy(
+        Service.named("shop")
+            .tables(menu)
+            .effect(pay("bank", "pay").onResult(paidAt))
+            .handler(
+                Handler.of(
+                    paidAt, 2, (on, in) -> on.row(menu, in.key).upsert().set(receipt, in.desk)))
+            .build(),
+        ledger);
+
+    unpick.receivers().behave(kind, _ -> Outcome.done("{\"receipt\":\"R\",\"desk\":\"D\"}"));
+    unpick.advance(Duration.ofSeconds(6));
+
+    assertThat(unpick.get(receipt, "ann")).isEqualTo("D");
+  }
+
+  @Test
+  void aPatchThatAddsAMemberToAPayloadStillCorrectsIt() {
+    var unpick =
+        start(
+            shop(
+                EffectKind.through("post", "note", Pay.class)
+                    .correctedBy(all -> all.getFirst().sent())));
+    sell(unpick, "ann");
+    var note =
+        EffectKind.through("post", "note", PayIn.class).correctedBy(all -> all.getFirst().right());
+    unpick.deploy(
+        Service.named("shop")
+            .tables(menu)
+            .effect(note)
+            .handler(
+                Handler.of(
+                    sell,
+                    2,
+                    (on, in) -> on.effect("it", note, in.key, new PayIn(in.key, 7, "EUR"))))
+            .build(),
+        ledger);
+
+    unpick.patch(sell, 1, 2);
+
+    assertThat(heard(unpick)).containsExactly("post 100", "post 7");
+  }
+
+  @Test
+  void aPostingIsReversedAfterItsHandlersVersionHasLeftTheJar() {
+    Service shop = shop(reversed(EffectKind.into(post, "posting")));
+    var unpick = start(shop);
+    sell(unpick, "ann");
+    var postIn = new Endpoint<>("ledger", "post", PayIn.class, "key");
+    unpick.deploy(
+        shop,
+        Service.named("ledger")
+            .tables(account)
+            .handler(Handler.of(postIn, 2, (_, _) -> {}))
+            .build());
+
+    unpick.revoke("till");
+
+    assertThat(questions(unpick)).containsExactly("compensation-threw:shop:posting");
+    KnownBug.stillBreaks(() -> assertThat(unpick.get(owed, "ann")).isZero());
+  }
+
+  @Test
+  void aReleaseWhoseKeyAndInputBothDifferCanBeRolledBack() {
+    var byReceipt = new Endpoint<>("ledger", "post", Paid.class, "receipt");
+    Service earlier =
+        Service.named("ledger").handler(Handler.of(byReceipt, 1, (_, _) -> {})).build();
+
+    assertThatCode(
+            () -> new Catalog().add(earlier, 2).ofPartition(1).requireKeysOf(List.of(ledger)))
+        .doesNotThrowAnyException();
   }
 
   @Test

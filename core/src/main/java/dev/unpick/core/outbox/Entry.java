@@ -25,6 +25,7 @@ final class Entry {
    * @param takenBack what the receiver has confirmed a compensation of, if anything
    * @param takenBackOperation the operation that had sent that
    * @param takenBackRelease its {@link Entry#release}
+   * @param takenBackAnswer what the receiver had answered to it, if a result took that
    * @param sharedCorrection the key of that compensation, if other effects shared it; or else empty
    */
   record Listing(
@@ -35,6 +36,7 @@ final class Entry {
       Run.@Nullable Effect takenBack,
       int takenBackOperation,
       @Nullable Long takenBackRelease,
+      String takenBackAnswer,
       String sharedCorrection) {
     boolean isOpen() {
       return status == Status.PENDING || status == Status.AWAITING_DECISION;
@@ -49,6 +51,7 @@ final class Entry {
           takenBack,
           takenBackOperation,
           takenBackRelease,
+          takenBackAnswer,
           sharedCorrection);
     }
 
@@ -56,9 +59,10 @@ final class Entry {
       return isOpen() && takenBack == null;
     }
 
-    Listing compensating(Run.Effect sent, int operation, @Nullable Long release, String shared) {
+    Listing compensating(
+        Run.Effect sent, int operation, @Nullable Long release, String answer, String shared) {
       return mayBeCompensated()
-          ? new Listing(repair, status, subject, right, sent, operation, release, shared)
+          ? new Listing(repair, status, subject, right, sent, operation, release, answer, shared)
           : this;
     }
   }
@@ -260,14 +264,19 @@ final class Entry {
    *
    * @param credited the listings in which that counts
    */
-  void compensated(Run.@Nullable Effect now, String sharedCorrection, Predicate<Listing> credited) {
+  void compensated(
+      Run.@Nullable Effect now,
+      String sharedCorrection,
+      String heldAnswer,
+      Predicate<Listing> credited) {
     Run.Effect sent = Objects.requireNonNull(held);
     listings =
         listings.stream()
             .map(
                 one ->
                     credited.test(one)
-                        ? one.compensating(sent, heldOperation, release, sharedCorrection)
+                        ? one.compensating(
+                            sent, heldOperation, release, heldAnswer, sharedCorrection)
                         : one)
             .toList();
     held = now;

@@ -173,7 +173,9 @@ final class EntryCodec {
     out.number(listing.repair()).constant(listing.status());
     effect(effect(effect(out, listing.subject()), listing.right()), listing.takenBack());
     out.number(listing.takenBackOperation());
-    out.optional(listing.takenBackRelease(), Encoder::fixed).text(listing.sharedCorrection());
+    out.optional(listing.takenBackRelease(), Encoder::fixed)
+        .text(listing.takenBackAnswer())
+        .text(listing.sharedCorrection());
   }
 
   private Entry.Listing listing(Decoder in, int format) {
@@ -185,6 +187,7 @@ final class EntryCodec {
         effect(in),
         in.count(),
         format > SECOND_FORMAT ? in.optional(Decoder::fixed) : null,
+        format > SECOND_FORMAT ? in.text() : "",
         format > SECOND_FORMAT ? in.text() : "");
   }
 

@@ -10,6 +10,10 @@ import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -79,7 +83,22 @@ final class Kinds {
     if (sent == null) {
       return null;
     }
-    Declared newest = newest(entry.position(), subject, sent, it -> haveOneReceiver(it, sent));
+    Predicate<Declared> wanted = it -> haveOneReceiver(it, sent);
+    Declared newest = newest(entry.position(), subject, sent, wanted);
+    Run.Effect right = entry.corrected();
+    if (right != null && newest.kind.compensation() instanceof Compensation.Correction) {
+      // One function gets both, and mended code may have given the right one more members.
+      Declared forRight = newest(entry.position(), right, sent, wanted);
+      newest =
+          forRight.equals(newest)
+              ? newest
+              : firstThat(
+                      Stream.of(newest, forRight),
+                      type ->
+                          Json.readBack(subject.payload(), type) != null
+                              && Json.readBack(right.payload(), type) != null)
+                  .orElse(newest);
+    }
     // A key is not remembered for longer than its receiver promised when it got it.
     return entry.held == null
             && sent.kind.deduplication().compareTo(newest.kind.deduplication()) < 0
@@ -130,9 +149,43 @@ final class Kinds {
     return entry.wanted == null ? null : resultOf(toSend(entry.position(), entry.wanted));
   }
 
-  /** The result handler as the release of another action's time declares it. */
-  @Nullable Endpoint<?> resultAt(Position action, String kind) {
-    return resultOf(firstSince(action, kind));
+  /** A result handler with an input that the code of a position takes. The end stands for now. */
+  Endpoint<?> asTakenAt(Position position, Endpoint<?> promised) {
+    Catalog release = catalog.copyOf(since(position).getFirst());
+    List<Handler<?>> versions =
+        release == null
+            ? List.of()
+            : release.ofPartition(partition).service().handlers().stream()
+                .filter(it -> it.endpoint().name().equals(promised.name()))
+                .toList();
+    return versions.stream()
+        .max(
+            Comparator.comparing(
+                    (Handler<?> it) -> members(it.endpoint()).equals(members(promised)))
+                .thenComparingInt(Handler::version))
+        .<Endpoint<?>>map(Handler::endpoint)
+        .orElse(promised);
+  }
+
+  private static List<String> members(Endpoint<?> endpoint) {
+    return Arrays.stream(endpoint.input().getRecordComponents())
+        .map(RecordComponent::getName)
+        .toList();
+  }
+
+  /**
+   * Throws an {@link IllegalArgumentException} if the active code of its handler refuses a posting.
+   */
+  void requireTaker(EffectKind<?> kind, String payload) {
+    Catalog release = catalog.copyOf(active());
+    if (release != null && kind.route() instanceof EffectKind.Inside<?>(var endpoint)) {
+      if (!release.serviceOrThrow(endpoint.service()).takes(endpoint.name(), payload)) {
+        throw new IllegalArgumentException(
+            "No version of "
+                + endpoint
+                + " takes this input any more. Deploy one that does, and send it again");
+      }
+    }
   }
 
   private static @Nullable Endpoint<?> resultOf(@Nullable Declared declared) {

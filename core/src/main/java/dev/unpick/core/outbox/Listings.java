@@ -59,7 +59,7 @@ final class Listings {
   void open(Entry entry, long repair, Run.Effect subject) {
     if (entry.listing(repair) == null) {
       var listing =
-          new Entry.Listing(repair, Status.PENDING, subject, entry.wanted, null, 0, null, "");
+          new Entry.Listing(repair, Status.PENDING, subject, entry.wanted, null, 0, null, "", "");
       entry.listings = Entry.plus(entry.listings, listing);
       members.add(repair, entry.id);
       count(listing, 1);

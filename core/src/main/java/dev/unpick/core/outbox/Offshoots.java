@@ -20,8 +20,9 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
     linked.linkedTo = Objects.requireNonNullElse(failed.linkedTo, failed.id.name());
     int number = listing.takenBackOperation();
     String foreignKey = failed.inherited.get(number);
-    linked.received(sent, foreignKey == null ? number : linked.inherit(foreignKey), "");
-    linked.wanted = failed.wanted;
+    linked.received(
+        sent, foreignKey == null ? number : linked.inherit(foreignKey), listing.takenBackAnswer());
+    linked.wanted = isOneMessage(failed, linked) ? failed.wanted : null;
     linked.wanted = reconciler.isCorrected(linked) ? linked.corrected() : null;
     linked.question = Cause.FAILED_LATER;
     listings.open(linked, listing.repair(), sent);
@@ -50,9 +51,13 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
 
   /** A recipient believes one thing, so the origin takes over what the failed correction missed. */
   private void followCorrection(Entry origin, Entry offshoot, long now) {
+    Entry carrier = reconciler.carrierOf(offshoot);
+    boolean isOne = isOneMessage(origin, offshoot);
     if (origin.operation == null
-        && offshoot.operation == null
+        && !carrier.isUnderWay()
+        && (isOne || origin.held == null)
         && Objects.equals(origin.held, offshoot.wanted)) {
+      reconciler.abandon(carrier, now);
       origin.held = offshoot.held;
       origin.release = offshoot.release;
       String key = offshoot.inherited.get(offshoot.heldOperation);
@@ -63,12 +68,17 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
       offshoot.held = null;
       offshoot.wanted = null;
       offshoot.moved = "What was sent has passed to " + origin.id;
-    } else {
+    } else if (isOne) {
       offshoot.wanted = origin.wanted;
       offshoot.wanted = offshoot.corrected();
     }
     offshoot.left &= offshoot.held != null;
     reconciler.reconcile(offshoot, now);
+  }
+
+  /** Otherwise the origin has withdrawn that message, and what it has sent since is another. */
+  private boolean isOneMessage(Entry origin, Entry offshoot) {
+    return origin.held != null && reconciler.heldKey(origin).equals(reconciler.heldKey(offshoot));
   }
 
   private List<Entry> of(Entry origin) {

@@ -154,6 +154,7 @@ final class Operations {
       if (payload.length() > Limits.OUTPUT_CHARS) {
         throw new IllegalArgumentException("It is over " + Limits.OUTPUT_CHARS + " characters");
       }
+      kinds.requireTaker(kind, payload);
       operation.composed = payload;
     } catch (OutOfMemoryError e) {
       throw e;

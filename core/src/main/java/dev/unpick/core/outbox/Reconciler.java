@@ -74,6 +74,16 @@ final class Reconciler {
         : book.retained(carrier.operation.members);
   }
 
+  /** The key under which what an entry holds was sent. */
+  String heldKey(Entry entry) {
+    return entry.sendKey(cluster, entry.heldOperation);
+  }
+
+  /** The receiver's answer to what an entry holds, if a result has a use for it. */
+  String answerOf(Entry entry) {
+    return results.keepsAnswer(entry) ? results.answer(entry) : "";
+  }
+
   /** Whether a person has said that a carrier's operation is not to be tried again. */
   boolean isLeft(Entry carrier) {
     return carrier.leftOld || groupOf(carrier).stream().anyMatch(member -> member.left);
@@ -133,7 +143,7 @@ final class Reconciler {
       if (operation.step == Operation.Step.SEND) {
         member.received(operation.subject, operation.number, answer);
       } else {
-        member.compensated(operation.target, shared, creditedBy(member));
+        member.compensated(operation.target, shared, answerOf(member), creditedBy(member));
       }
       member.operation = null;
       member.left = false;
@@ -192,7 +202,8 @@ final class Reconciler {
       return Stage.WITHHELD;
     }
     if (operation == null && entry.isRight()) {
-      entry.question = null;
+      // A person's word against sending outlasts the repairs that need nothing sent.
+      entry.question = entry.question == Cause.LEFT_BEFORE ? entry.question : null;
       return Stage.SETTLED;
     }
     if (operation == null && entry.left) {

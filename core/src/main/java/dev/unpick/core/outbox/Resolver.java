@@ -265,7 +265,11 @@ final class Resolver {
       }
       entry.received(entry.subject(), entry.operations++, answer);
     } else {
-      entry.compensated(reconciler.isCorrected(entry) ? entry.corrected() : null, "", _ -> true);
+      entry.compensated(
+          reconciler.isCorrected(entry) ? entry.corrected() : null,
+          "",
+          reconciler.answerOf(entry),
+          _ -> true);
       entry.question = entry.question == Cause.LATE ? Cause.LATE : null;
     }
     reconciler.reconcile(entry, now);

@@ -97,9 +97,7 @@ final class Results {
       var child = new ActionId(entry.id.action().partition(), result.position());
       if (held != null && handler != null && handler.name().equals(result.handler())) {
         // It is replayed by the code of its own time.
-        Endpoint<?> then = kinds.resultAt(result.position(), held.kind());
-        String input =
-            input(then != null && then.name().equals(handler.name()) ? then : handler, entry, held);
+        String input = input(kinds.asTakenAt(result.position(), handler), entry, held);
         host.requestVerdict(new Ruling.Verdict(child, Ruling.Choice.REPLACE, input, 0));
       } else if (result.operation() != Entry.NONE) {
         undo(entry, result.position());
@@ -112,7 +110,11 @@ final class Results {
     if (result == null && held != null && handler != null) {
       entry.result = new Entry.Result(null, handler.name(), operation);
       var origin = new Origin.Result(entry.position(), entry.id.name());
-      host.runResult(origin, entry.key, handler.name(), input(handler, entry, held));
+      host.runResult(
+          origin,
+          entry.key,
+          handler.name(),
+          input(kinds.asTakenAt(Position.END, handler), entry, held));
     }
     return true;
   }
@@ -129,11 +131,20 @@ final class Results {
             name, part.getType() == String.class ? input.textNode(entry.key) : parse(entry.key));
       } else if (name.equals("reference")) {
         input.put(name, held.reference());
-      } else if (answer.has(name)) {
+      } else if (answer.has(name) && isWithinLimits(answer.get(name))) {
         input.set(name, answer.get(name));
       }
     }
     return Json.write(input);
+  }
+
+  private static boolean isWithinLimits(JsonNode member) {
+    try {
+      Json.admit(Json.write(member));
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   /** What is not JSON leaves members missing. The child action then fails, on record. */

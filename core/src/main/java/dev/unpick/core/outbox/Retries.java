@@ -56,6 +56,16 @@ final class Retries {
     }
   }
 
+  /** An answer that broke off is asked for again, if a result needs it and that is safe. */
+  static Outcome ofCutShort(EffectKind<?> kind, Operation operation, Outcome cut, long now) {
+    boolean asksAgain =
+        operation.step == Operation.Step.SEND
+            && kind.resultHandler().isPresent()
+            && operation.failures < MIN_FAILURES - 1
+            && (kind.isSearchable() || now < lastSafeRepeat(kind, operation));
+    return asksAgain ? Outcome.unknown(cut.text()) : Outcome.done("");
+  }
+
   /** Counts the next attempt, and returns the time after which it must not start. */
   static long begin(EffectKind<?> kind, Operation operation, long now) {
     operation.attempts++;
@@ -107,7 +117,8 @@ final class Retries {
         operation.lookingUp = !wasLookUp;
       }
       case NOT_SENT, NOT_FOUND -> operation.lookingUp = !wasLookUp;
-      case DONE -> throw new IllegalArgumentException("A finished operation is not retried");
+      case DONE, CUT_SHORT ->
+          throw new IllegalArgumentException("A finished operation is not retried");
     }
     operation.failures++;
     schedule(operation, outcome.retryAfterMicros(), now);

@@ -439,4 +439,13 @@ class DeliveryTest {
 
     assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.REFUSED);
   }
+
+  @Test
+  void aMemberOfAnAnswerThatIsPastTheLimitsIsNotTaken() {
+    rig.request(effect(LABEL, "p1", "far"));
+    rig.answer(
+        rig.next(), Outcome.done("{\"tracking\":" + "[".repeat(1098) + "]".repeat(1098) + "}"));
+
+    assertThat(rig.resultInputs).singleElement().asString().doesNotContain("tracking");
+  }
 }

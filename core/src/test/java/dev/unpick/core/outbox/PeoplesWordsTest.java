@@ -259,4 +259,53 @@ class PeoplesWordsTest {
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.parked()).isEmpty();
   }
+
+  @Test
+  void aPaymentThatWasLeftIsAskedAboutAgainAfterItHasGoneAndComeBack() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "99"));
+    rig.answer(rig.next(), REFUSED);
+    say("LEAVE");
+    rig.repair(id, null);
+    rig.soon();
+
+    rig.repair(id, effect(CHARGE, "ann", "99"));
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).hasSize(1);
+  }
+
+  @Test
+  void aWithdrawalThatBouncedAndWasLeftIsPartOfEachLaterCorrection() {
+    EffectId id = rig.delivered(effect(MAIL, "ann", "30"));
+    rig.repair(id, null);
+    rig.answer(rig.next(), DONE);
+    rig.resolve(Resolution.FAILED, "", id);
+    say("SEND");
+    rig.answer(rig.next(), REFUSED);
+    say("LEAVE");
+
+    rig.repair(id, effect(MAIL, "ann", "20"));
+    assertThat(rig.soon()).isEmpty();
+    say("SEND");
+    Attempt correction = rig.next();
+    rig.answer(correction, DONE);
+    rig.repair(id, null);
+
+    assertThat(text(correction.payload())).isEqualTo("30>20");
+    assertThat(text(rig.next().payload())).isEqualTo("20>null");
+  }
+
+  @Test
+  void aLabelWhoseVoidFailedComesBackWithItsAnswer() {
+    EffectId id = rig.delivered(effect(LABEL, "p1", "30"));
+    rig.runResults();
+    rig.repair(id, null);
+    rig.answer(rig.next(), DONE);
+    rig.resolve(Resolution.FAILED, "", id);
+
+    rig.repair(id, effect(LABEL, "p1", "30"));
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.verdicts.getLast().input()).contains("T0");
+  }
 }

@@ -25,6 +25,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,7 +109,9 @@ final class Rig implements Outbox.Host {
   static Catalog catalog(EffectKind<?>... kinds) {
     var shop = Service.named("shop");
     Arrays.stream(kinds).forEach(shop::effect);
-    return new Catalog().add(shop.build(), 1).add(Service.named("ledger").build(), 2);
+    return new Catalog()
+        .add(shop.build(), 1)
+        .add(Service.named("ledger").handler(Handler.of(POST, 1, (_, _) -> {})).build(), 2);
   }
 
   static Run.Effect effect(EffectKind<Note> kind, String reference, String text) {

@@ -71,6 +71,7 @@ final class CarrierServer implements AutoCloseable {
       case DONE -> 200;
       case PENDING -> 202;
       case NOT_FOUND -> 404;
+      case CUT_SHORT -> 200;
       case REFUSED -> 422;
       case NOT_SENT -> 429;
       case UNKNOWN -> 500;

@@ -20,11 +20,17 @@ public record Outcome(Kind kind, String text, long retryAfterMicros) {
     /** This attempt may have had its effect. */
     UNKNOWN,
     /** A look-up found nothing, which may only mean that the receiver's search is lagging. */
-    NOT_FOUND
+    NOT_FOUND,
+    /** The receiver has acted on the key, and its answer broke off. */
+    CUT_SHORT
   }
 
   public static Outcome done(String answer) {
     return new Outcome(Kind.DONE, answer, 0);
+  }
+
+  public static Outcome cutShort() {
+    return new Outcome(Kind.CUT_SHORT, "It was carried out, and the answer broke off", 0);
   }
 
   public static Outcome refused(String reason) {

@@ -88,7 +88,7 @@ final class Leadership {
 
   void end(String reason) {
     if (tenure != null) {
-      tenure.isOver = true;
+      tenure.leads.end();
       tenure.dropMachine(reason);
       tenure = null;
     }
@@ -117,7 +117,7 @@ final class Leadership {
     private @Nullable MachineDriver driver;
     private @Nullable String successor;
     private long leaveAtNanos;
-    private volatile boolean isOver;
+    private final LeadCheck leads = new LeadCheck(this::askMajority, System::nanoTime);
 
     Tenure(long term) {
       this.term = term;
@@ -158,6 +158,12 @@ final class Leadership {
             replica.name(),
             Catalog.releaseName(services.config().catalog().fingerprint()));
       }
+    }
+
+    private CompletableFuture<Boolean> askMajority() {
+      var answer = new CompletableFuture<Boolean>();
+      replica.post(() -> resume(() -> confirmLeadership(() -> answer.complete(true))));
+      return answer;
     }
 
     private void jobFinished() {
@@ -245,7 +251,7 @@ final class Leadership {
 
     @Override
     public void dispatch(List<Attempt> attempts) {
-      services.dispatcher().dispatch(replica.group(), attempts, () -> !isOver);
+      services.dispatcher().dispatch(replica.group(), attempts, leads);
     }
 
     @Override
