@@ -15,3 +15,6 @@ fail. Services that owe each other repair messages must still be up together: a 
 have to carry the alignment of packet numbers too. And a service that is down holds a repair even if it was never touched. Nobody can know
 that while it is silent: it may hold a request of the revoked agent whose calls or looked-up rows reach any key at any earlier position.
 Publishing sooner would break the rule that only final drafts are published.
+
+The outside check's own run still fails after this fix. Its first service calls the second with each sale, so it is the first of the open cases.
+We had taken it for the case of busy keys.

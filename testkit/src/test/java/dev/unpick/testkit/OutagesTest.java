@@ -133,13 +133,14 @@ final class OutagesTest {
     unpick.finish(repair);
   }
 
-  @Test
-  void aReceiptFromBeforeAnEmptyRepairCanBeCitedWhileItsSourceIsDown() {
+  /** Cites a read of west's row, which is from before a repair, once west is down. */
+  private Reply citeAfterRevoking(String principal) {
     Table west = shops.get(1).tab;
     Actor ann = unpick.as("ann");
+    unpick.as("bot").insert(west, "other", Map.of("price", 9));
     ann.cite(ann.readRow(west, "a").receipt()).set(east.total, "a", 1L);
     Receipt receipt = ann.readRow(west, "a").receipt();
-    unpick.revoke("idle");
+    unpick.revoke(principal);
     groups.get(1).stop(0);
 
     var replies = new ArrayList<Reply>();
@@ -148,8 +149,18 @@ final class OutagesTest {
         .getFirst()
         .submit(new Command.Edit(Caller.of("ann"), "", edit, List.of(receipt)), replies::add);
     unpick.cluster().timeline().runFor(Duration.ofSeconds(10));
+    return replies.getFirst();
+  }
 
-    assertThat(replies).hasSize(1);
-    KnownBug.stillBreaks(() -> assertThat(replies.getFirst()).isInstanceOf(Reply.Done.class));
+  @Test
+  void aRepairThatLeftATableAloneLetsItsReceiptsBeCitedWhileTheirSourceIsDown() {
+    assertThat(citeAfterRevoking("idle")).isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  void aRepairOfAnotherRowLetsAReceiptBeCitedWhileItsSourceIsDown() {
+    Reply reply = citeAfterRevoking("bot");
+
+    KnownBug.stillBreaks(() -> assertThat(reply).isInstanceOf(Reply.Done.class));
   }
 }

@@ -297,10 +297,13 @@ public final class Lookups {
   /** Whether every change to a receipt's cells is certain to reach this partition as a notice. */
   boolean isCovered(Receipt receipt) {
     Long since = parts.coverage().since(receipt.partition(), receipt.row());
-    return !receipt.suspect()
-        && receipt.repaired() >= repairs.standing().lastDone()
-        && since != null
-        && receipt.clock() > since;
+    // A repair's notices go when it is done.
+    boolean overtaken =
+        receipt.repaired() < repairs.standing().lastDone()
+            && parts
+                .coverage()
+                .isNoticedAfter(receipt.partition(), receipt.row(), receipt.repaired());
+    return !receipt.suspect() && !overtaken && since != null && receipt.clock() > since;
   }
 
   /** Sends what is new, and again what is overdue. Call it before hints or a batch are taken. */

@@ -43,6 +43,12 @@ public final class Coverage {
 
   private final ArrayDeque<Ended> ended = new ArrayDeque<>();
 
+  /**
+   * By source and table, the last epoch that told of a change. Earlier leaders may have heard more,
+   * but nothing about the reads that this one has come to cover.
+   */
+  private final Map<Long, Long> noticedIn = new HashMap<>();
+
   private record RemoteRow(int source, RowRef row) {}
 
   private record Ended(RemoteRow row, long clock) {}
@@ -84,6 +90,15 @@ public final class Coverage {
         floors.put(table, Objects.requireNonNull(since.remove(table)));
       }
     }
+  }
+
+  public void noticed(int source, RowRef row, long epoch) {
+    noticedIn.merge(table(source, row), epoch, Math::max);
+  }
+
+  /** Whether an epoch after one has told of a change to a row's table. */
+  public boolean isNoticedAfter(int source, RowRef row, long epoch) {
+    return noticedIn.getOrDefault(table(source, row), 0L) > epoch;
   }
 
   /** A receipt is being checked. Only a notice can tell of a change after its source's answer. */

@@ -26,6 +26,7 @@ final class Arrivals {
   private static final int NOTICES_JOB_BYTES = 32 << 10;
 
   private final Parts parts;
+  private final long epoch;
   private final Links<Message> links;
   private final Amendments amendments;
   private final Notices notices;
@@ -43,8 +44,15 @@ final class Arrivals {
    */
   private record Read(Message message, @Nullable Action ran, boolean lookedUp, boolean cited) {}
 
-  Arrivals(Parts parts, int space, Links<Message> links, Amendments amendments, Notices notices) {
+  Arrivals(
+      Parts parts,
+      int space,
+      long epoch,
+      Links<Message> links,
+      Amendments amendments,
+      Notices notices) {
     this.parts = parts;
+    this.epoch = epoch;
     this.links = links;
     this.amendments = amendments;
     this.notices = notices;
@@ -149,6 +157,7 @@ final class Arrivals {
       switch (read.message) {
         case Message.Amendment amendment -> amendments.receive(from, amendment, read.ran, through);
         case Message.Notice notice -> {
+          parts.coverage().noticed(from, notice.row(), epoch);
           notices.receive(from, notice, read.lookedUp, read.cited, through);
           latestNotice.set(Position.max(latestNotice.get(), notice.position()));
         }

@@ -104,7 +104,7 @@ public final class Epoch {
     var pace = new Pace(parts.settings().sliceSteps());
     var guesses = new Guesses(parts, space, queue, drafts, signs);
     amendments = new Amendments(parts, space, signs, guesses);
-    arrivals = new Arrivals(parts, space, messenger.links(), amendments, notices);
+    arrivals = new Arrivals(parts, space, number, messenger.links(), amendments, notices);
     publisher =
         new Publisher(
             parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, frontier);
