@@ -22,7 +22,11 @@ What about a run that a later repair made meanwhile? The run that there would ha
 - Voiding none leaves a stopped amendment's value in place.
 
 So later runs are void if there is only one, or if the stopped repair let the action succeed at all.
-In the remaining case the action keeps a run that may have the stopped repair's values in it. It sends nothing new, and it is asked about.
+In the remaining case the action keeps a run that may have the stopped repair's values in it. It is asked about, but its effects go out.
+
+A take-back also visits only the actions whose reads or orders it changes. If a later repair has put an action in doubt on the very values that the stop brings back,
+it goes on keeping the stopped repair's run. `OrderLawsTest` met that once in 40,000 seeds (2009540). The remedy is to visit every action that the stopped repair revised,
+which is not built. `VoidRunsTest` has both cases as expected failures.
 
 ## Stored data
 

@@ -103,7 +103,7 @@ final class Judge {
         replayed != null ? replayed.trigger() : Objects.requireNonNullElse(takenBack, trigger);
     Revision judged =
         takenBack != null || Suspicion.remains(stored, past.voids())
-            ? unlessFixedByHand(replayed)
+            ? unlessFixedByHand(replayed, takenBack != null)
             : replayed;
     Revision outcome =
         judged == null
@@ -119,13 +119,13 @@ final class Judge {
    * Its replay counts meanwhile, since it may be an everyday action whose price was wrong too. Once
    * asked, it is not let off because still more is taken from the counter.
    */
-  private @Nullable Revision unlessFixedByHand(@Nullable Revision replayed) {
+  private @Nullable Revision unlessFixedByHand(@Nullable Revision replayed, boolean paired) {
     Revision outcome = Objects.requireNonNullElse(replayed, published);
     if (outcome.doubt() != null) {
       return replayed;
     }
     if (outcome.run().isCancelled()) {
-      return revision(Run.CANCELLED, Suspicion.DORMANT, false);
+      return paired ? revision(Run.CANCELLED, Suspicion.DORMANT, false) : replayed;
     }
     boolean stays = Suspicion.isAskedIn(published) && !setting.rulings().bringsBack();
     var repeated = new HashSet<>(Add.of(outcome.run()));

@@ -63,7 +63,7 @@ final class HandFixes {
   }
 
   /** Whether an action is under suspicion. Call it once for each, in its partition's order. */
-  boolean isSuspected(Subject subject) {
+  boolean isSuspected(Subject subject, boolean cancelled) {
     Subject here = rulings.moves.alone(subject);
     boolean paired = pays(here);
     Revision latest = subject.recorded().latest();
@@ -77,7 +77,7 @@ final class HandFixes {
     if (latest.run().isCancelled() && !undone && !deployed.wasRevisedBeforeUpgrade(subject)) {
       amounts(here, here.earlier().current()).forEach(amount -> takeBack(subject, amount));
     }
-    return paired || wasAsked(subject);
+    return paired || (!cancelled && wasAsked(subject));
   }
 
   /** Whether it was asked about, and has not since made the same add unasked. */

@@ -57,8 +57,9 @@ final class Judge {
   }
 
   private Judgement weigh(Subject subject) {
-    boolean suspected = handFixes.isSuspected(subject);
+
     Judgement replayed = replay(isRecodedSince(subject) ? withoutChange(subject) : subject);
+    boolean suspected = handFixes.isSuspected(subject, replayed.run().isCancelled());
     Orders.Standing orders = orders(subject);
     if (suspected && replayed.run().isCancelled()) {
       return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, true, false, false);

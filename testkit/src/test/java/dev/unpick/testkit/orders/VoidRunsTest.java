@@ -124,4 +124,19 @@ final class VoidRunsTest {
     assertThat(depot.asked()).containsExactly("now-rejected");
     KnownBug.stillBreaks(() -> depot.assertOwed(100));
   }
+
+  @Test
+  void norIsARunThatOnlyAStoppedRepairMade_whenTheStopChangesNothingThatItRead() {
+    depot.cap("owner", 5);
+    depot.cap("lax", 5000);
+    depot.cap("strict", 5);
+    depot.place();
+    RepairView mistake = depot.withhold(() -> depot.revocation("strict"));
+    unpick.revoke("lax");
+    assertThat(depot.asked()).containsExactly("now-rejected");
+
+    unpick.stop(mistake);
+
+    KnownBug.stillBreaks(() -> depot.assertOwed(0));
+  }
 }
