@@ -21,11 +21,21 @@ and the same code serves a resume, a restore, and a majority that lost its disks
 Each new leader asks every peer how far it has got, and holds new packets for a peer until that has answered. The place where it began to ask is stored,
 since the next leader must hold the same packets.
 
-Numbers in step are not enough: a sale was still not posted, or was posted with no sale.
+Numbers in step are not enough: a sale was still not posted, or was posted with no sale. So the two histories are compared (`CallRecovery`, `SentCalls`).
 
-- A callee that went back fetches the lost calls from the caller's history, and skips those that its own history has (`CallRecovery`, `SentCalls`).
-- A caller that went back tells its callees the last action that it kept. They undo the calls of later ones in a follow-up repair. Leaving them was
+- If the caller went back, the callee asks it which of its calls' parents are gone, and undoes those calls in a follow-up repair. Leaving them was
   the other option, but no revocation could reach them, and the client's retry would run them a second time.
+- The callee then fetches the caller's calls, as repairs have left them, and runs those that its own history lacks. If it had lost them itself, their
+  outside effects go to a person.
+
+The first version renumbered the packets that were held, and named the last action that was kept. That was [wrong](bugs/N161-held-calls-run-twice.md):
+the lost history may have sent those very packets. The caller now drops them all, and the comparison sorts them out.
+
+## Plans
+
+An epoch's links are not realigned, since nobody could make its lost messages again. Its packets and acknowledgements carry a stamp of their sender's
+history, and a peer has each new leader vouch for the last one (`Witness`). One that cannot tells the coordinator, which drafts again all that has
+published nothing. A partition begins to apply no draft until every peer has answered it. A repair that had published is [still open](bugs/N151-a-partition-loses-a-repair.md).
 
 ## The coordinator
 
@@ -42,7 +52,7 @@ Giving the lost orders again was the other option. The log does not have a plan'
 
 | | |
 |---|---|
-| A partition's new leader | One round trip and one confirmed read with each peer, before its first new call to that peer leaves |
+| A partition's new leader | One round trip and one confirmed read with each peer, before its first new call to that peer leaves. One batch, and 150 ms if a repair message overtakes its vouching |
 | The coordinator's new leader | One batch, and one round trip before a partition obeys it. 20 bytes stay for each leader |
 | A callee that went back | It takes no calls from that caller until it has read the caller's history since its last call |
-| Formats | New keys, and a tail on the links' record, all in value format 3. Four new frames in link protocol 3 |
+| Formats | New keys in value format 3, and new frames in link protocol 3 |

@@ -14,8 +14,8 @@ would not send their amendments and notices again. An epoch's links are not real
 
 - Repeating the order does nothing where the other partitions are repaired, since nothing changes there that would cause a message.
 - Taking the repair back and giving it again would work, but values and outside effects would go back and forth.
-- What should work: whoever takes a partition's repair packets or reports keeps a stamp of its history, and has each new leader vouch for that, as the
-  coordinator's `Tenures` do. A leader that cannot has lost part of a repair. The coordinator then ends the open epochs, and runs the lost repairs' rulings
+- What should work: `Witness` already tells a leader that it has lost repair messages, and the coordinator must keep such a stamp for reports too.
+  The coordinator then ends the open epochs, and runs the lost repairs' rulings
   again. In that run every partition also repeats the amendments and notices for the revisions that those repairs published.
 
 **Test.** `PartitionGoesBackTest.aPartitionThatWentBackToBeforeARepairIsRepairedAgain`, expected to fail.

@@ -47,6 +47,7 @@ final class Liaison {
   private final Parts parts;
   private final Repairs repairs;
   private final Outbox outbox;
+  private final Realignment realignment;
   private final Register<Version> obeyed;
   private final Register<Lineage.Stamp> stamp;
   private final RevocationLog revocations;
@@ -61,7 +62,8 @@ final class Liaison {
   private boolean news = true;
   private boolean busy;
 
-  Liaison(Parts parts, Repairs repairs, Outbox outbox) {
+  Liaison(Parts parts, Repairs repairs, Outbox outbox, Realignment realignment) {
+    this.realignment = realignment;
     this.parts = parts;
     this.repairs = repairs;
     this.outbox = outbox;
@@ -166,7 +168,7 @@ final class Liaison {
       outbox.withhold(directive.withheld());
       news = true;
     }
-    repairs.follow(directive, now);
+    repairs.follow(directive, realignment.isComplete(), now);
     directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
     // A partition that is new would otherwise record its actions among those that have expired.
     if (parts.history().firstClock() == Long.MAX_VALUE
@@ -246,7 +248,9 @@ final class Liaison {
             withheld.get(),
             repairs.fences(),
             outbox.repairsAwaitingResults());
-    var footing = new Lineage.Footing(stamp.get(), standing, revocations.digest());
+    var footing =
+        new Lineage.Footing(
+            stamp.get(), standing, revocations.digest(), realignment.witness().lastSetback());
     parts
         .post()
         .send(

@@ -45,7 +45,7 @@ public interface Machine {
     if (!ValueFormat.isOutdated(store)) {
       return group == Catalog.COORDINATOR
           ? new Coordinator(catalog, settings, store, term, now)
-          : new Partition(Parts.open(group, term, catalog, settings, store, workers));
+          : new Partition(Parts.open(group, term, catalog, settings, store, workers), now);
     }
     var conversion = new Staging(store, term, settings.cacheEntries());
     Upgrade.stage(group, catalog, conversion);

@@ -55,6 +55,7 @@ final class Partition implements Machine, Outbox.Host {
   private final Requests requests;
   private final Inbox inbox;
   private final SentCalls sentCalls;
+  private final CallRecovery recovery;
   private final Realignment realignment;
   private final Queries queries;
   private final Sweeper sweeper;
@@ -63,7 +64,7 @@ final class Partition implements Machine, Outbox.Host {
   private final Backlog questions;
   private final ChangeLog changes;
 
-  Partition(Parts parts) {
+  Partition(Parts parts, long now) {
     this.parts = parts;
     questions = new Backlog(parts.staging());
     outbox =
@@ -74,12 +75,11 @@ final class Partition implements Machine, Outbox.Host {
     reading = new Reading(parts, repairs);
     lookAhead = new LookAhead(parts);
     var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
-    liaison = new Liaison(parts, repairs, outbox);
-    var recovery =
-        new CallRecovery(parts, () -> repairs.standing().horizon(), liaison::requestVerdict);
+    recovery = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
+    realignment = new Realignment(parts, recovery, outbox.links(), now);
+    liaison = new Liaison(parts, repairs, outbox, realignment);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, recovery);
     sentCalls = new SentCalls(parts);
-    realignment = new Realignment(parts, sentCalls, recovery, outbox.links());
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
     sweeper =
         new Sweeper(
@@ -171,8 +171,17 @@ final class Partition implements Machine, Outbox.Host {
     if (from > parts.catalog().partitionCount()) {
       return; // A service that this node has not loaded yet. It resends.
     }
+    boolean vouchedFor = true;
     for (Frame frame : envelope.frames()) {
+      if (!vouchedFor && Realignment.isOfRepair(frame)) {
+        continue;
+      }
       switch (frame) {
+        case Frame.Stamped it -> vouchedFor = realignment.witness().admit(from, it.stamp());
+        case Frame.Challenge challenge -> realignment.witness().receive(from, challenge, now);
+        case Frame.Vouch vouch -> realignment.witness().receive(from, vouch);
+        case Frame.Callers callers -> sentCalls.serve(from, callers);
+        case Frame.LostCallers lost -> recovery.receive(from, lost, now);
         case Frame.Packet packet when packet.epoch() == 0 -> {
           if (liaison.isEnlisted()) {
             inbox.receive(from, packet, now);
@@ -282,6 +291,7 @@ final class Partition implements Machine, Outbox.Host {
     parts.calls().flush(now);
     liaison.flush(now);
     parts.clock().secure(now);
+    realignment.stampRepairMessages();
     return parts.post().drain(changes.record(parts.staging().seal(), now));
   }
 

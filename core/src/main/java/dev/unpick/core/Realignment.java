@@ -1,63 +1,52 @@
 package dev.unpick.core;
 
 import dev.unpick.core.link.Alignment;
-import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Witness;
 import dev.unpick.core.live.CallRecovery;
-import dev.unpick.core.live.SentCalls;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** A partition's {@link Alignment}s with its peers: for calls, and for its outbox's messages. */
+/** What a partition does in case it or a peer has gone back in time. */
 final class Realignment {
   private final Parts parts;
-  private final Alignment<Delivery> calls;
-  private final Alignment<?> outbox;
+  private final Witness witness;
+  private final Alignment calls;
+  private final Alignment outbox;
 
-  Realignment(Parts parts, SentCalls sent, CallRecovery recovery, Links<?> outboxLinks) {
+  Realignment(Parts parts, CallRecovery recovery, Links<?> outboxLinks, long now) {
     this.parts = parts;
-    var lostCalls =
-        new Alignment.Losses<Delivery>() {
-          @Override
-          public Delivery sentAndForgot(long clock) {
-            return sent.lossAfter(clock);
-          }
-
-          @Override
-          public void tookAndForgot(int peer, long packets) {
-            recovery.fetchFrom(peer);
-          }
-        };
-    calls = align('A', parts.calls(), others(1, parts.catalog().partitionCount()), lostCalls);
-    outbox = alignOutbox(outboxLinks);
+    witness = new Witness(parts.staging(), parts.post(), parts.term(), now);
+    calls =
+        align(
+            'A',
+            parts.calls(),
+            others(1, parts.catalog().partitionCount()),
+            (peer, _, lostAfter) -> recovery.begin(peer, lostAfter));
+    // The outbox's messages are about a repair's changes, and were lost together with those.
+    outbox =
+        align(
+            'O',
+            outboxLinks,
+            others(parts.service().firstPartition(), parts.service().partitions()),
+            (peer, packets, _) -> outboxLinks.passOver(peer, packets));
   }
 
-  /** Its messages are about a repair's changes, and were lost together with those. */
-  private <M> Alignment<M> alignOutbox(Links<M> links) {
-    var losses =
-        new Alignment.Losses<M>() {
-          @Override
-          public @Nullable M sentAndForgot(long clock) {
-            return null;
-          }
-
-          @Override
-          public void tookAndForgot(int peer, long packets) {
-            links.passOver(peer, packets);
-          }
-        };
-    return align(
-        'O', links, others(parts.service().firstPartition(), parts.service().partitions()), losses);
+  private Alignment align(char tag, Links<?> links, List<Integer> peers, Alignment.Losses losses) {
+    return new Alignment(
+        parts.staging(), tag, links, parts.post(), peers, parts.clock().beforeLease(), losses);
   }
 
-  private <M> Alignment<M> align(
-      char tag, Links<M> links, List<Integer> peers, Alignment.Losses<M> losses) {
-    return new Alignment<>(
-        parts.staging(), tag, links, parts.post(), peers, parts.clock().read(), losses);
+  Witness witness() {
+    return witness;
+  }
+
+  /** Whether every peer has had its chance to say that this partition has lost repair messages. */
+  boolean isComplete() {
+    return calls.isComplete();
   }
 
   private List<Integer> others(int first, int count) {
@@ -67,6 +56,7 @@ final class Realignment {
   void receive(int from, Frame.Align frame, long now) {
     if (frame.question() != 0) {
       parts.coverage().forget(from);
+      witness.challenge(from);
     }
     (frame.epoch() == Outbox.LINK ? outbox : calls).receive(from, frame, now);
   }
@@ -74,5 +64,20 @@ final class Realignment {
   void flush(long now) {
     calls.flush(now);
     outbox.flush(now);
+  }
+
+  /** Call it last before a seal. */
+  void stampRepairMessages() {
+    parts.post().precede(Realignment::isOfRepair, () -> new Frame.Stamped(witness.stamp()));
+  }
+
+  static boolean isOfRepair(Frame frame) {
+    long epoch =
+        switch (frame) {
+          case Frame.Packet packet -> packet.epoch();
+          case Frame.Ack ack -> ack.epoch();
+          default -> 0;
+        };
+    return epoch != 0 && epoch != Outbox.LINK;
   }
 }

@@ -3,8 +3,10 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,6 +145,30 @@ final class CoordinatorGoesBackTest {
     unpick.revoke("second");
 
     assertBothHold("ab");
+  }
+
+  @Test
+  void aRepairWhoseApprovalWasLostGoesOnWithholdingItsEffects() {
+    shop.sell("first", "P");
+    shop.ledger.holdRepair(true);
+    RepairView repair =
+        unpick.order(
+            new Control.Revoke(
+                unpick.author(), List.of(new Ruling.Revoke("first", 0, Long.MAX_VALUE)), false));
+    point = shop.coordinator.point();
+    unpick.order(new Control.Apply(unpick.author(), repair.id(), 0L));
+    shop.ledger.holdRepair(false);
+    unpick.await(repair, RepairView.State.NEEDS_APPROVAL);
+    unpick.settle();
+    resume();
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+
+    unpick.apply(repair);
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+    assertBothHold("a2b");
   }
 
   private void resume() {

@@ -2,8 +2,11 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.Page;
 import java.time.Duration;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -118,6 +121,112 @@ final class PartitionGoesBackTest {
     assertBothHold("ab");
   }
 
+  @Test
+  void callsThatWereHeldWhenTheCallerWentBackRunOnce() {
+    shop.ledger.stop(0);
+    shop.till.restart();
+    shop.sell("bot", "12");
+    Group.Point point = shop.till.point();
+    shop.ledger.start();
+    unpick.settle();
+    shop.sell("clerk", "c");
+    shop.till.goBackTo(point);
+    shop.till.start();
+
+    shop.sell("clerk", "d");
+
+    assertBothHold("ab12d");
+    unpick.revoke("bot");
+    assertBothHold("abd");
+  }
+
+  @Test
+  void lostCallsAreFetchedAsRepairsHaveLeftThem() {
+    shop.setSpecial("owner", "s");
+    Group.Point point = shop.ledger.point();
+    shop.setSpecial("bot", "w");
+    shop.sell("bot", "!");
+    shop.sell("clerk", "*");
+    unpick.revoke("bot");
+    shop.ledger.goBackTo(point);
+
+    shop.ledger.start();
+
+    assertBothHold("abs");
+    unpick.reinstate("bot");
+    assertBothHold("ab!w");
+  }
+
+  @Test
+  void theEffectOfACallThatIsFetchedAgainGoesToAPerson() {
+    Group.Point point = shop.ledger.point();
+    shop.sell("clerk", "C");
+    shop.ledger.goBackTo(point);
+    shop.ledger.start();
+    assertBothHold("abC");
+
+    shop.sell("clerk", "D");
+
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT))
+        .extracting(TillAndLedger.Sale::item)
+        .containsExactlyInAnyOrder("C", "D");
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+    assertThat(Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging)))
+        .singleElement()
+        .matches(decision -> decision.group().startsWith("outcome-unknown"));
+  }
+
+  @Test
+  void aPlanIsDraftedAgainIfItsCalleeHasLostItsDraft() {
+    shop.sell("bot", "!");
+    Group.Point point = shop.ledger.point();
+    RepairView plan = unpick.plan("bot");
+    shop.ledger.goBackTo(point);
+    shop.ledger.start();
+
+    unpick.apply(plan);
+
+    assertBothHold("ab");
+  }
+
+  @Test
+  void alsoIfItsCallerHas_andGoesOnWhileTheOthersAreDown() {
+    shop.setSpecial("owner", "s");
+    shop.setSpecial("bot", "w");
+    shop.sell("clerk", "*");
+    Group.Point point = shop.till.point();
+    RepairView plan = unpick.plan("bot");
+    shop.coordinator.stop(0);
+    shop.ledger.stop(0);
+    shop.till.goBackTo(point);
+    shop.till.start();
+    shop.sell("clerk", "**");
+
+    shop.coordinator.start();
+    shop.ledger.start();
+    unpick.apply(plan);
+
+    assertBothHold("absss");
+  }
+
+  @Test
+  void aCallerWhosePositionsAreAheadOfItsClockUsesNoneAgain() {
+    shop.till.skew(Duration.ofMinutes(5));
+    shop.sell("clerk", "c");
+    shop.till.skew(Duration.ZERO);
+    Group.Point point = shop.till.point();
+    shop.till.restart();
+    shop.sell("clerk", "x");
+    shop.till.goBackTo(point);
+    shop.till.start();
+
+    shop.sell("clerk", "d");
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(shop.sold()).isEqualTo("abcd");
+    KnownBug.stillBreaks(() -> assertThat(shop.posted()).isEqualTo("abcd"));
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, 150);
   }
@@ -128,15 +237,21 @@ final class PartitionGoesBackTest {
   void bothGoBackToAnyPoints_andLeadersChangeWhileTheyRecover(int seed) {
     var random = new Random(seed);
     unpick.settleAfterEachWrite(false);
+    shop.sell("bot", "!");
+    RepairView plan = unpick.plan("bot");
     Group.Point till = shop.till.point();
     Group.Point ledger = shop.ledger.point();
     for (char item = 'c'; item < 'p'; item++) {
+      if (random.nextInt(4) == 0) {
+        shop.till.restart();
+      }
       shop.sell("clerk", "" + item);
       till = random.nextInt(5) == 0 ? shop.till.point() : till;
       ledger = random.nextInt(5) == 0 ? shop.ledger.point() : ledger;
     }
     shop.till.goBackTo(till);
     shop.ledger.goBackTo(ledger);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(1)); // No restore is quicker.
     shop.till.start();
     shop.ledger.start();
 
@@ -150,7 +265,11 @@ final class PartitionGoesBackTest {
     }
 
     assertThat(shop.sold()).startsWith("ab").endsWith("pqrstuvwxyz");
+    unpick.advance(Duration.ofMinutes(1)); // A follow-up waits that long beside a plan.
     assertBothHold(shop.sold());
+    String withoutBot = shop.sold().replace("!", "");
+    unpick.apply(plan);
+    assertBothHold(withoutBot);
   }
 
   private void assertThatRevocationsWork() {

@@ -3,12 +3,15 @@ package dev.unpick.testkit;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 
 /** Each sale is noted in the till, and by a call in the ledger. The two lists should be equal. */
@@ -24,18 +27,28 @@ final class TillAndLedger {
   private static final Endpoint<Sale> POST =
       new Endpoint<>("ledger", "post", Sale.class, "customer");
 
+  /** Made for each posting of a capital letter. */
+  static final EffectKind<Sale> PAYMENT =
+      EffectKind.through("bank", "payment", Sale.class)
+          .voidable()
+          .deduplicatedFor(Duration.ofDays(1));
+
+  private static final Table MENU = Table.of("till", "menu");
+  private static final Field<String> SPECIAL = MENU.text("special");
+
   final TestCluster unpick =
       TestCluster.of(
           new Catalog()
               .add(
                   Service.named("till")
-                      .tables(TABS)
+                      .tables(TABS, MENU)
                       .handler(Handler.of(SELL, 1, TillAndLedger::sell))
                       .build(),
                   1)
               .add(
                   Service.named("ledger")
                       .tables(ACCOUNTS)
+                      .effect(PAYMENT)
                       .handler(Handler.of(POST, 1, TillAndLedger::post).internal())
                       .build(),
                   1),
@@ -44,13 +57,21 @@ final class TillAndLedger {
   final Group till = unpick.cluster().group(1);
   final Group ledger = unpick.cluster().group(2);
 
-  private static void sell(Context context, Sale sale) {
+  /** The item {@code *} stands for the special of the day. */
+  private static void sell(Context context, Sale order) {
+    Sale sale =
+        order.item.equals("*")
+            ? new Sale(order.customer, context.lookUp(MENU, "today").get(SPECIAL))
+            : order;
     append(context.row(TABS, sale.customer), SOLD, sale.item);
     context.call("post", POST, sale);
   }
 
   private static void post(Context context, Sale sale) {
     append(context.row(ACCOUNTS, sale.customer), POSTED, sale.item);
+    if (Character.isUpperCase(sale.item.charAt(0))) {
+      context.effect("pay", PAYMENT, sale.item, sale);
+    }
   }
 
   private static void append(Row row, Field<String> list, String item) {
@@ -59,6 +80,10 @@ final class TillAndLedger {
     } else {
       row.insert().set(list, item);
     }
+  }
+
+  void setSpecial(String principal, String item) {
+    unpick.as(principal).upsert(MENU, "today", Map.of("special", item));
   }
 
   /** One sale to Ann for each letter. */

@@ -71,7 +71,11 @@ public record Directive(
       Position drafted,
       long clock,
       boolean wideFence,
-      Map<Integer, Long> reported) {}
+      Map<Integer, Long> reported) {
+    public Drive asPlan() {
+      return new Drive(epoch, brief, false, Position.START, drafted, 0, false, reported);
+    }
+  }
 
   /**
    * Some of a repair's rulings, as far as one partition needs them.

@@ -15,10 +15,11 @@ public final class Lineage {
   private Lineage() {}
 
   /**
-   * A point in the coordinator's history.
+   * A point in a group's history.
    *
    * @param tenure tells one of its leaders from all others, also from those of a lost history
-   * @param batch the last that a directive rests on
+   * @param batch the last that a message rests on
+   * @param lastRepair only for the coordinator
    */
   public record Stamp(long tenure, long batch, long lastRepair) {
     public static final Stamp NONE = new Stamp(0, 0, 0);
@@ -59,20 +60,22 @@ public final class Lineage {
    *
    * @param obeyed of the last directive that the partition has obeyed
    * @param digest see {@link RevocationLog#digest}
+   * @param lastSetback rises whenever it finds that it has lost repair messages
    */
-  public record Footing(Stamp obeyed, Directive.Standing standing, long digest) {
+  public record Footing(Stamp obeyed, Directive.Standing standing, long digest, long lastSetback) {
     public static final Codec<Footing> CODEC =
         new Codec<>(
             (out, it) -> {
               Stamp.CODEC.writer().accept(out, it.obeyed);
               ControlCodec.STANDING.writer().accept(out, it.standing);
-              out.signed(it.digest);
+              out.signed(it.digest).number(it.lastSetback);
             },
             in ->
                 new Footing(
                     Stamp.CODEC.reader().apply(in),
                     ControlCodec.STANDING.reader().apply(in),
-                    in.signed()));
+                    in.signed(),
+                    in.number()));
   }
 
   /**

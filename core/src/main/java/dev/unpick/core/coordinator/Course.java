@@ -65,7 +65,9 @@ final class Course {
     }
     // Every draft below the frontier is in these same reports, so the directive that lets an effect
     // past the limit be published also withholds it.
-    overLimit = repair.outsideLimit != null && outsideCount(shares()) > repair.outsideLimit;
+    overLimit =
+        repair.overLimit
+            || (repair.outsideLimit != null && outsideCount(shares()) > repair.outsideLimit);
     repair.fences = Math.max(repair.fences, Math.clamp(fences(), 0, Integer.MAX_VALUE));
     if (position.equals(Position.END)) {
       return true;

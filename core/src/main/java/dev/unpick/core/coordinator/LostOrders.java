@@ -35,13 +35,12 @@ final class LostOrders {
   /** No epoch above the shared ones means the same in both histories. */
   void takeOverNumbers(int partition, long sharedEpochs) {
     Directive.Standing theirs = footing.standing();
+    report.withheld().forEach(this::keepWithheld);
     for (Repair repair : docket.open()) {
       if (repair.epoch != 0
           && repair.epoch <= theirs.lastEpoch()
           && !goesOn(repair, repair.epoch <= sharedEpochs)) {
-        repair.epoch = 0;
-        repair.order = 0;
-        docket.save(repair);
+        redraft(docket, repair);
       }
     }
     Books books = docket.amend();
@@ -53,9 +52,30 @@ final class LostOrders {
     recordUpTo(footing.obeyed().lastRepair());
   }
 
+  static void redraft(Docket docket, Repair repair) {
+    repair.epoch = 0;
+    repair.order = 0;
+    docket.save(repair);
+  }
+
+  /** Its limit may be lost, and its effects can no longer be counted, so a person must look. */
+  private void keepWithheld(long id) {
+    Repair repair = docket.find(id);
+    if (repair == null || repair.discarded || repair.stopped) {
+      return;
+    }
+    docket.withhold(repair);
+    if (docket.isOpen(repair)) {
+      repair.outsideLimit = 0L;
+      repair.overLimit = true;
+      docket.approve(repair);
+      docket.save(repair);
+    }
+  }
+
   private boolean goesOn(Repair repair, boolean shared) {
     Report.Progress progress = report.progress(repair.epoch);
-    boolean applying = repair.order != 0;
+    boolean applying = repair.order != 0 || repair.overLimit;
     return progress != null
         && (applying || !progress.applying())
         && (shared || (applying && !repair.unpublished));

@@ -288,6 +288,7 @@ final class Orders {
     if (docket.isOpen(repair)
         && (!docket.isApproved(repair) || !Objects.equals(limit, repair.outsideLimit))) {
       repair.outsideLimit = limit;
+      repair.overLimit = false;
       repair.record("apply", author, now);
       docket.approve(repair);
       docket.save(repair);

@@ -28,6 +28,10 @@ final class Repair {
 
   long order;
   @Nullable Long outsideLimit;
+
+  /** It was found withheld after a resume, and stays so until it is approved again. */
+  boolean overLimit;
+
   long blockVersion;
   long createdMicros;
   long blockedMicros;

@@ -2,12 +2,18 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.control.Tenures;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Lets a partition's reports in, and lets it obey this leader, only if all that it has from the
@@ -21,6 +27,7 @@ final class Vetting {
   private final Post post;
   private final Tenures tenures;
   private final LostRevocations lostRevocations;
+  private final Shelf<Integer, Long> setbacks;
   private final Map<Integer, Lineage.Stamp> vetted = new HashMap<>();
   private final Map<Integer, Survey> surveys = new HashMap<>();
 
@@ -30,7 +37,8 @@ final class Vetting {
   Vetting(Staging staging, Docket docket, Post post, long term, long now) {
     this.docket = docket;
     this.post = post;
-    tenures = new Tenures(staging, term, docket.books().lastEpoch, now);
+    tenures = new Tenures(staging, Spaces.CONTROL, term, docket.books().lastEpoch, now);
+    setbacks = staging.shelf(Spaces.CONTROL, '^', id -> Keys.of(id.longValue()), Codec.NUMBER);
     lostRevocations = new LostRevocations(staging, docket.revocations());
   }
 
@@ -41,6 +49,7 @@ final class Vetting {
   boolean admit(int partition, Report report, Lineage.Footing footing) {
     if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
       vetted.put(partition, footing.obeyed());
+      heedSetback(partition, footing.lastSetback());
       return true;
     }
     Survey last = surveys.get(partition);
@@ -51,6 +60,16 @@ final class Vetting {
     surveys.put(partition, new Survey(report, footing, log));
     ask(partition, footing, log);
     return false;
+  }
+
+  /** Drafts may rest on repair messages that the partition has lost. */
+  private void heedSetback(int partition, long setback) {
+    if (setback > 0 && setback > Objects.requireNonNullElse(setbacks.get(partition), 0L)) {
+      setbacks.put(partition, setback);
+      docket.open().stream()
+          .filter(repair -> repair.order == 0 || repair.unpublished)
+          .forEach(repair -> LostOrders.redraft(docket, repair));
+    }
   }
 
   /** The numbers count too, since a store of value format 2 has no stamp. */

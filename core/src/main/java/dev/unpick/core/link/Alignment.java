@@ -19,30 +19,31 @@ import org.jspecify.annotations.Nullable;
  * <p>A leader that has been replaced finds its peers ahead too. It commits nothing, so nothing that
  * it concludes gets out. See journal/going-back-in-time.md.
  */
-public final class Alignment<M> {
+public final class Alignment {
   private static final long REPEAT_MICROS = 150_000;
 
   /** What the owner of the links does about a loss. */
-  public interface Losses<M> {
+  public interface Losses {
     /**
-     * This end has lost packets that a peer has taken. Returns what to tell the peer, if anything.
+     * The packets up to one will not come. This end has lost them, or else their sender has lost
+     * track of which it had sent.
      *
-     * @param clock no earlier than any action that survived, and before any new one
+     * @param lostAfter see {@link Frame.Align}
      */
-    @Nullable M sentAndForgot(long clock);
-
-    /** This end has lost packets that it had acknowledged, up to this one. */
-    void tookAndForgot(int peer, long packets);
+    void gap(int peer, long packets, @Nullable Long lostAfter);
   }
 
   /**
    * Where this end stood when a leader first had to ask. It outlasts leaders that got no answer.
+   *
+   * @param clock before that of any action that may be lost
+   * @param lost whether the peer has been found ahead
    */
-  private record Unconfirmed(long lastPacket, long clock) {}
+  private record Unconfirmed(long lastPacket, long clock, boolean lost) {}
 
-  private final Links<M> links;
+  private final Links<?> links;
   private final Post post;
-  private final Losses<M> losses;
+  private final Losses losses;
   private final Register<Map<Integer, Unconfirmed>> unconfirmed;
 
   /** This leader's own, so that an answer to an earlier one confirms nothing. */
@@ -52,27 +53,30 @@ public final class Alignment<M> {
 
   /**
    * @param tag in {@link Spaces#PACKETS}
-   * @param clock the partition's, before this leader's first action
+   * @param clock before that of any action that this leader's store may have lost
    */
   public Alignment(
       Staging staging,
       char tag,
-      Links<M> links,
+      Links<?> links,
       Post post,
       List<Integer> peers,
       long clock,
-      Losses<M> losses) {
+      Losses losses) {
     this.links = links;
     this.post = post;
     this.losses = losses;
     Codec<Map<Integer, Unconfirmed>> codec =
         new Codec<>(
             (out, all) ->
-                out.map(all, Encoder::count, (o, at) -> o.number(at.lastPacket).number(at.clock)),
-            in -> in.map(Decoder::count, i -> new Unconfirmed(i.number(), i.number())));
+                out.map(
+                    all,
+                    Encoder::count,
+                    (o, at) -> o.number(at.lastPacket).number(at.clock).flag(at.lost)),
+            in -> in.map(Decoder::count, i -> new Unconfirmed(i.number(), i.number(), i.flag())));
     unconfirmed = staging.register(Spaces.PACKETS, tag, codec, new TreeMap<>());
     for (int peer : peers) {
-      unconfirmed.get().putIfAbsent(peer, new Unconfirmed(links.lastPacketTo(peer), clock));
+      unconfirmed.get().putIfAbsent(peer, new Unconfirmed(links.lastPacketTo(peer), clock, false));
     }
     unconfirmed.setLazily(unconfirmed.get());
     unconfirmed.get().forEach((peer, at) -> links.holdAfter(peer, at.lastPacket));
@@ -89,14 +93,19 @@ public final class Alignment<M> {
 
   public void receive(int from, Frame.Align theirs, long now) {
     if (theirs.acknowledged() > links.receivedFrom(from)) {
-      losses.tookAndForgot(from, theirs.acknowledged());
+      losses.gap(from, theirs.acknowledged(), theirs.lostAfter());
     }
     Unconfirmed at = unconfirmed.get().get(from);
     if (at != null && question != 0 && theirs.answers() == question) {
       if (theirs.received() > at.lastPacket) {
-        links.continueAfter(from, theirs.received(), losses.sentAndForgot(at.clock), now);
+        // Some of the packets that are held may be among those that it has, and nothing says which.
+        long last = links.abandon(from, theirs.received(), now);
+        unconfirmed.get().put(from, new Unconfirmed(last, at.clock, true));
+        unconfirmed.set(unconfirmed.get());
+        tell(from, 0);
+      } else if (theirs.received() >= links.acknowledgedBy(from)) {
+        confirm(from, at);
       }
-      confirm(from, at);
     }
     if (theirs.question() != 0) {
       // The asker may have forgotten packets that wait here, and will use their numbers again.
@@ -115,14 +124,21 @@ public final class Alignment<M> {
     }
   }
 
+  /** Whether every peer has answered this leader. */
+  public boolean isComplete() {
+    return unconfirmed.get().isEmpty();
+  }
+
   private void tell(int peer, long answers) {
+    Unconfirmed at = unconfirmed.get().get(peer);
     post.send(
         peer,
         new Frame.Align(
             links.epoch(),
-            unconfirmed.get().containsKey(peer) ? question : 0,
+            at == null ? 0 : question,
             answers,
             links.acknowledgedBy(peer),
-            links.receivedFrom(peer)));
+            links.receivedFrom(peer),
+            at != null && at.lost ? at.clock : null));
   }
 }

@@ -4,6 +4,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Origin;
+import org.jspecify.annotations.Nullable;
 
 /** A call or an effect's result on its way to a handler. */
 public record Delivery(Origin origin, String key, String handler, String input) {
@@ -17,18 +18,12 @@ public record Delivery(Origin origin, String key, String handler, String input) 
               new Delivery(
                   HistoryCodec.ORIGIN.reader().apply(in), in.text(), in.text(), in.text()));
 
-  private static final String LOSS = "$lost";
-
-  /** Not a call, but word that its sender has lost the actions after one, with their calls. */
-  public static Delivery lossAfter(Position lastKept) {
-    return new Delivery(new Origin.Result(lastKept, ""), "", LOSS, "");
+  /** Only a call that is fetched again, and that a repair has withdrawn, has no input. */
+  public @Nullable String inputUnlessWithdrawn() {
+    return input.isEmpty() && origin instanceof Origin.Called ? null : input;
   }
 
-  public boolean isLoss() {
-    return handler.equals(LOSS);
-  }
-
-  /** The action that it comes from, or for a loss the last that was kept. */
+  /** The action that it comes from. */
   public Position cause() {
     return switch (origin) {
       case Origin.Called call -> call.parent();

@@ -1,5 +1,6 @@
 package dev.unpick.core.link;
 
+import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -50,7 +51,16 @@ public record Envelope(int from, List<Frame> frames) {
               .signed(f.question())
               .signed(f.answers())
               .number(f.acknowledged())
-              .number(f.received());
+              .number(f.received())
+              .optional(f.lostAfter(), Encoder::number);
+      case Frame.Stamped f -> Stamp.CODEC.writer().accept(out.number(14), f.stamp());
+      case Frame.Challenge f -> Stamp.CODEC.writer().accept(out.number(15), f.heard());
+      case Frame.Vouch f -> {
+        Stamp.CODEC.writer().accept(out.number(16), f.heard());
+        Stamp.CODEC.writer().accept(out, f.own());
+      }
+      case Frame.Callers f -> out.number(17).number(f.page()).list(f.clocks(), Encoder::number);
+      case Frame.LostCallers f -> out.number(18).number(f.page()).list(f.clocks(), Encoder::number);
       case Frame.MissingCalls f -> out.number(11).number(f.afterClock());
       case Frame.FoundCalls f ->
           out.number(12)
@@ -81,12 +91,24 @@ public record Envelope(int from, List<Frame> frames) {
       case 7 -> new Frame.Inquiry(in.bytes());
       case 8 -> new Frame.Peek(in.number(), in.row());
       case 9 -> new Frame.Preview(in.number(), in.row(), in.cells());
-      case 10 -> new Frame.Align(in.number(), in.signed(), in.signed(), in.number(), in.number());
+      case 10 ->
+          new Frame.Align(
+              in.number(),
+              in.signed(),
+              in.signed(),
+              in.number(),
+              in.number(),
+              in.optional(Decoder::number));
       case 11 -> new Frame.MissingCalls(in.number());
       case 12 ->
           new Frame.FoundCalls(
               in.number(), in.number(), in.list(Delivery.CODEC.reader()), in.number());
       case 13 -> new Frame.Recall(in.bytes());
+      case 14 -> new Frame.Stamped(Stamp.CODEC.reader().apply(in));
+      case 15 -> new Frame.Challenge(Stamp.CODEC.reader().apply(in));
+      case 16 -> new Frame.Vouch(Stamp.CODEC.reader().apply(in), Stamp.CODEC.reader().apply(in));
+      case 17 -> new Frame.Callers(in.number(), in.list(Decoder::number));
+      case 18 -> new Frame.LostCallers(in.number(), in.list(Decoder::number));
       default -> throw Decoder.unknown("frame", tag);
     };
   }

@@ -1,8 +1,10 @@
 package dev.unpick.core.link;
 
+import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One item in a message between groups. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -18,9 +20,31 @@ public sealed interface Frame {
    *
    * @param question not 0 if it wants the same in return
    * @param answers the question that it answers, or 0
+   * @param lostAfter null unless it has found that it lost packets. They are all of actions after
+   *     this clock value
    */
-  record Align(long epoch, long question, long answers, long acknowledged, long received)
+  record Align(
+      long epoch,
+      long question,
+      long answers,
+      long acknowledged,
+      long received,
+      @Nullable Long lostAfter)
       implements Frame {}
+
+  /** Goes before repair messages and their acknowledgements. See {@link Witness}. */
+  record Stamped(Stamp stamp) implements Frame {}
+
+  /** Asks whether the receiver's history includes a stamp that came from its group. */
+  record Challenge(Stamp heard) implements Frame {}
+
+  /** It does, or the loss has been noted. */
+  record Vouch(Stamp heard, Stamp own) implements Frame {}
+
+  /** Asks which of some actions, by their clock values, the receiver has lost. */
+  record Callers(long page, List<Long> clocks) implements Frame {}
+
+  record LostCallers(long page, List<Long> clocks) implements Frame {}
 
   /** Asks for the calls again that the receiver's actions after a clock value made, and it lost. */
   record MissingCalls(long afterClock) implements Frame {}

@@ -44,15 +44,12 @@ public final class Links<M> {
   /** By peer, the last packet that may leave until it is known that later numbers are unused. */
   private final Map<Integer, Long> limits = new HashMap<>();
 
-  private record PacketKey(int peer, long slot) {}
+  private record PacketKey(int peer, long number) {}
 
   private static final class Peer {
     long sealed;
     long acknowledged;
     long received;
-
-    /** How many numbers were passed over. A packet is stored under its number less this. */
-    long skipped;
 
     // These start afresh with each leader.
     @Nullable Encoder open;
@@ -95,7 +92,7 @@ public final class Links<M> {
         staging.shelf(
             space,
             'P',
-            key -> new Encoder().number(key.peer).fixed(key.slot).toBytes(),
+            key -> new Encoder().number(key.peer).fixed(key.number).toBytes(),
             Codec.BYTES);
   }
 
@@ -194,7 +191,7 @@ public final class Links<M> {
     Peer peer = peer(by);
     if (number > peer.acknowledged && number <= limitFor(by)) {
       while (peer.acknowledged < number) {
-        packets.putLazily(keyOf(by, ++peer.acknowledged), null);
+        packets.putLazily(new PacketKey(by, ++peer.acknowledged), null);
       }
       peer.window = WINDOW_PACKETS;
       peer.waitingSince = now;
@@ -236,11 +233,8 @@ public final class Links<M> {
   }
 
   private Frame.Packet packet(int to, long number) {
-    return new Frame.Packet(epoch, number, Objects.requireNonNull(packets.get(keyOf(to, number))));
-  }
-
-  private PacketKey keyOf(int to, long number) {
-    return new PacketKey(to, number - peer(to).skipped);
+    return new Frame.Packet(
+        epoch, number, Objects.requireNonNull(packets.get(new PacketKey(to, number))));
   }
 
   private long limitFor(int to) {
@@ -261,22 +255,19 @@ public final class Links<M> {
   }
 
   /**
-   * Renumbers the packets that are held to follow those that a peer has received. Any notice goes
-   * before them, in a packet of its own.
+   * Drops every packet for a peer, and holds new ones after a number that the peer has not reached.
+   * Returns that number.
    */
-  void continueAfter(int to, long received, @Nullable M notice, long now) {
-    long limit = limitFor(to);
-    acknowledged(to, limit, now);
+  long abandon(int to, long received, long now) {
     Peer peer = peer(to);
-    long gap = received - limit + (notice == null ? 0 : 1);
-    peer.skipped += gap;
-    peer.sealed += gap;
-    peer.acknowledged = received;
-    peer.sent = received;
-    if (notice != null) {
-      packets.put(keyOf(to, received + 1), codec.encode(notice));
-    }
+    seal(to, peer);
+    release(to);
+    acknowledged(to, peer.sealed, now);
+    peer.sealed = Math.max(peer.sealed, received) + 1;
+    peer.acknowledged = peer.sealed;
     peers.set(peers.get());
+    holdAfter(to, peer.sealed);
+    return peer.sealed;
   }
 
   /** Goes on after a packet, since what led up to it has come in another way, or never will. */
@@ -319,7 +310,7 @@ public final class Links<M> {
   private void seal(int to, Peer peer) {
     if (peer.open != null) {
       staging.hold(peer.open.size());
-      packets.create(keyOf(to, ++peer.sealed), peer.open.toBytes());
+      packets.create(new PacketKey(to, ++peer.sealed), peer.open.toBytes());
       peer.open = null;
     }
   }
@@ -356,26 +347,17 @@ public final class Links<M> {
         peers,
         Encoder::count,
         (o, peer) -> o.number(peer.sealed).number(peer.acknowledged).number(peer.received));
-    if (peers.values().stream().anyMatch(peer -> peer.skipped != 0)) {
-      out.map(peers, Encoder::count, (o, peer) -> o.number(peer.skipped));
-    }
   }
 
   private static Map<Integer, Peer> read(Decoder in) {
-    Map<Integer, Peer> peers =
-        in.map(
-            Decoder::count,
-            i -> {
-              var peer = new Peer();
-              peer.sealed = i.number();
-              peer.acknowledged = i.number();
-              peer.received = i.number();
-              return peer;
-            });
-    if (in.hasMore()) {
-      Map<Integer, Long> skipped = in.map(Decoder::count, Decoder::number);
-      peers.forEach((number, peer) -> peer.skipped = skipped.getOrDefault(number, 0L));
-    }
-    return peers;
+    return in.map(
+        Decoder::count,
+        i -> {
+          var peer = new Peer();
+          peer.sealed = i.number();
+          peer.acknowledged = i.number();
+          peer.received = i.number();
+          return peer;
+        });
   }
 }

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects everything that will leave a machine once the open batch is committed. */
@@ -27,7 +29,17 @@ public final class Post {
     frames.computeIfAbsent(to, _ -> new ArrayList<>()).add(frame);
     hasReads |=
         frame instanceof Frame.Fetched
+            || frame instanceof Frame.LostCallers
             || (frame instanceof Frame.Align align && align.answers() != 0);
+  }
+
+  /** Puts a frame first in each message that has one of a kind. */
+  public void precede(Predicate<Frame> kind, Supplier<Frame> first) {
+    for (List<Frame> message : frames.values()) {
+      if (message.stream().anyMatch(kind)) {
+        message.addFirst(first.get());
+      }
+    }
   }
 
   /** Any reply may show state, if only by a refusal, so each counts as a read. */

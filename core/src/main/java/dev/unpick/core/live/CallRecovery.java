@@ -16,13 +16,16 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The callee's side of calls that only one partition remembers, after a resume or a restore. Those
@@ -41,13 +44,27 @@ public final class CallRecovery {
   private static final long MARK_MICROS = 1_000_000;
 
   /**
-   * @param lostCallers whether the source has lost its actions after {@code kept}
-   * @param reached how far the search has got: in this history if so, and otherwise in the source's
+   * @param from only the source's actions after this clock value are in question
+   * @param lostCallers whether the source has lost some of them
+   * @param lostCalls whether this partition has lost calls that it had taken
+   * @param checked how far this history has been checked for lost callers, or {@link #ALL}
+   * @param fetched how far the source's history has been read
    */
-  private record Search(boolean lostCallers, long kept, long reached) {}
+  private record Search(
+      long from, boolean lostCallers, boolean lostCalls, long checked, long fetched) {
+    static final long ALL = Long.MAX_VALUE;
+
+    Search at(long otherChecked, long otherFetched) {
+      return new Search(from, lostCallers, lostCalls, otherChecked, otherFetched);
+    }
+  }
+
+  /** The source's calls among some of this partition's actions, and where the next ones begin. */
+  private record Page(List<Action> calls, long next) {}
 
   private final Parts parts;
   private final LongSupplier horizon;
+  private final FetchedCalls fetchedCalls;
   private final Consumer<Ruling.Verdict> followUps;
   private final Register<Map<Integer, Search>> searches;
 
@@ -62,6 +79,7 @@ public final class CallRecovery {
   public CallRecovery(Parts parts, LongSupplier horizon, Consumer<Ruling.Verdict> followUps) {
     this.parts = parts;
     this.horizon = horizon;
+    fetchedCalls = new FetchedCalls(parts);
     this.followUps = followUps;
     Codec<Map<Integer, Search>> codec =
         new Codec<>(
@@ -69,8 +87,16 @@ public final class CallRecovery {
                 out.map(
                     all,
                     Encoder::count,
-                    (o, it) -> o.flag(it.lostCallers).number(it.kept).number(it.reached)),
-            in -> in.map(Decoder::count, i -> new Search(i.flag(), i.number(), i.number())));
+                    (o, it) ->
+                        o.number(it.from)
+                            .flag(it.lostCallers)
+                            .flag(it.lostCalls)
+                            .number(it.checked)
+                            .number(it.fetched)),
+            in ->
+                in.map(
+                    Decoder::count,
+                    i -> new Search(i.number(), i.flag(), i.flag(), i.number(), i.number())));
     searches = parts.staging().register(Spaces.PACKETS, 'R', codec, new TreeMap<>());
     marks =
         parts
@@ -82,91 +108,135 @@ public final class CallRecovery {
     return searches.get().containsKey(source);
   }
 
-  /** Returns whether it is a call to run. */
-  boolean take(int source, Delivery delivery) {
+  void taken(int source, Delivery delivery) {
     long clock = delivery.cause().clock();
-    if (delivery.isLoss()) {
-      long kept = Math.max(clock, horizon.getAsLong());
-      marks.put(source, clock);
-      save(source, new Search(true, kept, kept));
-      parts.calls().forgetArrivals(source);
-    } else if (clock - markOf(source) > MARK_MICROS) {
+    if (clock - markOf(source) > MARK_MICROS) {
       marks.putLazily(source, clock - 1);
     }
-    return !delivery.isLoss();
   }
 
-  /** This partition has lost calls that it had taken. */
-  public void fetchFrom(int source) {
-    if (!isUnderway(source)) {
-      save(source, new Search(false, 0, Math.max(markOf(source), horizon.getAsLong())));
+  /** See {@link FetchedCalls#ran}. */
+  boolean mayHaveRunBefore(Action action) {
+    return fetchedCalls.ran(action);
+  }
+
+  /**
+   * A source's next packets will not come.
+   *
+   * @param lostAfter null if this partition has lost them, and not the source
+   */
+  public void begin(int source, @Nullable Long lostAfter) {
+    Search last = searches.get().get(source);
+    long from = Math.min(markOf(source), Objects.requireNonNullElse(lostAfter, Long.MAX_VALUE));
+    if (last == null || (lostAfter != null && (!last.lostCallers || from < markOf(source)))) {
+      marks.put(source, from);
+      from = Math.max(from, horizon.getAsLong());
+      boolean callers = lostAfter != null;
+      boolean calls = last == null ? !callers : last.lostCalls;
+      save(source, new Search(from, callers, calls, callers ? from : Search.ALL, from));
+      lastCalls.remove(source);
       parts.calls().forgetArrivals(source);
     }
   }
 
   void tick(long now) {
     for (int source : List.copyOf(searches.get().keySet())) {
-      step(source, now);
+      if (Math.abs(now - askedAt.getOrDefault(source, 0L)) >= REPEAT_MICROS) {
+        ask(source, now);
+      }
     }
   }
 
-  private void step(int source, long now) {
-    Search search = searches.get().get(source);
-    if (search == null || parts.waiting().hasAnyFrom(source)) {
+  private void ask(int source, long now) {
+    Search search = Objects.requireNonNull(searches.get().get(source));
+    askedAt.remove(source);
+    if (parts.waiting().hasAnyFrom(source)) {
       return;
     }
-    if (search.lostCallers) {
-      undoSome(source, search);
-    } else if (Math.abs(now - askedAt.getOrDefault(source, 0L)) >= REPEAT_MICROS) {
-      askedAt.put(source, now);
-      parts.post().send(source, new Frame.MissingCalls(search.reached));
+    Frame question = new Frame.MissingCalls(search.fetched);
+    if (search.checked != Search.ALL) {
+      Page page = pageOf(source, search);
+      if (page == null) {
+        return;
+      }
+      question =
+          new Frame.Callers(
+              search.checked, page.calls.stream().map(CallRecovery::callerOf).toList());
     }
+    askedAt.put(source, now);
+    parts.post().send(source, question);
+  }
+
+  /** Undoes the calls of those that the source has lost. */
+  public void receive(int source, Frame.LostCallers answer, long now) {
+    Search search = searches.get().get(source);
+    Page page = search == null || search.checked != answer.page() ? null : pageOf(source, search);
+    if (search == null || page == null) {
+      return;
+    }
+    Set<Long> lost = Set.copyOf(answer.clocks());
+    for (Action call : page.calls) {
+      if (lost.contains(callerOf(call))) {
+        followUps.accept(Ruling.Verdict.cancel(new ActionId(parts.id(), call.position())));
+      }
+    }
+    save(source, search.at(page.next, search.fetched));
+    ask(source, now);
+  }
+
+  /** Null until the store has all of the source's calls, so that a page has the same each time. */
+  private @Nullable Page pageOf(int source, Search search) {
+    if (parts.waiting().hasAnyFrom(source)) {
+      return null;
+    }
+    long last = lastCalls.computeIfAbsent(source, _ -> parts.clock().read());
+    if (parts.history().committedThrough(last) < last) {
+      return null;
+    }
+    var quota = Quota.page(PAGE_RECORDS);
+    var calls = new ArrayList<Action>();
+    long reached = search.checked;
+    for (byte[] record : parts.staging().store().records(reached, quota)) {
+      Action action = HistoryCodec.header(record);
+      reached = action.position().clock();
+      if (action.origin() instanceof Origin.Called call
+          && call.source() == source
+          && call.parent().clock() > search.from) {
+        calls.add(action);
+      }
+    }
+    return new Page(calls, reached >= last || !quota.isSpent() ? Search.ALL : reached);
+  }
+
+  private static long callerOf(Action call) {
+    return ((Origin.Called) call.origin()).parent().clock();
   }
 
   /** Hands over those of a page's calls that have not run here. */
   void receive(int source, Frame.FoundCalls page, Consumer<Delivery> inbox, long now) {
     Search search = searches.get().get(source);
     if (search == null
-        || search.lostCallers
-        || search.reached != page.afterClock()
+        || search.checked != Search.ALL
+        || search.fetched != page.afterClock()
         || parts.waiting().hasAnyFrom(source)) {
       return;
     }
     for (Delivery delivery : page.calls()) {
       var call = (Origin.Called) delivery.origin();
       if (parts.history().call(call.parent(), call.index(), 0) == null) {
+        if (search.lostCalls) {
+          fetchedCalls.add(call.parent(), call.index());
+        }
         inbox.accept(delivery);
       }
     }
-    askedAt.remove(source);
     if (page.packets() == 0) {
-      save(source, new Search(false, 0, page.throughClock()));
-      step(source, now);
+      save(source, search.at(Search.ALL, page.throughClock()));
+      ask(source, now);
     } else {
       parts.calls().passOver(source, page.packets());
+      askedAt.remove(source);
       end(source);
-    }
-  }
-
-  private void undoSome(int source, Search search) {
-    long last = lastCalls.computeIfAbsent(source, _ -> parts.clock().read());
-    boolean allStored = parts.history().committedThrough(last) == last;
-    var quota = Quota.page(PAGE_RECORDS);
-    long reached = search.reached;
-    for (byte[] record : parts.staging().store().records(reached, quota)) {
-      Action action = HistoryCodec.header(record);
-      reached = action.position().clock();
-      if (action.origin() instanceof Origin.Called call
-          && call.source() == source
-          && call.parent().clock() > search.kept) {
-        followUps.accept(Ruling.Verdict.cancel(new ActionId(parts.id(), action.position())));
-      }
-    }
-    if (reached >= last || (allStored && !quota.isSpent())) {
-      lastCalls.remove(source);
-      end(source);
-    } else if (reached != search.reached) {
-      save(source, new Search(true, search.kept, reached));
     }
   }
 

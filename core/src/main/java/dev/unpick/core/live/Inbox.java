@@ -113,9 +113,8 @@ public final class Inbox {
             .calls()
             .take(
                 (delivery, _) -> {
-                  if (recovery.take(from, delivery)) {
-                    arrive(delivery, now);
-                  }
+                  recovery.taken(from, delivery);
+                  arrive(delivery, now);
                 });
         repairs.callsArrived();
         parkSurplus();
@@ -282,7 +281,8 @@ public final class Inbox {
     }
     Repairs.Correction correction = repairs.correction(delivery);
     boolean corrected = correction != null && correction.isFinal();
-    String input = correction != null && corrected ? correction.input() : delivery.input();
+    String input =
+        correction != null && corrected ? correction.input() : delivery.inputUnlessWithdrawn();
     Program program =
         input == null
             ? null
@@ -332,6 +332,9 @@ public final class Inbox {
       }
       if (action.failsUnseen(action.run())) {
         parts.listings().setUndecided(action.position(), true);
+      }
+      if (recovery.mayHaveRunBefore(action)) {
+        outbox.mayHaveLeft(action, now);
       }
       repairs.callRan(delivery, corrected);
       if (delivery.origin() instanceof Origin.Result result) {

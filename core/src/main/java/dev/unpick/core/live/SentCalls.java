@@ -11,6 +11,7 @@ import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The caller's side of {@link CallRecovery}: what its history says that it has sent. */
 public final class SentCalls {
@@ -32,7 +33,7 @@ public final class SentCalls {
       for (Call call : action.run().calls()) {
         if (parts.catalog().targetOf(call) == callee
             && (next == null || precedes(action.position(), call, next))) {
-          found.add(deliveryOf(parts, action.position(), call));
+          found.add(deliveryOf(parts, action.position(), asItStands(action.position(), call)));
         }
       }
     }
@@ -49,28 +50,22 @@ public final class SentCalls {
   }
 
   private static boolean precedes(Position parent, Call call, Delivery next) {
-    return next.origin() instanceof Origin.Called called
-        ? !called.isSentBy(parent, call.index())
-        : !next.cause().isBefore(parent);
+    return !((Origin.Called) next.origin()).isSentBy(parent, call.index());
   }
 
-  /** Word for a callee that the actions after the last one up to a clock value are lost. */
-  public Delivery lossAfter(long clock) {
-    long last = 0;
-    for (long bound = clock; last < bound; ) {
-      long middle = last + (bound - last) / 2;
-      List<byte[]> after = parts.staging().store().records(middle, Quota.page(1));
-      long found = after.isEmpty() ? bound + 1 : clockOf(after.getFirst());
-      if (found <= bound) {
-        last = found;
-      } else {
-        bound = middle;
-      }
-    }
-    return Delivery.lossAfter(Position.live(last, parts.id()));
+  public void serve(int callee, Frame.Callers callers) {
+    List<Long> lost =
+        callers.clocks().stream()
+            .filter(clock -> parts.history().live(Position.live(clock, parts.id())) == null)
+            .toList();
+    parts.post().send(callee, new Frame.LostCallers(callers.page(), lost));
   }
 
-  private static long clockOf(byte[] record) {
-    return HistoryCodec.header(record).position().clock();
+  /** A call that was sent live, as repairs have left it. One that they withdrew has no input. */
+  private Call asItStands(Position parent, Call sent) {
+    return Objects.requireNonNull(parts.history().get(parent)).current().calls().stream()
+        .filter(call -> call.wasSentLive() && call.index() == sent.index())
+        .findFirst()
+        .orElse(sent.withInput(""));
   }
 }

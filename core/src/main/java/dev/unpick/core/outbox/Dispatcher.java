@@ -217,6 +217,16 @@ final class Dispatcher {
     return operation.cause == null;
   }
 
+  /** Asks a person about an effect that has not left from here. */
+  void doubt(Entry entry, String why, long now) {
+    Kinds.Declared declared = Objects.requireNonNull(kinds.of(entry));
+    kinds.stamp(entry, declared);
+    Operation operation = operations.open(declared, entry, now);
+    operation.doubt = Operation.MANY_DOUBTS;
+    operation.park(Cause.OUTCOME_UNKNOWN, why);
+    reconciler.reconcile(entry, now);
+  }
+
   private void start(Entry entry, long chars, Lane lane, long now) {
     Operation operation = Objects.requireNonNull(entry.operation);
     EffectKind<?> kind = reconciler.kindOrThrow(entry);

@@ -157,6 +157,17 @@ public final class Outbox {
     }
   }
 
+  /** The action that has just requested its effects may have run before, under other keys. */
+  public void mayHaveLeft(Action action, long now) {
+    for (Run.Effect effect : action.run().effects()) {
+      dispatcher.doubt(
+          book.get(id(action.position(), effect.name())),
+          "Its call may have run before, in what a resume or a restore has lost. It would have left"
+              + " under another key",
+          clock.read(now));
+    }
+  }
+
   /**
    * A repair has published an action whose effects differ from those that counted before. Actions
    * may come in any order: nothing leaves for them until their epoch is {@link #done}.

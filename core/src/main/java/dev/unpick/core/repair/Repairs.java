@@ -78,8 +78,13 @@ public final class Repairs {
     return open.get(epoch);
   }
 
-  /** Takes a directive that is newer than all before it. */
-  public void follow(Directive directive, long now) {
+  /**
+   * Takes a directive that is newer than all before it.
+   *
+   * @param sure false while a peer may yet say that this partition has lost some of its drafts.
+   *     None then begins to be applied
+   */
+  public void follow(Directive directive, boolean sure, long now) {
     Epoch done = open.get(directive.standing().lastDone());
     if (done != null) {
       parts.deployments().keep(done.patches());
@@ -87,8 +92,9 @@ public final class Repairs {
     var driven = new HashSet<Long>();
     for (Directive.Drive drive : directive.drafts()) {
       driven.add(drive.epoch());
-      Objects.requireNonNull(epoch(drive.epoch()))
-          .drive(drive, directive.standing().horizon(), now);
+      Epoch epoch = Objects.requireNonNull(epoch(drive.epoch()));
+      epoch.drive(
+          sure || epoch.isApplying() ? drive : drive.asPlan(), directive.standing().horizon(), now);
     }
     for (long epoch : epochs.get()) {
       if (epoch <= directive.standing().lastEpoch() && !driven.contains(epoch)) {

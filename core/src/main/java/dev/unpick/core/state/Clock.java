@@ -27,6 +27,11 @@ public final class Clock {
     return value;
   }
 
+  /** Just after opening: below every action that a longer log of this partition could have. */
+  public long beforeLease() {
+    return Math.max(0, value - LEASE_MICROS - 1);
+  }
+
   public long advance(long atLeast) {
     value = Math.max(value, atLeast);
     return value;
