@@ -218,9 +218,11 @@ final class PartitionGoesBackTest {
     shop.till.restart();
     shop.sell("clerk", "x");
     shop.till.goBackTo(point);
+    shop.ledger.stop(0);
     shop.till.start();
 
     shop.sell("clerk", "d");
+    shop.ledger.start();
     unpick.advance(Duration.ofSeconds(2));
 
     assertThat(shop.sold()).isEqualTo("abcd");
