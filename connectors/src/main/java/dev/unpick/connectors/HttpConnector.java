@@ -204,7 +204,7 @@ final class HttpConnector implements Connector {
   private Outcome judge(Attempt attempt, ClassicHttpResponse response, @Nullable String body) {
     int status = response.getCode();
     if (status == 200 || status == 201 || status == 204) {
-      return Outcome.done(Objects.requireNonNullElse(body, ""));
+      return body == null ? Outcome.cutShort() : Outcome.done(body);
     }
     Header retryAfter = response.getFirstHeader("Retry-After");
     long wait = retryAfter == null ? 0 : micros(retryAfter.getValue());

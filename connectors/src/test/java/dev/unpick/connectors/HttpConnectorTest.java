@@ -132,7 +132,7 @@ class HttpConnectorTest {
     assertThat(sender.attempt(Verb.SEND, "p", PAYLOAD).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
     status = STALL_IN_THE_BODY;
     try (var hasty = new Sender(new ConnectorConfig.Http(URI.create(url), null, 2))) {
-      assertThat(hasty.attempt(Verb.SEND, "p", PAYLOAD)).isEqualTo(Outcome.done(""));
+      assertThat(hasty.attempt(Verb.SEND, "p", PAYLOAD)).isEqualTo(Outcome.cutShort());
     }
   }
 

@@ -256,6 +256,16 @@ final class Dispatcher {
       return;
     }
     Outcome outcome = report.outcome();
+    if (outcome.kind() == Outcome.Kind.CUT_SHORT) {
+      // A late one settles its question, since nothing would ask again.
+      boolean isAwaited =
+          entry.stage == Stage.IN_FLIGHT && report.number() == operation.latestAttempt();
+      Kinds.Declared declared = isAwaited ? kinds.of(entry) : null;
+      outcome =
+          declared == null
+              ? Outcome.done("")
+              : Retries.ofCutShort(declared.kind(), operation, outcome, now);
+    }
     if (entry.stage == Stage.IN_FLIGHT && report.number() == operation.latestAttempt()) {
       lanes.get(entry.lane).heard(outcome, now);
       end(entry, outcome, now);

@@ -448,4 +448,16 @@ class DeliveryTest {
 
     assertThat(rig.resultInputs).singleElement().asString().doesNotContain("tracking");
   }
+
+  @Test
+  void anAnswerThatBreaksOffIsAskedForAgainOnlyIfAResultNeedsIt() {
+    rig.request(effect(CHARGE, "ann", "10"));
+    rig.answer(rig.next(), Outcome.cutShort());
+    rig.request(effect(LABEL, "p1", "far"));
+    rig.answer(rig.next(), Outcome.cutShort());
+
+    rig.answer(rig.next(), Outcome.done("{\"tracking\":\"T7\"}"));
+
+    assertThat(rig.resultInputs).singleElement().asString().contains("T7");
+  }
 }
