@@ -22,3 +22,4 @@ and as re-executed, and it looks rows up as of its new position. Calls and origi
 **What the simulator then found.** With handlers that reorder their calls, about one seed in 200 failed. An order about a position that
 the call had left was lost if the call was withdrawn everywhere, and so was one that came while the new position was not yet indexed. A
 call that moved past a deployment changed its code, and `why` lost the trail at a call that had moved. All four are mended.
+Seed 601148 later showed a call that kept its `too-deep` question after it had moved to a lesser depth. It now runs.

@@ -188,7 +188,7 @@ final class Judge {
     }
     if (hasPublishedOrders() && !published.run().isCancelled()) {
       Trigger change = source.firstChange(published.run().reads());
-      if (change == null && !hasItsCodeBack() && !isRecoded()) {
+      if (change == null && !hasItsCodeBack() && !isDeepNoMore() && !isRecoded()) {
         return null;
       }
       trigger = Objects.requireNonNullElse(change, trigger);
@@ -221,6 +221,16 @@ final class Judge {
   /** Its last run may have come to hold again, which the reads of other code cannot tell. */
   private boolean runsLaterCode() {
     return ruled.codeClock() != 0;
+  }
+
+  /** A call that moves may come to have fewer replay-only calls above it. */
+  private boolean isDeepNoMore() {
+    Doubt doubt = published.doubt();
+    return doubt != null
+        && !doubt.kept()
+        && doubt.cause() == Doubt.Cause.TOO_DEEP
+        && action.origin() instanceof Origin.Called call
+        && !isTooDeep(call);
   }
 
   private boolean hasItsCodeBack() {
