@@ -18,6 +18,12 @@ final class SimulationTest {
     assertThat(result.covered().faults()).isPositive();
   }
 
+  /** In this seed a call that was too deep moves to a lesser depth. */
+  @Test
+  void aCallThatMovesUpItsChainIsNoLongerAskedAbout() {
+    assertThat(new Campaign(601148, 1, 1).run(1, _ -> {}).failed()).isEmpty();
+  }
+
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 1; seed <= 10; seed++) {
