@@ -3,6 +3,8 @@
 Why Unpick is built as it is: each problem, the options, their numbers, and the wrong guesses. Figures here are those of
 their day. The current ones are in [performance](../docs/performance.md).
 
+[Bugs](bugs/README.md) has a file for each one that was found in release c61fad5d or in its fixes.
+
 | Repair | |
 |---|---|
 | [The repair protocol](repair-protocol.md) | Why drafts are private and published behind a frontier, and where the engine left its model |
@@ -28,6 +30,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Stopping a repair](stopping-a-repair.md) | Over-limit repairs, taking rulings back, and cascades of decisions |
 | [The revocation log](revocation-log.md) | Why a revocation's cost grew, and how a returning partition learns of one |
 | [Dating a revocation](dating-a-revocation.md) | Whose clock says what has slipped in |
+| [A log of rulings](log-of-rulings.md) | Making orders about one action add up, and taking any of them back |
 | [Releases](releases.md) | Releases as replicated state, and why nodes keep old code |
 
 | Replication and storage | |
@@ -36,6 +39,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [MicroRaft](microraft.md) | Where the fleet's cores go, why it replaced SOFAJRaft, and its faults |
 | [Failed syncs](failed-syncs.md) | Bytes that only the page cache has |
 | [Empty and rolled-back disks](disk-rule.md) | Keeping a replica that has forgotten from voting |
+| [Moves, resumes and disks](moves-resumes-and-disks.md) | Founding a group once, choosing one survivor, and never destroying the only copy |
+| [Going back in time](going-back-in-time.md) | Numbers that are issued again after a resume or a restore, and calls that only one side remembers |
 | [Elections](elections.md) | Telling a dead leader from a slow one |
 | [Catching up](catching-up.md) | Why skipping files by name copied the whole store, and the scrub |
 | [The cost of an entry](cheap-entries.md) | Cold caches, links without Vert.x, the shared log, fixed threads, and what is left |

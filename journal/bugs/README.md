@@ -1,0 +1,204 @@
+# Bugs
+
+One file for each: who found it, how it showed, its cause, the fix and its test. The open ones are in the [known issues](../../README.md#known-issues).
+
+- [N1: One lost disk during a move founded the group anew](N1-lost-disk-in-a-move.md)
+- [N2: A wiped replica elected a lagging one](N2-wiped-replica-elects-a-laggard.md)
+- [N3: An old folder at its earlier path was trusted](N3-old-folder-is-trusted.md)
+- [N4: A resume let a stale survivor lead alone](N4-stale-survivor-wins.md)
+- [N5: A resume let the empty newcomer win](N5-empty-newcomer-wins.md)
+- [N6: The leader was invisible when the kept node died](N6-leader-is-invisible.md)
+- [N7: A resume accepted nodes that were up](N7-resume-accepts-running-nodes.md)
+- [N8: The only copy was deleted over one byte](N8-only-copy-is-deleted.md)
+- [N9: Damaged logs were cut silently](N9-damaged-logs-are-cut.md)
+- [N10: Two saves of the cluster file emptied a group](N10-placement-in-two-saves.md)
+- [N11: Setting processPerReplica started an empty cluster](N11-process-per-replica-starts-empty.md)
+- [N12: After a resume, new calls were dropped or never ran](N12-calls-after-a-resume.md)
+- [N13: After the coordinator was resumed, a new revocation blocked nobody](N13-revocations-after-a-resume.md)
+- [N14: A restore from one node's folder lost calls](N14-restore-from-one-folder.md)
+- [N15: After a restore, receipts from the forgotten history passed unchecked](N15-receipts-from-a-forgotten-history.md)
+- [N16: After a restore, another payment went under a key that the forgotten history had used](N16-keys-after-a-restore.md)
+- [N17: A leader whose disk hung was never replaced](N17-leader-with-a-hung-disk.md)
+- [N18: A leader that nobody could connect to kept leading](N18-leader-nobody-can-reach.md)
+- [N19: A resume ignored a node that was no longer placed](N19-resume-ignores-a-node.md)
+- [N20: A disk from before a move stayed unproven](N20-old-disk-stays-unproven.md)
+- [N21: A slow move failed on its own retry](N21-slow-move-fails.md)
+- [N22: A move removed the old replica too early](N22-newcomer-votes-too-early.md)
+- [N23: Stopping a reinstatement undid new work](N23-stopped-reinstatement.md)
+- [N24: A repeated revocation did nothing](N24-revoke-again.md)
+- [N25: An amended call kept a revoked agent's price](N25-amended-call-pins-price.md)
+- [N26: A second amendment erased the first](N26-second-amendment.md)
+- [N27: `run` dropped a replaced input](N27-run-drops-input.md)
+- [N28: `undo` and `reopen` dropped a replaced input](N28-reopen-drops-input.md)
+- [N29: A stop kept what the stopped repair had let succeed](N29-stop-keeps-its-runs.md)
+- [N30: A stopped repair stayed in force](N30-stopped-but-in-force.md)
+- [N31: Thirteen more sequences of orders gave wrong values](N31-sequences-of-orders.md)
+- [N32: A revoked agent's price came back in a later repair](N32-revoked-price-returns.md)
+- [N33: Taking back a large repair halted the coordinator](N33-take-back-halts-coordinator.md)
+- [N34: A question could be answered twice](N34-answered-twice.md)
+- [N35: A stopped patch came back with the next](N35-stopped-patch-returns.md)
+- [N36: An old `keep` on a plan revived an undone action](N36-old-keep-revives.md)
+- [N37: A cascade on a plan undid members that nobody was shown](N37-cascade-undoes-unseen.md)
+- [N38: A replay that made its calls in a new order was ignored](N38-calls-in-a-new-order.md)
+- [N39: A call that moved lost its rulings, its question, its ids and its serial numbers](N39-moved-call-loses-its-past.md)
+- [N40: An add to a restored counter wiped it](N40-add-to-a-restored-counter.md)
+- [N41: Two reads of one counter by one action made a repair endless](N41-two-asks-never-end.md)
+- [N42: A large field that nobody read filled the heap](N42-unread-field-kills-nodes.md)
+- [N43: A fix by hand counted twice after an amendment, or after it came back](N43-fix-counts-twice.md)
+- [N44: A right receipt was refused as stale during a repair](N44-right-receipt-is-stale.md)
+- [N45: Calls with one name and key to two services drew the same ids](N45-ids-collide.md)
+- [N46: New calls behind a long queue stalled their partition](N46-new-calls-behind-a-queue.md)
+- [N47: An old receipt of a busy, repaired counter stalled its partition](N47-old-receipt-stalls-partition.md)
+- [N48: A replay that took many new serial numbers practically never ended](N48-many-serials-in-a-replay.md)
+- [N49: A scan under a question was redone without its limit](N49-asked-scan-lists-its-range.md)
+- [N50: A repair of wide actions took the square of their width](N50-wide-actions.md)
+- [N51: A long number that was written could not be read](N51-long-numbers.md)
+- [N52: A deeply nested value could not be read back](N52-deep-values.md)
+- [N53: `send` dropped an effect in doubt as never sent](N53-send-drops-doubt.md)
+- [N54: A posting was taken back twice](N54-postings-taken-back-twice.md)
+- [N55: The outbox took its kinds from the leader's jar](N55-kinds-from-the-loaded-jar.md)
+- [N56: Postings with an old input never reached a newer handler](N56-postings-to-older-versions.md)
+- [N57: A reversal went to a provider that never had the effect](N57-reversal-to-new-connector.md)
+- [N58: A new field was written before its release was active](N58-field-before-activation.md)
+- [N59: A withheld repair sent messages through the results of effects that moved](N59-withheld-results.md)
+- [N60: Old effects could not be reversed once their payload gained a member](N60-payload-gains-a-member.md)
+- [N61: Copying a new jar over the old broke the running release](N61-jar-overwritten.md)
+- [N62: After a rollback, listings failed, the feed stopped, and edits were not replayed](N62-rollbacks.md)
+- [N63: An answer that did not fit its result handler was listed nowhere](N63-answer-that-does-not-fit.md)
+- [N64: One void with a long `Retry-After` held every later correction](N64-throttled-void.md)
+- [N65: An open plan put follow-ups off for as long as small repairs kept coming](N65-follow-ups-beside-plans.md)
+- [N66: `leave` on a refused void also dropped the right effect behind it](N66-leave-drops-the-right-effect.md)
+- [N67: Effects whose receiver hung held up other kinds](N67-hanging-receivers.md)
+- [N68: A large body hid its status](N68-large-bodies.md)
+- [N69: `failed` covered one effect of a merged correction](N69-failed-covers-one-effect.md)
+- [N70: A grant outlived the key of the token that asked for it](N70-grant-outlives-its-key.md)
+- [N71: A connector's secret was cut before it was masked](N71-secret-cut-before-masking.md)
+- [N72: One question about a restored row broke the list of all decisions](N72-restored-row-breaks-decisions.md)
+- [N73: The mirror kept rows that a repair had removed](N73-mirror-keeps-removed-rows.md)
+- [N74: A mirror that started during a deployment kept a revoked value](N74-mirror-keeps-revoked-column.md)
+- [N75: A batch ignored its key, and two smaller mismatches](N75-ignored-key-and-small-mismatches.md)
+- [N76: A legal row of 15.6 MB stopped its partition's feed](N76-large-row-stops-feed.md)
+- [N77: A running mirror missed new services and dropped tables](N77-mirror-misses-new-and-dropped-tables.md)
+- [N78: One row or name that PostgreSQL refused stopped the mirror](N78-refused-row-stops-the-mirror.md)
+- [N79: The audit report dropped an action's cells after the 200th](N79-audit-drops-cells.md)
+- [N80: `import` passed its check, and then loaded half of a file](N80-import-half-loads.md)
+- [N81: `import` refused two of Unpick's own exports](N81-export-does-not-import.md)
+- [N82: An amendment's CSV read cells as JSON](N82-amendment-cells.md)
+- [N83: A rolling restart with a misplaced field took its partition down](N83-restart-with-a-misplaced-field.md)
+- [N84: A rolling restart could not add a service](N84-restart-cannot-add-a-service.md)
+- [N85: The console and the listings said untrue things, and lost some orders](N85-console-says-untrue-things.md)
+- [N86: A correction that was left stopped its partition when its oldest effect expired](N86-left-correction-expires.md)
+- [N87: A stop after expiry kept its values and sent its effects](N87-stop-after-expiry.md)
+- [N88: A service that was added after a spell of wrong clocks kept no history](N88-a-service-born-expired.md)
+- [N89: A rotten release spread to every new disk](N89-damaged-release-spreads.md)
+- [N90: With one clock fast, an export up to a time left actions out](N90-export-until-omits-actions.md)
+- [N91: Who decided about an effect was deleted with the effect](N91-decisions-expire.md)
+- [N92: SIGTERM did not end a node whose disk hung](N92-sigterm-with-a-hung-disk.md)
+- [N93: A call with an ordinary record was acknowledged and never ran](N93-unreadable-calls.md)
+- [N94: A look-up missed an earlier write to its own key](N94-look-up-misses-own-key.md)
+- [N95: Answering a plan's questions with `replace` filled the heap](N95-replace-fills-heap.md)
+- [N96: `revoke --apply` lifted the limit of a withheld repair](N96-repeat-lifts-limit.md)
+- [N97: An agent ran an `internal` handler through `replace`](N97-replace-runs-internal.md)
+- [N98: Four ways to the clock were not refused](N98-clocks-not-refused.md)
+- [N99: The node's time zone and Set::copyOf changed a replay](N99-process-changes-a-replay.md)
+- [N100: `run` never ran a handler that was mended in place](N100-run-refuses-mended-code.md)
+- [N101: A retry paid twice after a deployment changed the handler's key](N101-retry-after-new-key.md)
+- [N102: Calls that waited at one key held up every key of their partition](N102-waiting-calls-hold-all-keys.md)
+- [N103: A legal row of 15.7 MB could be read only at its leader's node](N103-large-row-only-at-its-leader.md)
+- [N104: A restart stranded effects that had never been sent](N104-late-reports.md)
+- [N105: A write that the client reported as `revoked` was saved afterwards](N105-revoked-was-called-final.md)
+- [N106: A restore under a running mirror brought removed rows back](N106-restore-under-a-running-mirror.md)
+- [N107: A mirror that named fewer tables left the others stale](N107-mirror-leaves-unnamed-table-stale.md)
+- [N108: Some effects never reached a receiver that answers in HTTP/1.0](N108-http10-receivers.md)
+- [N109: MCP calls to a service that was down crowded out all others](N109-mcp-outage-crowds-out-others.md)
+- [N110: Some refusals of a login or of relaying were taken as final](N110-smtp-refusals.md)
+- [N111: A quoted SMTP login showed the password in base64](N111-smtp-login-in-base64.md)
+- [N112: One dead node killed a second](N112-cached-entries-fill-the-heap.md)
+- [N112: Light traffic alone could fill a node that has many replicas](N112-small-entries-fill-the-heap.md)
+- [N113: A plan across 50 services put every node in a crash loop](N113-plan-across-fifty-services.md)
+- [N114: Calls that waited for one service filled the heap of the other 49](N114-waiting-calls-kill-other-services.md)
+- [N115: One broken link between two leaders stopped calls, blocks and repairs](N115-one-broken-link.md)
+- [N116: A repair charged the revoked agent's price, unasked](N116-independent-citation.md)
+- [N117: A kept insert lost a counter that it set to 0](N117-kept-insert-drops-zero.md)
+- [N118: Concurrent requests that looked up their own row lost updates](N118-concurrent-look-ups-lose-updates.md)
+- [N119: `reinstate --apply` lifted the limit of a withheld reinstatement](N119-reinstate-lifts-limit.md)
+- [N120: A call ran version 2 under version 1's key](N120-call-under-another-key.md)
+- [N121: A write to a table without fields lost its citations](N121-row-without-fields.md)
+- [N122: One call over many rows with long keys stopped its partition for good](N122-long-keys-are-not-weighed.md)
+- [N123: A repair invented a fact](N123-repair-invents-a-fact.md)
+- [N124: A burst of legal calls was taken for a hung handler](N124-burst-taken-for-a-hang.md)
+- [N125: A reinstatement after a bounced refund charged the customer twice](N125-bounced-refund.md)
+- [N126: A payment that was left was sent by a later repair, unasked](N126-left-then-sent.md)
+- [N127: A session's second save was acknowledged and not saved](N127-second-save-is-dropped.md)
+- [N128: Reading a field again made a session forget its first read](N128-reread-drops-citation.md)
+- [N129: Services that were down starved the mirror of the others](N129-down-services-starve-the-mirror.md)
+- [N130: An acknowledged posting could never be read, and a payment could not be reversed](N130-unreadable-payloads.md)
+- [N131: A mail went out after `leave`](N131-mail-after-leave.md)
+- [N132: The mirror did not go on after four ordinary events in PostgreSQL](N132-mirror-after-failover.md)
+- [N133: An order that was refused still sent some of its effects](N133-refused-order-sends-half.md)
+- [N134: `failed` reopened the wrong refund](N134-failed-names-wrong-refund.md)
+- [N135: A repeated order for a group decided effects that came later](N135-repeated-group-order.md)
+- [N136: Listing decisions failed the leader once a deployment had brought a compensation](N136-cause-vanishes.md)
+- [N137: The void of a posting posted it again](N137-voided-posting.md)
+- [N138: A rebooking's answer was not taken after its kind gained `onResult`](N138-result-added-later.md)
+- [N139: A repair's effects vanished from its listing with their service's last kind](N139-last-kind-hides-listing.md)
+- [N140: Calls that 0.3.0 gave up ran by themselves](N140-given-up-calls-run.md)
+- [N141: `reinstate` answered with an old repair of 0.3.0](N141-reinstate-after-upgrade.md)
+- [N142: Two exports of one name spoilt each other](N142-two-exports-one-file.md)
+- [N143: A move with processPerReplica could not finish](N143-move-with-a-process-per-replica.md)
+- [N144: A node that missed two moves never started again](N144-node-misses-two-moves.md)
+- [N145: The daily check never read the log](N145-daily-check-skips-the-log.md)
+- [N146: Certificates expired unannounced, and a restart could not take up new ones](N146-certificates-expire-unannounced.md)
+- [N147: A node on a new host kept the certificate of its old one](N147-new-host-keeps-old-certificate.md)
+- [N148: `down` said that no node was running while one took writes](N148-down-misses-running-nodes.md)
+- [N149: Retiring a key as root left it in force](N149-retire-key-as-root.md)
+- [N150: A resume right after the loss did nothing](N150-resume-comes-too-soon.md)
+- [N151: A partition that goes back to before a repair's end stays unrepaired](N151-a-partition-loses-a-repair.md)
+- [N152: A legal batch deposed its leaders](N152-batch-deposes-leaders.md)
+- [N161: After a caller was resumed, calls that it had held ran twice](N161-held-calls-run-twice.md)
+- [N162: A resumed callee fetched calls that a repair had undone](N162-fetched-calls-ignore-repairs.md)
+- [N163: A resumed callee paid again for each call that it fetched](N163-fetched-calls-pay-again.md)
+- [N164: A resume of the coordinator sent a withheld repair's effects](N164-resume-releases-withheld-effects.md)
+- [N165: A plan that was open while its callee was resumed never ended](N165-plan-across-a-resume-never-ends.md)
+- [N167: A plan that was open while its caller was resumed left the revoked price](N167-plan-across-a-resume-keeps-a-price.md)
+- [N168: A resumed caller whose positions are ahead of its clock uses some again](N168-positions-used-again.md)
+- [N181: Orders and take-backs missed a call that a replay had moved](N181-orders-miss-moved-call.md)
+- [N182: Reopening an amendment charged a revoked agent's price again](N182-reopen-brings-price-back.md)
+- [N183: A narrowed revocation voided the runs of a decision that it did not cover](N183-filter-voids-a-decision.md)
+- [N184: A stopped revocation of a decider left its runs void](N184-stop-keeps-its-voids.md)
+- [N185: Reopening the first of two amendments replayed a fact](N185-reopen-replays-a-fact.md)
+- [N186: A reinstatement rewrote a recorded fact](N186-reinstatement-rewrites-a-fact.md)
+- [N187: A revoked operator's answer on a plan took effect later](N187-revoked-answer-on-a-plan.md)
+- [N188: Revoking a grant left the decisions given under it](N188-grants-decisions-stay.md)
+- [N189: After a rebooking, the row kept the voided label's tracking number](N189-rebooking-keeps-old-answer.md)
+- [N190: Reinstating an agent let its old answer overrule the operator's](N190-reinstated-answer-overrules.md)
+- [N191: `reopen` and `revoke` reported success on the last release's orders](N191-earlier-orders-not-taken-back.md)
+- [K4: A node that was declared gone came back and won](K4-gone-node-returns.md)
+- [K6: Another request under a used key was acknowledged and not saved](K6-key-collision.md)
+- [K7: A resume was missing from the audit trail](K7-resume-leaves-no-audit-entry.md)
+- [K8: Some fixes by hand count twice, unasked](K8-hand-fix-counts-twice.md)
+- [K9: An unanswered question about a fix by hand vanished](K9-hand-fix-question-vanishes.md)
+- [K10: With a slow clock, a write after a narrowed revocation stood](K10-slow-clock-slip.md)
+- [K11: With a fast clock and a restart, a narrowed revocation undid sound work](K11-fast-clock-after-restart.md)
+- [K12: A customer got two corrections](K12-two-corrections.md)
+- [K14: Hidden state gave a wrong repair](K14-hidden-state.md)
+- [K15: On 0.3.0's history, a handler that was edited in place is replayed with its new logic](K15-edited-handler-on-old-history.md)
+- [K20: A TLS handshake that failed turned effects into decisions](K20-failed-handshakes.md)
+- [K22: A revoked agent's decisions survived](K22-decisions-outlive-revocation.md)
+- [K26: A counter wrapped in a repair](K26-counter-wraps.md)
+- [K28: A decision's `seen` gave a hidden value away](K28-seen-gives-hidden-values-away.md)
+- [K29: Unread streams with no token filled the heap](K29-unread-streams-fill-the-heap.md)
+- [K30: A revoked operator could force a resume](K30-revoked-operator-resumes.md)
+- [K33: A mail server's endless reply filled the heap](K33-endless-mail-reply.md)
+- [K33: A node that started on a slow clock accepted expired tokens](K33-expired-tokens-on-a-slow-node.md)
+- [K34: A busy key's draft put every node in a crash loop](K34-busy-key-fills-the-heap.md)
+- [K35: Legal actions of 3.7 MB in 48 partitions stopped default nodes](K35-large-actions-stop-nodes.md)
+- [K37: One name stuck every replica](K37-unmetered-patterns.md)
+- [K39: A replica with a bad sector was never rebuilt](K39-bad-sector.md)
+- [K41: A repair never ended while two damaged services took turns to be down](K41-outages-hold-a-repair.md)
+- [K42: Writes to a hot row wait about as long as its damage took to write](K42-hot-row-waits.md)
+- [K49: After any repair, a write that cited an older receipt needed that receipt's source](K49-receipts-need-their-source.md)
+- [K51: Deep chains of replay-only calls log more than linear work](K51-deep-chains-are-not-linear.md)
+- [Faults in the fixes of outside effects](effects-after-the-fixes.md)
+- [A full disk was taken for damage](full-disk-taken-for-damage.md)
+- [A node that only collects garbage did not stop after 10 s](heap-watch-starts-again.md)
