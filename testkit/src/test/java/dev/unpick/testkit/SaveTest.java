@@ -3,11 +3,21 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.EditInput;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,5 +96,33 @@ final class SaveTest {
                 ann.cite(whole)
                     .save(item, "tea", Map.of("price", new BigDecimal("4.00"), "note", "loose")))
         .hasMessageContaining("read with different values");
+  }
+
+  @Test
+  void anotherSaveWithTheSameHashIsNoRepeat() {
+    var byHash = new HashMap<Integer, String>();
+    String second = "";
+    String first = null;
+    for (int number = 0; first == null; number++) {
+      second = "note " + number;
+      first =
+          byHash.put(
+              (int) Hashes.of(Hashes.of(0, Action.EDIT), Json.write(saveOf(second))), second);
+    }
+    ann.set(note, "tea", first);
+    List<Receipt> read = List.of(unpick.as("bob").readRow(item, "tea").receipt());
+    Group shop = unpick.cluster().partitionOf("shop", "tea");
+    Caller bob = Caller.of("bob");
+    assertThat(unpick.cluster().call(shop, new Command.Edit(bob, "key", saveOf(first), read)))
+        .isInstanceOf(Reply.Done.class);
+
+    Reply other = unpick.cluster().call(shop, new Command.Edit(bob, "key", saveOf(second), read));
+
+    KnownBug.stillBreaks(() -> assertThat(other).isInstanceOf(Reply.Refused.class));
+  }
+
+  private static EditInput saveOf(String note) {
+    var fields = Json.MAPPER.createObjectNode().put("price", 5).put("note", note);
+    return new EditInput(EditInput.Kind.SAVE, "item", "tea", fields, null);
   }
 }

@@ -3,10 +3,14 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.TimeRange;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +70,29 @@ final class WrongClockTest extends OneAccount {
     assertThat(Page.all(paging -> inspector.exportHistory("bank", range, paging)))
         .extracting(record -> record.action().principal())
         .containsExactly("ann", "bot", "bot");
+  }
+
+  @Test
+  void aListingUpToATimeIsWholeAfterAnEarlierReleaseSetTheClockBack() {
+    restart(Duration.ofDays(2));
+    add("early", 1);
+    restart(Duration.ZERO);
+    add("bot", 1);
+    // An earlier release did not note the step back.
+    long last = partition.store().lastBatch();
+    var unnoted = new Batch.Put(Spaces.META, new byte[] {'<'}, null);
+    partition.store().apply(new Batch(last, last, List.of(unnoted), List.of(), List.of(), 0));
+    restart(Duration.ZERO);
+    var range = new TimeRange(0, unpick.now().plusSeconds(60).toEpochMilli() * 1000);
+    Inspector inspector = unpick.cluster().inspector(Viewer.operator("olga"));
+
+    List<String> listed =
+        Page.all(paging -> inspector.exportHistory("bank", range, paging)).stream()
+            .map(record -> String.valueOf(record.action().principal()))
+            .toList();
+
+    assertThat(listed).contains("ann");
+    KnownBug.stillBreaks(() -> assertThat(listed).contains("bot"));
   }
 
   private void add100() {

@@ -11,6 +11,7 @@ import dev.unpick.cli.access.Connection;
 import dev.unpick.client.Request;
 import dev.unpick.client.wire.Schema;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Json;
 import dev.unpick.model.view.FeedPage;
 import dev.unpick.model.view.Page;
@@ -374,6 +375,22 @@ class MirrorTest {
         threads.shutdownNow();
       }
     }
+  }
+
+  @Test
+  void rowsThatARestoreLoadsIntoANewMirrorsTablesGoAgain() throws Exception {
+    test.as("bot").insert(SECRET, "ghost", Map.of());
+    mirror();
+    sql("create table dump as select * from \"Shop\".secret");
+    test.revoke("bot");
+    sql("drop schema \"Shop\", unpick_mirror cascade");
+    mirror();
+    sql("insert into \"Shop\".secret select * from dump");
+
+    mirror();
+
+    List<String> keys = keys("secret");
+    KnownBug.stillBreaks(() -> assertThat(keys).isEmpty());
   }
 
   private String awaitRow(String service, String table) throws Exception {
