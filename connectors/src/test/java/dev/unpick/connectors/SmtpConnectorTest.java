@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.icegreen.greenmail.junit5.GreenMailExtension;
 import com.icegreen.greenmail.util.ServerSetupTest;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.sdk.Mail;
@@ -18,6 +19,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
@@ -305,6 +307,18 @@ class SmtpConnectorTest {
       assertThat(connector.carryOut(due(10), () -> !server.heard.contains("DATA")).kind())
           .isEqualTo(Outcome.Kind.NOT_SENT);
       assertThat(server.mails).hasValue(0);
+    }
+  }
+
+  @Test
+  void aMailIsNotFinishedIfItsSenderLosesTheLeadJustAfterItsLastCheck() throws IOException {
+    try (var server = new Scripted("none", "", Integer.MAX_VALUE);
+        SmtpConnector connector = server.connector(_ -> 0)) {
+      var leads = new AtomicBoolean(true);
+      connector.carryOut(due(10), () -> leads.getAndSet(false));
+
+      assertThat(leads).isFalse();
+      KnownBug.stillBreaks(() -> assertThat(server.mails).hasValue(0));
     }
   }
 

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Leaders;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.AuditEntry;
+import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.DecisionFilter;
@@ -132,5 +135,39 @@ final class PostingsTest {
 
     assertThat(olga.decide(order).repeated()).isTrue();
     assertThat(open()).isEqualTo(later);
+  }
+
+  @Test
+  void oneThatAnEarlierReleaseLetSomebodyUndoIsNotReversedAsWell() {
+
+    unpick.as("bot").call(post, new Entry("bob", 100));
+    unpick.as("bot").call(charge, new Entry("bob", -99));
+    unpick.revoke("bot");
+
+    // Straight to the coordinator, as that release sent it.
+    unpick.decide(unpick.decisions().getFirst().undo());
+
+    Long left = unpick.get(balance, "bob");
+    KnownBug.stillBreaks(() -> assertThat(left).isZero());
+  }
+
+  @Test
+  void anOrderThatAColleagueOvertakesAfterItsCheckSettlesNothing() {
+    List<String> ids = List.of(refusedIn(0), refusedIn(1));
+    Leaders overtaken =
+        asks -> {
+          if (!asks.isEmpty() && asks.getFirst().command() instanceof OutboxCommand.Resolve) {
+            olga.decide(DecisionOrder.of("leave", "a colleague", ids.subList(0, 1)));
+          }
+          return asks.stream()
+              .map(ask -> unpick.cluster().call(unpick.cluster().group(ask.group()), ask.command()))
+              .toList();
+        };
+    var slow = new Inspection(unpick.cluster().catalog(), overtaken, Viewer.operator("sam"));
+
+    assertThatThrownBy(() -> slow.decide(DecisionOrder.of("happened", "both", ids)))
+        .hasMessageContaining("does not await");
+
+    KnownBug.stillBreaks(() -> assertThat(open()).containsExactly(ids.getLast()));
   }
 }

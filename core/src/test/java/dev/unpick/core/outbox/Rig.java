@@ -7,6 +7,7 @@ import dev.unpick.core.link.Post;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
@@ -88,6 +89,7 @@ final class Rig implements Outbox.Host {
   private final Map<EffectId, Action> actions = new HashMap<>();
   private final List<Attempt> dispatched = new ArrayList<>();
   private final List<Position> resultPositions = new ArrayList<>();
+  private Releases releases = Releases.NONE.plus(new Releases.Activation(0, 0, 1, Map.of()));
   private Staging staging;
   private long term;
 
@@ -253,7 +255,26 @@ final class Rig implements Outbox.Host {
 
   @Override
   public Releases releases() {
-    return Releases.NONE.plus(new Releases.Activation(0, catalog.fingerprint(), 1, Map.of()));
+    return releases;
+  }
+
+  /** Makes another release the active one, and keeps the code of the first. */
+  void deploy(Catalog next) {
+    List<Service> first = catalog.services().stream().map(Deployment::service).toList();
+    catalog = next.withFingerprint(1).withKeptCode(_ -> first);
+    releases = releases.plus(new Releases.Activation(++now, 1, 1, Map.of()));
+    restart();
+  }
+
+  /** Leaves an entry as one of format 2 is read. */
+  void forgetRelease(EffectId id) {
+    staging = new Staging(store, ++term, 4);
+    var book = new Book(staging, 1);
+    Entry entry = book.get(id);
+    entry.release = null;
+    book.save(entry);
+    commit();
+    restart();
   }
 
   @Override
