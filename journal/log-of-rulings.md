@@ -24,9 +24,10 @@ What about a run that a later repair made meanwhile? The run that there would ha
 So later runs are void if there is only one, or if the stopped repair let the action succeed at all.
 In the remaining case the action keeps a run that may have the stopped repair's values in it. It is asked about, but its effects go out.
 
-A take-back also visits only the actions whose reads or orders it changes. If a later repair has put an action in doubt on the very values that the stop brings back,
-it goes on keeping the stopped repair's run. `OrderLawsTest` met that once in 40,000 seeds (2009540). The remedy is to visit every action that the stopped repair revised,
-which is not built. `VoidRunsTest` has both cases as expected failures.
+`VoidRunsTest` has that as an expected failure.
+
+At first a take-back visited only the actions whose reads or orders it changed. If a later repair had put an action in doubt on the very values that the stop brings back,
+it went on keeping the stopped repair's run. `OrderLawsTest` met that once in 40,000 seeds (2009540). A take-back now visits every action that the repair re-executed.
 
 ## Stored data
 

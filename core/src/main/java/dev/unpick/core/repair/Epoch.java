@@ -22,8 +22,11 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ public final class Epoch {
   private final Allotment allotment;
   private final Register<Boolean> applying;
   private final Register<Position> frontier;
+  private final Register<Long> horizon;
   private final Growth growth = new Growth();
   private final Jobs jobs;
   private final Rulings rulings;
@@ -53,6 +57,10 @@ public final class Epoch {
   private final HandFixes handFixes;
   private final Requeue previews;
   private final Requeue beforeNewFields;
+
+  /** The actions that a repair revised, which this one takes back. A doubt may keep its run. */
+  private final Requeue takenBack;
+
   private final PatchScan patchScan;
   private final Notices notices;
   private final Fence fence;
@@ -73,6 +81,7 @@ public final class Epoch {
     this.parts = parts;
     applying = staging.register(space, 'y', FLAG, false);
     frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
+    horizon = staging.register(space, '}', Codec.NUMBER, 0L);
     jobs = new Jobs(staging, parts.workers());
     rulings = new Rulings(parts, space);
     tallies = new Tallies(staging, space);
@@ -87,12 +96,21 @@ public final class Epoch {
         new Requeue(
             drafts,
             queue,
-            Listings.PREVIEWS,
+            after -> drafts.next(after, Listings.PREVIEWS),
             staging.register(space, 'Z', Codec.POSITION, Position.END));
     beforeNewFields =
         new Requeue(
-            drafts, queue, Cells.ALL, staging.register(space, '5', Codec.POSITION, Position.END));
+            drafts,
+            queue,
+            after -> drafts.next(after, Cells.ALL),
+            staging.register(space, '5', Codec.POSITION, Position.END));
     heedNewFields(staging.register(space, '6', Codec.NUMBER, 0L));
+    takenBack =
+        new Requeue(
+            drafts,
+            queue,
+            this::nextTakenBack,
+            staging.register(space, '{', Codec.POSITION, Position.END));
     patchScan = new PatchScan(parts, space, rulings, queue);
     handFixes = new HandFixes(parts, space, keys, queue);
     var remote = new RemoteValues();
@@ -123,6 +141,15 @@ public final class Epoch {
   private void review(OpenKey key) {
     queue.review(key);
     publisher.review(key);
+  }
+
+  private @Nullable Position nextTakenBack(Position after) {
+    Position from = Position.max(after, Position.before(horizon.get()));
+    return rulings.snapshot().takenBack().stream()
+        .map(repair -> parts.listings().next(repair, from, Listings.bit(Status.RE_EXECUTED)))
+        .filter(Objects::nonNull)
+        .min(Comparator.naturalOrder())
+        .orElse(null);
   }
 
   /** A plan may bring back rows that lack a field which came after it was drafted. */
@@ -178,7 +205,9 @@ public final class Epoch {
   }
 
   private Position visitedBefore() {
-    Position requeued = Position.min(previews.lowMark(), beforeNewFields.lowMark());
+    Position requeued =
+        Position.min(
+            previews.lowMark(), Position.min(beforeNewFields.lowMark(), takenBack.lowMark()));
     Position sought = Position.min(sweeps.lowMark(), patchScan.lowMark());
     return Position.min(queue.lowMark(), Position.min(sought, requeued));
   }
@@ -189,6 +218,8 @@ public final class Epoch {
       rulings.take(drive.brief(), horizon, sweeps);
       if (first) {
         patchScan.begin(horizon);
+        this.horizon.set(horizon);
+        takenBack.begin();
       }
       news = true;
     }
@@ -259,6 +290,7 @@ public final class Epoch {
     }
     previews.queueSome(parts.settings().sliceSteps());
     beforeNewFields.queueSome(parts.settings().sliceSteps());
+    takenBack.queueSome(parts.settings().sliceSteps());
     boolean paired = handFixes.work(parts.settings().sliceSteps(), visitedBefore());
     boolean scanned = patchScan.work();
     news |= paired || scanned;

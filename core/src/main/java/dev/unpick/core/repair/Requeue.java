@@ -4,27 +4,34 @@ import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Queues an epoch's drafts of one kind again, a few at a time. */
+/** Queues the actions of a listing again, a few at a time. */
 final class Requeue {
   private final Drafts drafts;
   private final RepairQueue queue;
-  private final long mask;
+
+  /** Gives the next of them after a position, if there is one. */
+  private final Function<Position, @Nullable Position> next;
 
   /** Those up to here have been queued. It is the end when there is nothing to do. */
   private final Register<Position> queuedThrough;
 
-  /** The mask is one of {@link dev.unpick.core.history.Listings}. */
-  Requeue(Drafts drafts, RepairQueue queue, long mask, Register<Position> queuedThrough) {
+  Requeue(
+      Drafts drafts,
+      RepairQueue queue,
+      Function<Position, @Nullable Position> next,
+      Register<Position> queuedThrough) {
     this.drafts = drafts;
     this.queue = queue;
-    this.mask = mask;
+    this.next = next;
     this.queuedThrough = queuedThrough;
   }
 
   /** Starts from the first draft. No frontier may have been issued yet. */
   void begin() {
-    if (drafts.next(Position.START, mask) != null) {
+    if (next.apply(Position.START) != null) {
       queuedThrough.set(Position.START);
     }
   }
@@ -32,7 +39,7 @@ final class Requeue {
   /** The first draft that is yet to be queued, or the end. */
   Position lowMark() {
     Position from = queuedThrough.get();
-    Position first = from.equals(Position.END) ? null : drafts.next(from, mask);
+    Position first = from.equals(Position.END) ? null : next.apply(from);
     return first == null ? Position.END : first;
   }
 

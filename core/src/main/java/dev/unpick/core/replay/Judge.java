@@ -109,7 +109,10 @@ final class Judge {
         judged == null
             ? null
             : RestoredRows.questioned(judged, stored, orders.doesMoreThanKeep(), setting, source);
-    return outcome != null && isRecoded() && orders.isNone() && Outcomes.areSame(outcome, published)
+    return outcome != null
+            && (isRecoded() || keepsVoidRun())
+            && orders.isNone()
+            && Outcomes.areSame(outcome, published)
         ? null
         : outcome;
   }
@@ -188,7 +191,11 @@ final class Judge {
     }
     if (hasPublishedOrders() && !published.run().isCancelled()) {
       Trigger change = source.firstChange(published.run().reads());
-      if (change == null && !hasItsCodeBack() && !isDeepNoMore() && !isRecoded()) {
+      if (change == null
+          && !keepsVoidRun()
+          && !hasItsCodeBack()
+          && !isDeepNoMore()
+          && !isRecoded()) {
         return null;
       }
       trigger = Objects.requireNonNullElse(change, trigger);
@@ -231,6 +238,14 @@ final class Judge {
         && doubt.cause() == Doubt.Cause.TOO_DEEP
         && action.origin() instanceof Origin.Called call
         && !isTooDeep(call);
+  }
+
+  /** Whether its open question keeps a run that no longer counts. */
+  private boolean keepsVoidRun() {
+    return !past.voids().isEmpty()
+        && published.awaitsDecision()
+        && !published.isExecuted()
+        && !past.last().equals(PastRuns.of(stored).last());
   }
 
   private boolean hasItsCodeBack() {

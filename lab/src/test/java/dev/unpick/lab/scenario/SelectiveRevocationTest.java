@@ -5,6 +5,7 @@ import static dev.unpick.lab.scenario.Shop.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.lab.scenario.Shop.Amount;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
@@ -132,6 +133,29 @@ class SelectiveRevocationTest extends Scenario {
 
     assertThat(unpick.decisions()).isEmpty();
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(choice.equals("keep") ? 64 : 94);
+  }
+
+  /** Nodes give an order no second date for so small a difference. */
+  @Test
+  void aSlipUnderAClockThatIsHalfASecondSlowDoesNotStandUnasked() {
+    unpick.advance(Duration.ofMinutes(5));
+    cluster.partitionOf("shop", "tea").skew(Duration.ofMillis(-500));
+    unpick.settleAfterEachWrite(false);
+    Network.Hold silence = cluster.network().hold((_, _) -> true);
+    var narrowed =
+        new Ruling.Revoke("A", 0, Long.MAX_VALUE).narrowedTo(new Selector("office", null, null));
+    RepairView repair = unpick.order(new Control.Revoke(unpick.author(), List.of(narrowed), true));
+    a.call(Shop.TAKE, new Amount("tea", 30));
+    silence.release();
+
+    unpick.finish(repair);
+
+    KnownBug.stillBreaks(
+        () ->
+            assertThat(
+                    Long.valueOf(100).equals(unpick.get(STOCK, "tea"))
+                        || !unpick.decisions().isEmpty())
+                .isTrue());
   }
 
   @Test

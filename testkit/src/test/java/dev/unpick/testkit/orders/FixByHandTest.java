@@ -87,4 +87,15 @@ final class FixByHandTest {
 
     assertAsked();
   }
+
+  @Test
+  void norDoesOneWhoseCounterTwoRevocationsLeaveAsItWasFound() {
+    depot.charge("supplier", 30);
+    spoilAndFix();
+
+    unpick.revoke("supplier", "bot");
+
+    KnownBug.stillBreaks(
+        () -> assertThat(depot.owed() == 100 || !depot.asked().isEmpty()).isTrue());
+  }
 }

@@ -126,7 +126,7 @@ final class VoidRunsTest {
   }
 
   @Test
-  void norIsARunThatOnlyAStoppedRepairMade_whenTheStopChangesNothingThatItRead() {
+  void aStoppedRepairsRunEnds_thoughTheStopChangesNothingThatItRead() {
     depot.cap("owner", 5);
     depot.cap("lax", 5000);
     depot.cap("strict", 5);
@@ -137,6 +137,6 @@ final class VoidRunsTest {
 
     unpick.stop(mistake);
 
-    KnownBug.stillBreaks(() -> depot.assertOwed(0));
+    depot.assertOwed(0);
   }
 }
