@@ -4,7 +4,9 @@ import static dev.unpick.replication.LogStatus.Disk.CURRENT;
 import static dev.unpick.replication.LogStatus.Disk.UNPROVEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.unpick.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -164,6 +166,20 @@ class DiskRuleTest {
         assertThatThrownBy(() -> group.start("a")).isInstanceOf(CorruptionException.class);
       }
       assertThat(segment).hasBinaryContent(damaged);
+    }
+  }
+
+  @Test
+  void damageInTheVeryLastEntryIsReportedAfterAReboot() throws IOException {
+    try (var group = new TestGroup(root, "a").startAll()) {
+      group.write("acknowledged");
+      group.kill("a");
+      inflict(Harm.LAST_ENTRY_DAMAGED, group, "a");
+      group.loseMark("a");
+
+      Throwable refusal = catchThrowable(() -> group.start("a"));
+
+      KnownBug.stillBreaks(() -> assertThat(refusal).isInstanceOf(CorruptionException.class));
     }
   }
 

@@ -274,6 +274,19 @@ class MoveSimulationTest {
   }
 
   @Test
+  void aFileThatHasDroppedEveryHolderFoundsNothing() throws IOException {
+    found(1);
+    cluster.nodes.removeAll(names("abc"));
+    names("abc").forEach(cluster::kill);
+    cluster.forgetTerms();
+
+    start("def", "def");
+    network.runFor(5000);
+
+    KnownBug.stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
+  }
+
+  @Test
   void aFolderOnAMachineThatTheNodeHadLeftIsUnproven() throws IOException {
     found(1);
     cluster.kill("b");
