@@ -4,7 +4,7 @@ Found by an outside check of the clients and connectors, by a model. A session r
 
 **Cause.** A save writes what differs from its receipt, and a write gives no new receipt. So a second save was compared with the first read. It also wrote the first save's changes again, over what others had written between.
 
-**Fix.** A session keeps its copy of each read, applies its own edits to it, and sends that with a save, as `left`. `Edits.narrow` compares a field that those edits touched with `left`. After an edit whose outcome is unknown both possible rows are sent, and a field is written if it differs from either. The command line and MCP have no save.
+**Fix.** A session keeps its copy of each read, applies its own saves to it (at first all its edits: see N222), and sends that with a save, as `left`. `Edits.narrow` compares a field that those edits touched with `left`. After an edit whose outcome is unknown both possible rows are sent, and a field is written if it differs from either. The command line and MCP have no save.
 
 **Test.** `ClientTest.aSessionsSaveWritesWhatDiffersFromItsOwnLastEdit`, and the two tests of saves in the Python client's `test_client.py`.
 

@@ -8,4 +8,4 @@ Found by an outside check of the clients and connectors, by a model. A session r
 
 **Test.** `ClientTest.aSessionStillCitesAValueThatItHasReadAgain`, `CommandsTest.aWriteCitesWhatItsUserHasRead`, and Python's `test_a_write_based_on_a_repaired_value_comes_back_as_a_decision`.
 
-**Costs, and what was dropped.** Reading again no longer cures a stale receipt: that takes `forget()` or a new session. A session that sees more than 256 different things has its writes refused as `too-large`.
+**Costs, and what was dropped.** At first, reading again no longer cured a stale receipt (N229), and a session that saw more than 256 different things had its writes refused (N223).

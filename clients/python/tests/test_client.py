@@ -94,6 +94,38 @@ class ClientTest(unittest.TestCase):
         session.save("shop", "items", "py-twice", row)
         self.assertEqual(other.get("shop", "items", "py-twice", "price", "note"), {"price": 3, "note": "open"})
 
+    def test_a_save_does_not_take_back_a_set(self):
+        session, other = self.connect().session(), self.connect().session()
+        other.insert("shop", "items", "py-set", {"price": 1})
+        row = session.get("shop", "items", "py-set")
+        session.set("shop", "items", "py-set", {"price": 2})
+        other.set("shop", "items", "py-set", {"price": 7})
+        session.save("shop", "items", "py-set", {**row, "note": "new"})
+        self.assertEqual(other.get("shop", "items", "py-set", "price", "note"), {"price": 7, "note": "new"})
+
+    def test_a_session_writes_after_many_reads_of_a_changing_row(self):
+        session, other = self.connect().session(), self.connect().session()
+        first = None
+        for price in range(260):
+            other.upsert("shop", "items", "py-poll", {"price": price})
+            session.get("shop", "items", "py-poll")
+            first = first or session.receipts[0]
+        session.set("shop", "items", "py-poll", {"note": "done"})
+        self.assertEqual(len(session.receipts), 256)
+        self.assertIn(first, session.receipts)
+
+    def test_reading_again_after_a_stale_receipt_mends_a_session(self):
+        session = self.connect().session()
+        session.insert("shop", "items", "py-stale", {"price": 1})
+        session.get("shop", "items", "py-stale")
+        with mock.patch.object(session._client, "_connection", self.connect([self.proxy(refusing("stale-receipt"))])._connection):
+            self.assertRaises(Refused, session.set, "shop", "items", "py-stale", {"price": 2})
+        [stale] = session.receipts
+        self.connect().session().set("shop", "items", "py-stale", {"price": 3})
+        session.get("shop", "items", "py-stale")
+        self.assertEqual(len(session.receipts), 1)
+        self.assertNotIn(stale, session.receipts)
+
     def test_a_save_puts_back_what_a_save_with_no_answer_changed(self):
         client = self.connect()
         session = client.session()

@@ -7,6 +7,7 @@ from typing import Any, Literal
 from urllib.parse import urlencode
 
 from . import _json
+from ._citations import Citations
 from ._connection import Connection, Refused
 from ._copy import RowCopy
 
@@ -83,27 +84,26 @@ class Client:
 class Session:
     """One piece of work, for one thread. Each write cites every row and answer seen so far.
 
-    Of reads that showed the same, it keeps the first and the latest. After a "stale-receipt"
-    refusal, start a new session, read again and reconsider.
+    A value that it has read again stays cited while there is room. After a "stale-receipt"
+    refusal, read again and reconsider.
     """
 
     def __init__(self, client: Client):
         self._client = client
-        self._receipts: dict[Hashable, str] = {}
+        self._citations = Citations()
         # By row, and then by the fields selected, in the order of reading.
         self._copies: dict[tuple[str, str, str], dict[Hashable, RowCopy]] = {}
 
     @property
     def receipts(self) -> list[str]:
-        return list(self._receipts.values())
+        return self._citations.receipts()
 
     def get(self, service: str, table: str, key: str, *select: str) -> dict[str, Any] | None:
         """The named fields, or all of them. None if the row does not exist."""
         request = {"service": service, "table": table, "key": key, "select": select}
         found = self._client._read("/v1/get", request)
         fields: dict[str, Any] | None = found["fields"]
-        sight = (service, table, key, select, _json.dumps(fields))
-        self._remember((sight, "again") if sight in self._receipts else sight, found["receipt"])
+        self._citations.add((service, table, key, select), _json.dumps(fields), found["receipt"])
         if fields is not None:
             copies = self._copies.setdefault((service, table, key), {})
             copies.pop(select, None)
@@ -126,42 +126,35 @@ class Session:
         idempotency_key: str = "",
     ) -> Saved:
         """Writes the named fields of a row that exists, and makes those in `clear` absent."""
-        return self._edit("set", (service, table, key), idempotency_key, clear, fields=fields, clear=clear)
+        return self._write("set", idempotency_key, service=service, table=table, key=key, fields=fields, clear=clear)
 
     def insert(
         self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:
-        return self._edit("insert", (service, table, key), idempotency_key, None, fields=row)
+        return self._write("insert", idempotency_key, service=service, table=table, key=key, fields=row)
 
     def upsert(
         self, service: str, table: str, key: str, fields: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:
         """Writes the named fields, and first creates the row if it does not exist."""
-        return self._edit("upsert", (service, table, key), idempotency_key, (), fields=fields)
+        return self._write("upsert", idempotency_key, service=service, table=table, key=key, fields=fields)
 
     def save(
         self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:
-        """Writes what differs from the whole row as this session last read it, and has edited it since."""
+        """Writes what differs from the whole row as this session last read or saved it."""
         copies = self._copies.get((service, table, key), {}).values()
         # The cluster compares it with the latest read of all that is saved.
         base = next((copy for copy in reversed(copies) if copy.covers(row)), RowCopy((), {}))
         left = {"left": base.left()} if base.left() else {}
-        return self._edit("save", (service, table, key), idempotency_key, base.select or None, fields=row, **left)
 
-    def delete(self, service: str, table: str, key: str, *, idempotency_key: str = "") -> Saved:
-        return self._edit("delete", (service, table, key), idempotency_key, None)
-
-    def _edit(
-        self, op: str, row: tuple[str, str, str], idempotency_key: str, removed: Sequence[str] | None, **request: Any
-    ) -> Saved:
+        # Only a save shows the caller's copy of the row. Other edits leave that copy as it was.
         def apply(action: str | None) -> None:
-            for copy in self._copies.get(row, {}).values():
-                copy.apply(request.get("fields", {}), removed, action)
+            for copy in copies:
+                copy.apply(row, base.select or None, action)
 
-        service, table, key = row
         try:
-            saved = self._write(op, idempotency_key, service=service, table=table, key=key, **request)
+            saved = self._write("save", idempotency_key, service=service, table=table, key=key, fields=row, **left)
         except Refused as refused:
             if refused.problem == "unavailable":
                 apply(None)
@@ -169,13 +162,17 @@ class Session:
         apply(saved.action)
         return saved
 
-    def _write(self, op: str, idempotency_key: str, **request: object) -> Saved:
-        body = {**request, "receipts": self.receipts}
-        saved = self._client._write(f"/v1/{op}", body, idempotency_key)
-        if "receipt" in saved:
-            self._remember(saved["action"], saved["receipt"])
-        return Saved(saved["action"], saved.get("answer"))
+    def delete(self, service: str, table: str, key: str, *, idempotency_key: str = "") -> Saved:
+        return self._write("delete", idempotency_key, service=service, table=table, key=key)
 
-    def _remember(self, source: Hashable, receipt: str) -> None:
-        self._receipts.pop(source, None)
-        self._receipts[source] = receipt
+    def _write(self, op: str, idempotency_key: str, **request: object) -> Saved:
+        cited = self.receipts
+        try:
+            saved = self._client._write(f"/v1/{op}", {**request, "receipts": cited}, idempotency_key)
+        except Refused as refused:
+            if refused.problem == "stale-receipt":
+                self._citations.refused(cited)
+            raise
+        if "receipt" in saved:
+            self._citations.add_answer(saved["action"], saved["receipt"])
+        return Saved(saved["action"], saved.get("answer"))

@@ -1,4 +1,4 @@
-"""What one read of a session showed of a row, and what the session's own edits made of that."""
+"""What one read of a session showed of a row, and what the session's own saves made of that."""
 
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -11,7 +11,7 @@ class RowCopy:
         self.select = select
         self._applied: set[str] = set()
         self._edited = False
-        # More than one after an edit whose outcome is unknown.
+        # More than one after a save whose outcome is unknown.
         self._possible = [_snapshot(fields)]
 
     def covers(self, fields: Mapping[str, Any]) -> bool:
@@ -21,7 +21,7 @@ class RowCopy:
         return self._possible if self._edited else []
 
     def apply(self, fields: Mapping[str, Any], clear: Sequence[str] | None, action: str | None) -> None:
-        """Takes in an edit. `clear` is None for all fields, and `action` if the outcome is unknown."""
+        """Takes in a save. `clear` is None for all fields, and `action` if the outcome is unknown."""
         if action in self._applied:
             return  # It was repeated under its key.
 

@@ -1,7 +1,6 @@
 package dev.unpick.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.unpick.client.wire.Op;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import java.util.HashSet;
@@ -10,12 +9,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What one read of a session showed of a row, and what the session's own edits made of that. */
+/** What one read of a session showed of a row, and what the session's own saves made of that. */
 final class RowCopy {
   private final Request.Get read;
   private final Set<ActionId> applied = new HashSet<>();
 
-  /** More than one after an edit whose outcome is unknown. */
+  /** More than one after a save whose outcome is unknown. */
   private List<ObjectNode> possible;
 
   private boolean edited;
@@ -46,9 +45,9 @@ final class RowCopy {
   }
 
   /**
-   * Takes in an edit.
+   * Takes in a save.
    *
-   * @param replaced for a save: the selection that it replaces
+   * @param replaced the selection that it replaces
    * @param action null if it may or may not have been saved
    */
   void apply(Request.Edit edit, List<String> replaced, @Nullable ActionId action) {
@@ -66,9 +65,7 @@ final class RowCopy {
 
   private static ObjectNode after(ObjectNode before, Request.Edit edit, List<String> replaced) {
     ObjectNode row = before.deepCopy();
-    if (edit.op() == Op.SET || edit.op() == Op.UPSERT) {
-      row.remove(edit.clear());
-    } else if (replaced.isEmpty()) {
+    if (replaced.isEmpty()) {
       row.removeAll();
     } else {
       row.remove(replaced);

@@ -7,7 +7,6 @@ import dev.unpick.model.api.Problem;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -16,17 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One piece of work by one principal. Each write cites every row and answer that the session has
- * seen, so a repair knows what the write was based on. Of reads that showed the same, it keeps the
- * first and the latest. A save writes what differs from the row as the session read it and has
- * edited it since. Thread-safe.
+ * seen, so a repair knows what the write was based on. A value that it has read again stays cited
+ * while there is room, or until it reads again after a stale receipt. A save writes what differs
+ * from the row as the session last read or saved it. Thread-safe.
  */
 public final class Session {
   private final UnpickClient client;
   private final String token;
-  private final Map<Object, String> receipts = new LinkedHashMap<>();
+  private final Citations citations = new Citations();
   private final SequencedMap<Request.Get, RowCopy> copies = new LinkedHashMap<>();
-
-  private record Sight(Request.Get request, String fields, boolean again) {}
 
   Session(UnpickClient client, String token) {
     this.client = client;
@@ -44,7 +41,7 @@ public final class Session {
   }
 
   public CompletableFuture<Saved> write(Request.Write request) {
-    var cited = new ArrayList<>(receipts());
+    var cited = new ArrayList<>(receipts(request.receipts().size()));
     cited.addAll(request.receipts());
     Request.Change change = request.change();
     Optional<RowCopy> base = baseOf(request);
@@ -59,28 +56,35 @@ public final class Session {
               if (failure == null) {
                 remember(saved);
                 apply(request, replaced, saved.action());
-              } else if (mayHaveRun(failure)) {
+              } else if (is(failure, Problem.UNAVAILABLE)) {
                 apply(request, replaced, null);
+              } else if (is(failure, Problem.STALE_RECEIPT)) {
+                refused(cited);
               }
             });
   }
 
-  public synchronized List<String> receipts() {
-    return List.copyOf(receipts.values());
+  public List<String> receipts() {
+    return receipts(0);
   }
 
-  /** Starts afresh: for unrelated work, or to read again after a stale receipt. */
+  private synchronized List<String> receipts(int others) {
+    return citations.receipts(others);
+  }
+
+  private synchronized void refused(List<String> cited) {
+    citations.refused(cited);
+  }
+
+  /** Starts afresh, for unrelated work. */
   public synchronized void forget() {
-    receipts.clear();
+    citations.clear();
     copies.clear();
   }
 
   private synchronized void remember(Request.Get request, Found found) {
     String fields = found.fields() == null ? "" : Json.write(found.fields());
-    var sight = new Sight(request, fields, receipts.containsKey(new Sight(request, fields, false)));
-    // Removed first, so that the receipts stay in the order of reading.
-    receipts.remove(sight);
-    receipts.put(sight, found.receipt());
+    citations.add(request, fields, found.receipt());
     if (found.fields() != null) {
       copies.putLast(request, new RowCopy(request, found.fields()));
     }
@@ -88,7 +92,7 @@ public final class Session {
 
   private synchronized void remember(Saved saved) {
     if (saved.receipt() != null) {
-      receipts.put(saved.action(), saved.receipt());
+      citations.addAnswer(saved.action(), saved.receipt());
     }
   }
 
@@ -106,17 +110,18 @@ public final class Session {
         save.op(), save.table(), save.key(), save.fields(), save.clear(), base.left());
   }
 
+  /** Only a save shows the caller's copy of the row. Other edits leave that copy as it was. */
   private synchronized void apply(
       Request.Write request, List<String> replaced, @Nullable ActionId action) {
-    if (request.change() instanceof Request.Edit edit) {
+    if (request.change() instanceof Request.Edit edit && edit.op() == Op.SAVE) {
       copies.values().stream()
           .filter(copy -> copy.isOf(request.service(), edit))
           .forEach(copy -> copy.apply(edit, replaced, action));
     }
   }
 
-  private static boolean mayHaveRun(Throwable failure) {
+  private static boolean is(Throwable failure, Problem problem) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof RefusedException refused && refused.problem() == Problem.UNAVAILABLE;
+    return cause instanceof RefusedException refused && refused.problem() == problem;
   }
 }

@@ -187,10 +187,33 @@ class ClientTest {
 
     assertThat(read("shop", "items", "twice").path("note").asText()).isEqualTo("open");
     assertThat(read("shop", "items", "twice").path("price").asInt()).isEqualTo(3);
+  }
 
-    await(session.write(Request.set("shop", "items", "twice", json("{}"), List.of("note"))));
-    await(session.write(Request.save("shop", "items", "twice", row)));
-    assertThat(read("shop", "items", "twice").path("note").asText()).isEqualTo("open");
+  @Test
+  void aSaveDoesNotTakeBackASet() {
+    await(client.write(staff, Request.insert("shop", "items", "set", json("{'price':1}"))));
+    Session session = client.session(staff);
+    ObjectNode row =
+        requireNonNull(await(session.get(Request.get("shop", "items", "set"))).fields());
+    await(session.write(Request.set("shop", "items", "set", json("{'price':2}"))));
+    await(client.write(staff, Request.set("shop", "items", "set", json("{'price':7}"))));
+
+    await(session.write(Request.save("shop", "items", "set", row.put("note", "new"))));
+
+    assertThat(read("shop", "items", "set").path("price").asInt()).isEqualTo(7);
+    assertThat(read("shop", "items", "set").path("note").asText()).isEqualTo("new");
+  }
+
+  @Test
+  void aSessionReadsAndSavesOneRowManyTimes() {
+    await(client.write(staff, Request.insert("shop", "items", "loop", json("{'price':0}"))));
+    Session session = client.session(staff);
+    for (int price = 1; price <= 260; price++) {
+      ObjectNode row =
+          requireNonNull(await(session.get(Request.get("shop", "items", "loop"))).fields());
+      await(session.write(Request.save("shop", "items", "loop", row.put("price", price))));
+    }
+    assertThat(read("shop", "items", "loop").path("price").asInt()).isEqualTo(260);
   }
 
   @Test
@@ -216,5 +239,10 @@ class ClientTest {
         .isInstanceOfSatisfying(
             RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.STALE_RECEIPT));
     assertThat(session.receipts()).hasSize(3);
+
+    ObjectNode again = requireNonNull(await(session.get(get)).fields());
+    await(session.write(Request.save("shop", "items", "reread", again.put("note", "fragile"))));
+    assertThat(read("shop", "items", "reread").path("price").asInt()).isEqualTo(10);
+    assertThat(read("shop", "items", "reread").path("note").asText()).isEqualTo("fragile");
   }
 }
