@@ -35,7 +35,8 @@ the lost history may have sent those very packets. The caller now drops them all
 
 An epoch's links are not realigned, since nobody could make its lost messages again. Its packets and acknowledgements carry a stamp of their sender's
 history, and a peer has each new leader vouch for the last one (`Witness`). One that cannot tells the coordinator, which drafts again all that has
-published nothing. A partition begins to apply no draft until every peer has answered it. A repair that had published is [still open](bugs/N151-a-partition-loses-a-repair.md).
+published nothing. Until a peer has answered a new leader, that leader reports its packets to that peer as not received. Waiting for every peer was
+simpler, but no repair began while two services took turns to be down. A repair that had published is [still open](bugs/N151-a-partition-loses-a-repair.md).
 
 ## The coordinator
 

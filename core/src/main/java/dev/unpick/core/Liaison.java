@@ -168,7 +168,7 @@ final class Liaison {
       outbox.withhold(directive.withheld());
       news = true;
     }
-    repairs.follow(directive, realignment.isComplete(), now);
+    repairs.follow(directive, realignment.silentPeers(), now);
     directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
     // A partition that is new would otherwise record its actions among those that have expired.
     if (parts.history().firstClock() == Long.MAX_VALUE
@@ -222,7 +222,10 @@ final class Liaison {
     if (Math.abs(now - reportedAt) < pause) {
       return;
     }
-    List<Report.Progress> drafts = repairs.progress(now);
+    List<Report.Progress> drafts =
+        repairs.progress(now).stream()
+            .map(draft -> draft.awaiting(realignment.silentPeers()))
+            .toList();
     var verdicts = new ArrayList<Ruling.Verdict>();
     boolean applying = drafts.stream().anyMatch(Report.Progress::applying);
     for (long next = followUpsTaken.get();

@@ -8,6 +8,7 @@ import dev.unpick.core.live.CallRecovery;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** What a partition does in case it or a peer has gone back in time. */
@@ -44,9 +45,9 @@ final class Realignment {
     return witness;
   }
 
-  /** Whether every peer has had its chance to say that this partition has lost repair messages. */
-  boolean isComplete() {
-    return calls.isComplete();
+  /** The peers that may yet say that this partition has lost repair messages. */
+  Set<Integer> silentPeers() {
+    return calls.silent();
   }
 
   private List<Integer> others(int first, int count) {

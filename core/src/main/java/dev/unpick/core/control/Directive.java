@@ -6,6 +6,8 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,8 +74,10 @@ public record Directive(
       long clock,
       boolean wideFence,
       Map<Integer, Long> reported) {
-    public Drive asPlan() {
-      return new Drive(epoch, brief, false, Position.START, drafted, 0, false, reported);
+    public Drive unreportedBy(Set<Integer> peers) {
+      var others = new TreeMap<>(reported);
+      others.keySet().removeAll(peers);
+      return new Drive(epoch, brief, applying, frontier, drafted, clock, wideFence, others);
     }
   }
 

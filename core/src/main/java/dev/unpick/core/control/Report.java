@@ -5,6 +5,8 @@ import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,17 @@ public record Report(
       Map<Integer, Sent> sent,
       Map<Integer, Long> received,
       Tally tally) {
+
+    /** With what it has sent to some peers counted as not received, whatever they report. */
+    public Progress awaiting(Set<Integer> peers) {
+      Position mark =
+          peers.stream()
+              .filter(sent::containsKey)
+              .flatMap(peer -> Objects.requireNonNull(sent.get(peer)).spans().stream())
+              .map(Span::least)
+              .reduce(lowMark, Position::min);
+      return new Progress(epoch, rulings, applying, mark, sent, received, tally);
+    }
 
     public boolean isIdle() {
       return lowMark.equals(Position.END);

@@ -6,8 +6,10 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -124,9 +126,9 @@ public final class Alignment {
     }
   }
 
-  /** Whether every peer has answered this leader. */
-  public boolean isComplete() {
-    return unconfirmed.get().isEmpty();
+  /** The peers that have yet to answer this leader. */
+  public Set<Integer> silent() {
+    return Collections.unmodifiableSet(unconfirmed.get().keySet());
   }
 
   private void tell(int peer, long answers) {

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -81,10 +82,10 @@ public final class Repairs {
   /**
    * Takes a directive that is newer than all before it.
    *
-   * @param sure false while a peer may yet say that this partition has lost some of its drafts.
-   *     None then begins to be applied
+   * @param silent the peers whose counts of this partition's packets may include some that it has
+   *     lost
    */
-  public void follow(Directive directive, boolean sure, long now) {
+  public void follow(Directive directive, Set<Integer> silent, long now) {
     Epoch done = open.get(directive.standing().lastDone());
     if (done != null) {
       parts.deployments().keep(done.patches());
@@ -92,9 +93,8 @@ public final class Repairs {
     var driven = new HashSet<Long>();
     for (Directive.Drive drive : directive.drafts()) {
       driven.add(drive.epoch());
-      Epoch epoch = Objects.requireNonNull(epoch(drive.epoch()));
-      epoch.drive(
-          sure || epoch.isApplying() ? drive : drive.asPlan(), directive.standing().horizon(), now);
+      Objects.requireNonNull(epoch(drive.epoch()))
+          .drive(drive.unreportedBy(silent), directive.standing().horizon(), now);
     }
     for (long epoch : epochs.get()) {
       if (epoch <= directive.standing().lastEpoch() && !driven.contains(epoch)) {
