@@ -283,13 +283,11 @@ class CommandsTest {
         {"key":"long","length":0.%s}
         """
             .formatted(half, half, half, half, "1".repeat(99));
-    Path file = Files.writeString(folder.resolve("scrolls.jsonl"), rows);
+    Path file = Files.writeString(folder.resolve("scrolls-in.jsonl"), rows);
     assertThat(ok("import", "cafe.scroll", file.toString()).out()).contains("3 inserted");
 
     for (String name : List.of("scrolls.jsonl", "scrolls.csv", "scrolls.tsv")) {
-      if (!Files.exists(folder.resolve(name))) {
-        ok("export", "rows", "cafe.scroll", folder.resolve(name).toString());
-      }
+      ok("export", "rows", "cafe.scroll", folder.resolve(name).toString());
       assertThat(ok("import", "cafe.scroll", folder.resolve(name).toString()).out())
           .contains("3 already there");
     }

@@ -106,13 +106,18 @@ public final class Executor {
 
   /** What a suspended attempt has read is recorded only if the next one reads it too. */
   private void checkKeepsNoReads(Program program, String input, Execution suspended, Watched code) {
-    Execution again = suspended.againUntilSuspended();
-    try {
-      run(program, input, again);
-    } catch (Suspended _) {
-      // It has come as far as the first.
-    }
-    Repeats.barIfFewer(suspended.reads(), again.reads(), code);
+    Repeats.barIfAlwaysFewer(
+        suspended.reads(),
+        () -> {
+          Execution again = suspended.againUntilSuspended();
+          try {
+            run(program, input, again);
+          } catch (Suspended _) {
+            // It has come as far as the first.
+          }
+          return again.reads();
+        },
+        code);
   }
 
   private Run run(Program program, String input, Execution execution) {

@@ -4,6 +4,8 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares two runs of one action on the same data, one straight after the other. */
@@ -16,6 +18,8 @@ final class Repeats {
       "The handler keeps what it has read from one run to the next, where no repair can reach it."
           + " It must read through its context each time";
 
+  private static final int CONFIRMATIONS = 200;
+
   private Repeats() {}
 
   /** Why the action has to fail, or null if it need not. */
@@ -27,8 +31,20 @@ final class Repeats {
     return barIfFewer(first.reads(), second.reads(), code) ? KEEPS_READS : null;
   }
 
+  /**
+   * For runs that end early. One that takes its rows in another order each time, as from a hashed
+   * set, also reads others. Only one that keeps what it has read leaves the same ones out for good.
+   */
+  static void barIfAlwaysFewer(Reads first, Supplier<Reads> again, Watched code) {
+    Set<Object> second = unordered(again.get());
+    if (!second.containsAll(unordered(first))
+        && Stream.generate(again).limit(CONFIRMATIONS).map(Repeats::unordered).allMatch(second::equals)) {
+      code.bar(KEEPS_READS);
+    }
+  }
+
   /** Returns whether the second run did without something that the first had read. */
-  static boolean barIfFewer(Reads first, Reads second, Watched code) {
+  private static boolean barIfFewer(Reads first, Reads second, Watched code) {
     boolean fewer = !unordered(second).containsAll(unordered(first));
     if (fewer) {
       code.bar(KEEPS_READS);

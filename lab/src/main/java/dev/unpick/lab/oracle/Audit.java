@@ -85,7 +85,7 @@ final class Audit {
     boolean onRecord = latest != null || subject.action().position().isLive();
     checkTrue(
         !onRecord
-            || subject.action().hasMoved()
+            || (subject.action().hasMoved() && rulings.moves.original(subject.id()) != null)
             || deployed.hasRightVersion(subject.partition(), subject.action()),
         WRONG_RECORD,
         "its version was not the active one",

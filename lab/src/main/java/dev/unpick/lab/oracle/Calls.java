@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -92,6 +93,7 @@ final class Calls {
     var claimed = new HashMap<List<String>, Call>();
     stored.current().calls().forEach(call -> claimed.put(identity(call), call));
     var previous = new HashMap<Lane, Call>();
+    boolean mayMove = stored.revisions().size() > 1 || !keepTheirOrder(recorded, calls);
     for (Call made : calls) {
       var lane = new Lane(partition, made.service(), made.key());
       Sent sent = live.get(identity(made));
@@ -104,6 +106,9 @@ final class Calls {
       Call before = previous.put(lane, call);
       if (before != null && PLACES.compare(before, call) >= 0) {
         findings.add(BROKEN_CALL, 1, () -> call + " does not run after " + before);
+      }
+      if (!mayMove && sent != null && !call.wasSentLive()) {
+        findings.add(BROKEN_CALL, 1, () -> call + " has moved, though the order is as it was");
       }
       if (sent != null && call.wasSentLive()) {
         sent.input = call.input();
@@ -119,6 +124,15 @@ final class Calls {
       }
     }
     live.values().forEach(sent -> enqueue(partition, sent));
+  }
+
+  /** Whether the calls that two runs both make come in the same order. */
+  private static boolean keepTheirOrder(List<Call> first, List<Call> second) {
+    var one = new LinkedHashSet<>(first.stream().map(Calls::identity).toList());
+    var other = new LinkedHashSet<>(second.stream().map(Calls::identity).toList());
+    one.retainAll(other);
+    other.retainAll(one);
+    return List.copyOf(one).equals(List.copyOf(other));
   }
 
   static List<String> identity(Call call) {

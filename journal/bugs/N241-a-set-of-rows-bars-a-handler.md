@@ -1,0 +1,16 @@
+# A sound handler that summed over a `HashSet` of rows was barred
+
+**Found by** an outside check of the fixes, by a model.
+
+**How it showed.** Every request failed with "The handler keeps what it has read". The handler timed itself, and looked a price up for each row of the set.
+
+**Cause.** The fix for a cache that is filled before a look-up ran a suspended attempt again, and compared the two partial sets of reads. Rows have identity
+hashes, so the two runs began with different rows.
+
+**Fix.** A handler is barred only if 200 more runs all read the same. A cache does, and an order by chance differs within a few. It is not a proof: if nearly
+every order gives the same partial reads, a sound handler can still be barred now and then. Comparing with the attempt that finishes would be exact, but the
+data may have changed by then.
+
+**Test.** `UnorderedReadsTest`.
+
+**Cost.** A few more partial runs of such a handler for each look-up that it waits for.
