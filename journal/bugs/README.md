@@ -173,6 +173,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N189: After a rebooking, the row kept the voided label's tracking number](N189-rebooking-keeps-old-answer.md)
 - [N190: Reinstating an agent let its old answer overrule the operator's](N190-reinstated-answer-overrules.md)
 - [N191: `reopen` and `revoke` reported success on the last release's orders](N191-earlier-orders-not-taken-back.md)
+- [N222: A save took back the session's own set](N222-save-takes-back-a-set.md)
+- [N223: A session that reread one row could not write after 256 rounds](N223-session-stops-at-256-reads.md)
+- [N229: Reading again did not mend a session after a stale receipt](N229-reading-again-stays-stale.md)
+- [N241: A sound handler that summed over a `HashSet` of rows was barred](N241-a-set-of-rows-bars-a-handler.md)
+- [N242: A reinstatement did not bring back waiting calls of a fact](N242-reinstated-facts-are-not-recorded.md)
+- [N243: A cancelled action uses up the pairing of a fix by hand](N243-a-cancelled-action-hides-a-fix.md)
+- [N244: A reinstatement asks about an agent's own add as a fix by hand](N244-a-dormant-question-is-needless.md)
+- [N245: A rejected call of a fact is asked about, though the right values reject it too](N245-a-rejected-fact-is-asked-about.md)
 - [K4: A node that was declared gone came back and won](K4-gone-node-returns.md)
 - [K6: Another request under a used key was acknowledged and not saved](K6-key-collision.md)
 - [K7: A resume was missing from the audit trail](K7-resume-leaves-no-audit-entry.md)

@@ -38,7 +38,10 @@ final class Repeats {
   static void barIfAlwaysFewer(Reads first, Supplier<Reads> again, Watched code) {
     Set<Object> second = unordered(again.get());
     if (!second.containsAll(unordered(first))
-        && Stream.generate(again).limit(CONFIRMATIONS).map(Repeats::unordered).allMatch(second::equals)) {
+        && Stream.generate(again)
+            .limit(CONFIRMATIONS)
+            .map(Repeats::unordered)
+            .allMatch(second::equals)) {
       code.bar(KEEPS_READS);
     }
   }

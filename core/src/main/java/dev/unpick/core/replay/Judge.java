@@ -395,9 +395,13 @@ final class Judge {
     return revision(source.place(run).withReads(input, run.reads().citing(citations)), null, false);
   }
 
-  /** A call that only a replay makes, or that was rejected, has recorded no fact. */
+  /**
+   * A call that only a replay makes, or that was rejected, has recorded no fact. One that was sent
+   * live, and withdrawn while it waited, is owed its first run.
+   */
   private boolean neverHappened(Run last) {
     return action.origin() instanceof Origin.Called
+        && !(action.position().isLive() && last.isCancelled())
         && last.status() != Run.Status.FAILED
         && ruled.run() == null;
   }

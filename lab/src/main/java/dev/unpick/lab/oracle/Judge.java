@@ -250,8 +250,11 @@ final class Judge {
     }
     Handler<?> handler = code.handler();
     boolean isFact = handler != null && handler.isFact();
+    // A reinstatement brings acknowledged work back, also a call that had not run yet.
+    boolean owed = subject.action().position().isLive() && last.isCancelled();
     boolean invented =
         subject.action().origin() instanceof Origin.Called
+            && !owed
             && last.status() != Run.Status.FAILED
             && !orders(subject).isLetRun();
     return isFact

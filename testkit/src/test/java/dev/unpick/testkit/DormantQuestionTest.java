@@ -1,0 +1,47 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The note on a cancelled action that looks like a fix by hand. */
+final class DormantQuestionTest {
+  record Move(String key, long amount) {}
+
+  private final Table bin = Table.of("store", "bin");
+  private final Field<Long> stock = bin.counter("stock");
+  private final Endpoint<Move> move = new Endpoint<>("store", "move", Move.class, "key");
+  private final TestCluster unpick =
+      TestCluster.of(
+          Service.named("store")
+              .tables(bin)
+              .handler(
+                  Handler.of(move, 1, (it, in) -> it.row(bin, in.key()).add(stock, in.amount())))
+              .build());
+
+  private void add(String principal, long amount) {
+    unpick.as(principal).call(move, new Move("a", amount));
+  }
+
+  @Test
+  void nothingIsAskedOnceTheAddThatItMatchedIsBackToo() {
+    unpick.as("ann").insert(bin, "a", Map.of("stock", 100));
+    add("other", 3);
+    add("bot", 5);
+    add("bot", -5);
+    unpick.revoke("bot");
+    unpick.revoke("other");
+
+    unpick.reinstate("bot");
+
+    assertThat(unpick.get(stock, "a")).isEqualTo(100);
+    KnownBug.stillBreaks(() -> assertThat(unpick.decisions()).isEmpty());
+  }
+}
