@@ -192,8 +192,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K14: Hidden state gave a wrong repair](K14-hidden-state.md)
 - [K15: On 0.3.0's history, a handler that was edited in place is replayed with its new logic](K15-edited-handler-on-old-history.md)
 - [K20: A TLS handshake that failed turned effects into decisions](K20-failed-handshakes.md)
+- [K21: Rejections and patches miss work done on a wrong value](K21-work-that-escapes-repair.md)
 - [K22: A revoked agent's decisions survived](K22-decisions-outlive-revocation.md)
 - [K26: A counter wrapped in a repair](K26-counter-wraps.md)
+- [K27: `why` misses a deleted row, and a repair skips a serial number](K27-deleted-rows-and-serial-gaps.md)
 - [K28: A decision's `seen` gave a hidden value away](K28-seen-gives-hidden-values-away.md)
 - [K29: Unread streams with no token filled the heap](K29-unread-streams-fill-the-heap.md)
 - [K30: A revoked operator could force a resume](K30-revoked-operator-resumes.md)
@@ -205,6 +207,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K39: A replica with a bad sector was never rebuilt](K39-bad-sector.md)
 - [K41: A repair never ended while two damaged services took turns to be down](K41-outages-hold-a-repair.md)
 - [K42: Writes to a hot row wait about as long as its damage took to write](K42-hot-row-waits.md)
+- [K46: A request that its handler rejects waits as long as the repair](K46-rejections-wait.md)
 - [K49: After any repair, a write that cited an older receipt needed that receipt's source](K49-receipts-need-their-source.md)
 - [K51: Deep chains of replay-only calls log more than linear work](K51-deep-chains-are-not-linear.md)
 - [Faults in the fixes of outside effects](effects-after-the-fixes.md)
