@@ -4,6 +4,7 @@ Why Unpick is built as it is: each problem, the options, their numbers, and the 
 their day. The current ones are in [performance](../docs/performance.md).
 
 [Bugs](bugs/README.md) has a file for each one that was found in release c61fad5d or in its fixes.
+[What the fixes cost](cost-of-the-fixes.md) compares the bad night before and after them.
 
 | Repair | |
 |---|---|

@@ -401,7 +401,7 @@ final class Judge {
    */
   private boolean neverHappened(Run last) {
     return action.origin() instanceof Origin.Called
-        && !(action.position().isLive() && last.isCancelled())
+        && !(action.position().isLive() && action.run().isCancelled() && last.isCancelled())
         && last.status() != Run.Status.FAILED
         && ruled.run() == null;
   }

@@ -251,7 +251,10 @@ final class Judge {
     Handler<?> handler = code.handler();
     boolean isFact = handler != null && handler.isFact();
     // A reinstatement brings acknowledged work back, also a call that had not run yet.
-    boolean owed = subject.action().position().isLive() && last.isCancelled();
+    boolean owed =
+        subject.action().position().isLive()
+            && subject.action().run().isCancelled()
+            && last.isCancelled();
     boolean invented =
         subject.action().origin() instanceof Origin.Called
             && !owed
