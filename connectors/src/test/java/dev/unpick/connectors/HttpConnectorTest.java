@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpConnectorTest {
   private static final int HANG_UP = 0;
@@ -35,6 +36,7 @@ class HttpConnectorTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private volatile int status = 200;
   private volatile String body = "{}";
+  private volatile String contentType = "application/json";
   private volatile String retryAfter = "soon";
 
   HttpConnectorTest() throws IOException {
@@ -53,6 +55,7 @@ class HttpConnectorTest {
             new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
     exchange.getResponseHeaders().set("Location", url + "elsewhere");
     exchange.getResponseHeaders().set("Retry-After", retryAfter);
+    exchange.getResponseHeaders().set("Content-Type", contentType);
     if (status == STALL_IN_THE_BODY) {
       exchange.sendResponseHeaders(200, 100);
       exchange.getResponseBody().flush();
@@ -69,6 +72,14 @@ class HttpConnectorTest {
   void stop() {
     sender.close();
     server.stop(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"utf8x", "'utf-8'", "utf 8", "?"})
+  void aCharsetThatDoesNotExistHidesNeitherStatusNorAnswer(String charset) {
+    contentType = "application/json; charset=" + charset;
+
+    assertThat(sender.attempt(Verb.SEND, "p", PAYLOAD)).isEqualTo(Outcome.done(body));
   }
 
   @Test

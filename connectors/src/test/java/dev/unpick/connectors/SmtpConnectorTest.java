@@ -315,9 +315,10 @@ class SmtpConnectorTest {
     try (var server = new Scripted("none", "", Integer.MAX_VALUE);
         SmtpConnector connector = server.connector(_ -> 0)) {
       var leads = new AtomicBoolean(true);
-      connector.carryOut(due(10), () -> leads.getAndSet(false));
+      Outcome outcome = connector.carryOut(due(10), () -> leads.getAndSet(false));
 
       assertThat(leads).isFalse();
+      assertThat(outcome.kind()).isEqualTo(Outcome.Kind.DONE);
       KnownBug.stillBreaks(() -> assertThat(server.mails).hasValue(0));
     }
   }

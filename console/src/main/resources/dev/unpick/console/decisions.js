@@ -279,11 +279,13 @@ function decisionInbox(outcome, plan) {
     put(
       outcome,
       h(
-        "p.banner.good",
+        result.refusal ? "p.banner.bad" : "p.banner.good",
         { role: "status" },
         result.repeated ? "Decided, by an earlier try." : `Decided ${count(result.count)}.`,
         where,
-        result.remaining > 0 && ` ${count(result.remaining)} did not fit into it: decide again.`,
+        result.refusal
+          ? ` It left ${count(result.remaining)} as it found them. ${result.refusal}`
+          : result.remaining > 0 && ` ${count(result.remaining)} did not fit into it: decide again.`,
       ),
     );
     holdScroll();

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
@@ -22,6 +21,7 @@ import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
@@ -274,8 +274,43 @@ final class EffectsThroughDeploymentsTest {
 
     unpick.revoke("till");
 
-    assertThat(questions(unpick)).containsExactly("compensation-threw:shop:posting");
-    KnownBug.stillBreaks(() -> assertThat(unpick.get(owed, "ann")).isZero());
+    assertThat(questions(unpick)).isEmpty();
+    assertThat(unpick.get(owed, "ann")).isZero();
+  }
+
+  @Test
+  void whatARetiredVersionHasPostedIsReplayedByIt_andNoNewPostingRunsIt() {
+    Field<Long> last = account.integer("last");
+    Service noting =
+        Service.named("ledger")
+            .tables(account)
+            .handler(
+                Handler.of(
+                    post,
+                    1,
+                    (on, in) -> {
+                      Row row = on.row(account, in.key).upsert();
+                      row.set(last, row.get(owed) + in.amount);
+                      row.add(owed, in.amount);
+                    }))
+            .build();
+    Service shop = shop(reversed(EffectKind.into(post, "posting")));
+    var unpick = TestCluster.of(shop, noting);
+    unpick.as("ann").insert(menu, "tea", Map.of("price", 10));
+    unpick.as("bot").set(price, "tea", 100L);
+    unpick.as("clerk").call(post, new Pay("ann", 5));
+    sell(unpick, "ann");
+    unpick.deploy(shop, Service.named("ledger").tables(account).build());
+    unpick.revoke("bot");
+    assertThat(unpick.get(last, "ann")).isEqualTo(15);
+
+    unpick.revoke("clerk");
+
+    assertThat(unpick.get(last, "ann")).isEqualTo(10);
+    assertThat(questions(unpick)).isEmpty();
+    unpick.as("till").call(sell, new Sale("bob"));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+    assertThat(unpick.get(owed, "bob")).isNull();
   }
 
   @Test

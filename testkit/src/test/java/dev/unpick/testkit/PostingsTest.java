@@ -3,17 +3,20 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Leaders;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
@@ -139,7 +142,22 @@ final class PostingsTest {
 
   @Test
   void oneThatAnEarlierReleaseLetSomebodyUndoIsNotReversedAsWell() {
+    unpick.as("bot").call(post, new Entry("bob", 100));
+    unpick.as("till").call(charge, new Entry("bob", -99));
+    unpick.revoke("bot");
+    // Straight to the coordinator, as that release sent it.
+    unpick.decide(unpick.decisions().getFirst().undo());
 
+    unpick.revoke("till");
+
+    assertThat(question().id()).isEqualTo("refused:shop:posting");
+    olga.decide(DecisionOrder.ofGroup("happened", "It is undone", question().id()));
+    assertThat(unpick.get(balance, "bob")).isIn(null, 0L);
+    assertThat(open()).isEmpty();
+  }
+
+  @Test
+  void oneThatAnEarlierReleaseHasBothReversedAndUndoneIsAskedAbout() {
     unpick.as("bot").call(post, new Entry("bob", 100));
     unpick.as("bot").call(charge, new Entry("bob", -99));
     unpick.revoke("bot");
@@ -147,12 +165,12 @@ final class PostingsTest {
     // Straight to the coordinator, as that release sent it.
     unpick.decide(unpick.decisions().getFirst().undo());
 
-    Long left = unpick.get(balance, "bob");
-    KnownBug.stillBreaks(() -> assertThat(left).isZero());
+    assertThat(unpick.get(balance, "bob")).isEqualTo(99);
+    KnownBug.stillBreaks(() -> assertThat(open()).isNotEmpty());
   }
 
   @Test
-  void anOrderThatAColleagueOvertakesAfterItsCheckSettlesNothing() {
+  void anOrderThatAColleagueOvertakesAfterItsCheckSaysWhatItHasSettled() {
     List<String> ids = List.of(refusedIn(0), refusedIn(1));
     Leaders overtaken =
         asks -> {
@@ -164,10 +182,26 @@ final class PostingsTest {
               .toList();
         };
     var slow = new Inspection(unpick.cluster().catalog(), overtaken, Viewer.operator("sam"));
+    Inspection sam = unpick.cluster().inspector(Viewer.operator("sam"));
 
-    assertThatThrownBy(() -> slow.decide(DecisionOrder.of("happened", "both", ids)))
-        .hasMessageContaining("does not await");
+    DecisionOrder order = DecisionOrder.of("happened", "both", ids).withKey("once");
 
-    KnownBug.stillBreaks(() -> assertThat(open()).containsExactly(ids.getLast()));
+    for (Decided answer : List.of(slow.decide(order), sam.decide(order))) {
+      assertThat(List.of(answer.count(), answer.remaining())).containsOnly(1L);
+      assertThat(answer.refusal()).contains(ids.getFirst());
+    }
+    assertThat(open()).isEmpty();
+  }
+
+  @Test
+  void anOrderByIdsTakesOnlyTheChoicesOfTheirQuestions() {
+    unpick.as("bot").call(post, new Entry("ann", 100));
+    unpick.as("ann").set(balance, "ann", 5L);
+    unpick.revoke("bot");
+    var input = Json.read("{\"fields\":{\"balance\":6}}", ObjectNode.class);
+    var order = new DecisionOrder("replace", "six", null, null, open(), input, null, null, null);
+
+    assertThat(question().id()).startsWith("row-missing");
+    assertThatThrownBy(() -> olga.decide(order)).hasMessageContaining("[keep, undo]");
   }
 }

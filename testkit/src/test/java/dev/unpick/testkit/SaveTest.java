@@ -3,11 +3,11 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
@@ -118,7 +118,15 @@ final class SaveTest {
 
     Reply other = unpick.cluster().call(shop, new Command.Edit(bob, "key", saveOf(second), read));
 
-    KnownBug.stillBreaks(() -> assertThat(other).isInstanceOf(Reply.Refused.class));
+    assertThat(other)
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, it -> assertThat(it.problem()).isEqualTo(Problem.KEY_REUSED));
+    ann.set(note, "tea", "later");
+    List<Receipt> again = List.of(unpick.as("bob").readRow(item, "tea").receipt());
+    shop.restart();
+    assertThat(unpick.cluster().call(shop, new Command.Edit(bob, "key", saveOf(first), again)))
+        .isInstanceOf(Reply.Done.class);
+    assertThat(unpick.get(note, "tea")).isEqualTo("later");
   }
 
   private static EditInput saveOf(String note) {

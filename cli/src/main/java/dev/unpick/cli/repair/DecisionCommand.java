@@ -18,6 +18,7 @@ import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -136,6 +137,11 @@ public final class DecisionCommand {
               ? "An earlier try had saved this."
               : "Saved \"" + choice + "\" for " + Words.count(decided.count(), "decision") + ".");
       follow(terminal, connection, decided);
+      if (decided.refusal() != null) {
+        throw new CommandFailure(
+            "This order left %s as it found them. %s"
+                .formatted(Words.count(decided.remaining(), "other"), decided.refusal()));
+      }
       if (decided.remaining() > 0) {
         terminal.say(
             Words.number(decided.remaining())
@@ -219,10 +225,20 @@ public final class DecisionCommand {
         description = "With failed, whose compensation, if several repairs have made one.")
     private @Nullable Long repair;
 
+    @Option(
+        names = "--receiver",
+        paramLabel = "NAME",
+        description = "With send, where the effect went, if that is what is asked.")
+    private @Nullable String receiver;
+
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+      String input = repair == null ? answer : Json.write(Map.of("repair", repair));
       return decide(
-          terminal, connection, choice, repair == null ? answer : "{\"repair\":" + repair + "}");
+          terminal,
+          connection,
+          choice,
+          receiver == null ? input : Json.write(Map.of("receiver", receiver)));
     }
   }
 

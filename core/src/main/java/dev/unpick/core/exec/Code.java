@@ -93,6 +93,30 @@ public final class Code {
         it -> key == null || hasKey(it, key));
   }
 
+  /**
+   * What a posting would run now, or null. It was saved as its sender wrote it, and is reversed in
+   * that form. So if no active version takes it, one does that has been active since a clock value.
+   */
+  public Program.@Nullable Handled<?> forPosting(String handler, String input, long since) {
+    return forPosting(releases.from(since), handler, input) instanceof Program.Handled<?> taker
+        ? taker
+        : null;
+  }
+
+  private Program forPosting(List<Activation> activations, String handler, String input) {
+    for (Activation activation : activations.reversed()) {
+      if (activation.namesItsCode() && catalog.copyOf(activation) == null) {
+        return notKept(activation);
+      }
+      Program taker =
+          taker(activation, false, handler, activation.versionOf(handler), input, _ -> true);
+      if (taker instanceof Program.Handled) {
+        return taker;
+      }
+    }
+    return noTaker(handler);
+  }
+
   private boolean hasKey(Program.Handled<?> program, String key) {
     try {
       return executor.keyOf(program).equals(key);
@@ -136,7 +160,16 @@ public final class Code {
     }
     if (action.origin() instanceof Origin.Request) {
       Catalog release = copyOf(own, numbered);
-      return release == null ? notKept(own) : executor.load(release, handler, version, input);
+      Program program =
+          release == null ? notKept(own) : executor.load(release, handler, version, input);
+      if (action.isPosting() && release != null && !(program instanceof Program.Handled)) {
+        List<Activation> all = releases.activations();
+        Program earlier = forPosting(all.subList(0, all.size() - since.size()), handler, input);
+        return earlier instanceof Program.Handled<?> it && it.handler().version() == version
+            ? earlier
+            : program;
+      }
+      return program;
     }
     Program program =
         version == 0

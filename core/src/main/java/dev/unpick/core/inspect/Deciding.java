@@ -19,7 +19,6 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.DecisionFilter;
-import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Paging;
 import java.util.ArrayList;
@@ -120,9 +119,9 @@ final class Deciding {
     boolean oneAnswer =
         List.of("happened", "failed").contains(choice) && ids != null && ids.size() == 1;
     require(
-        order.input() == null || choice.equals("replace") || oneAnswer,
+        order.input() == null || List.of("replace", "send").contains(choice) || oneAnswer,
         "Only replace takes an input, and happened for one effect: its receiver's answer. That of"
-            + " failed names a repair");
+            + " failed names a repair, and that of send a receiver");
     require(
         !outside || order.plan() == null, "Outside effects are resolved after the plan is applied");
     require(
@@ -140,11 +139,7 @@ final class Deciding {
           "%s is only for %s".formatted(choice, outside ? "outside effects" : "actions"));
     }
     if (order.group() != null) {
-      List<String> choices =
-          GroupKey.parse(order.group()).options().stream()
-              .map(DecisionGroup.Option::choice)
-              .toList();
-      require(choices.contains(choice), "The choices for this group are " + choices);
+      GroupKey.parse(order.group()).require(choice, "this group");
     }
     if (outside && inbox.viewer.ownOnly()) {
       throw new Refusal(Problem.FORBIDDEN, "Only an operator resolves outside effects");
@@ -237,11 +232,6 @@ final class Deciding {
   }
 
   private Decided rule(Query.Selection selection, List<Query.Open> chosen) {
-    for (Query.Open open : chosen) {
-      if (open.isPosting() && List.of("undo", "replace").contains(order.choice())) {
-        throw GroupKey.notForPosting(open.id());
-      }
-    }
     ObjectNode patch =
         order.choice().equals("run") ? Json.MAPPER.createObjectNode() : order.input();
     int most = Math.clamp(MOST_INPUT_CHARS / Math.max(1, changes().length()), 1, MOST_VERDICTS);
@@ -249,6 +239,7 @@ final class Deciding {
     if (patch != null) {
       taken = find(selection, taken.stream().map(Query.Open::id).toList(), patch);
     }
+    taken.forEach(open -> GroupKey.parse(open.group()).require(order.choice(), open.id()));
     return submit(taken, chosen.size() - taken.size(), this::notOpen);
   }
 
@@ -316,7 +307,6 @@ final class Deciding {
     }
     var asks = new ArrayList<Leaders.Ask>();
     var checks = new ArrayList<Leaders.Ask>();
-    int count = 0;
     for (var own : shares.entrySet()) {
       List<EffectId> effects =
           own.getValue().stream()
@@ -333,17 +323,45 @@ final class Deciding {
       if (!effects.isEmpty()) {
         checks.add(new Leaders.Ask(own.getKey(), new OutboxCommand.Check(share)));
       }
-      count += effects.size();
     }
     // No partition acts on an order that another would refuse. One that is down stops no other.
     for (Reply reply : asks.size() > 1 ? partitions.tryAll(checks) : List.<Reply>of()) {
       if (reply instanceof Reply.Refused refused && !refused.problem().retryable()) {
-        throw new Refusal(refused.problem(), refused.detail());
+        if (order.group() == null && !author.idempotencyKey().isEmpty()) {
+          done = whereSaved(List.copyOf(shares.keySet()));
+        }
+        if (done.isEmpty()) {
+          throw new Refusal(refused.problem(), refused.detail());
+        }
+        break;
       }
     }
-    partitions.askAll(asks, Reply.Accepted.class);
-    putOnRecord();
-    return new Decided(count, null, ids.size() - count, !done.isEmpty());
+    return carryOut(asks, ids.size(), !done.isEmpty());
+  }
+
+  /**
+   * A colleague, a repair or a receiver may have changed a question since the check. The order is
+   * then refused only if it has settled nothing anywhere.
+   */
+  private Decided carryOut(List<Leaders.Ask> asks, int wanted, boolean repeated) {
+    var replies = partitions.tryAll(asks).iterator();
+    Reply.Refused refusal = null;
+    int count = 0;
+    for (Leaders.Ask ask : asks) {
+      if (!(replies.next() instanceof Reply.Refused refused)) {
+        count += ((OutboxCommand.Resolve) ask.command()).effects().size();
+      } else if (refused.problem().retryable()) {
+        throw partitions.refusal(ask, refused);
+      } else {
+        refusal = refused;
+      }
+    }
+    if (refusal != null && count == 0 && !repeated) {
+      throw new Refusal(refusal.problem(), refusal.detail());
+    }
+    putOnRecord(refusal == null ? "" : ", in part");
+    return new Decided(
+        count, null, wanted - count, repeated, refusal == null ? null : refusal.detail());
   }
 
   /** Those of some partitions that an earlier try of this order has reached. */
@@ -371,7 +389,7 @@ final class Deciding {
     if (whereSaved(holders).isEmpty()) {
       throw notOpen();
     }
-    putOnRecord();
+    putOnRecord("");
     long open =
         ids == null
             ? members(selection).values().stream().mapToLong(List::size).sum()
@@ -380,7 +398,7 @@ final class Deciding {
   }
 
   /** No repair applies such an order, so the audit trail keeps it. A retry adds no second entry. */
-  private void putOnRecord() {
+  private void putOnRecord(String extent) {
     List<String> ids = Objects.requireNonNullElse(order.ids(), List.of());
     String what =
         order.group() != null
@@ -389,7 +407,7 @@ final class Deciding {
     if (ids.size() > MOST_IDS_ON_RECORD) {
       what += ", and " + (ids.size() - MOST_IDS_ON_RECORD) + " more";
     }
-    var note = new AuditCommand.Note(author, "resolve", order.choice() + ": " + what);
+    var note = new AuditCommand.Note(author, "resolve", order.choice() + extent + ": " + what);
     partitions.askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, note)), Reply.Audit.class);
   }
 

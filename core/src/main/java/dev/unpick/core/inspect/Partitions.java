@@ -85,13 +85,17 @@ final class Partitions {
     List<Reply> replies = tryAll(asks);
     for (int i = 0; i < asks.size(); i++) {
       if (replies.get(i) instanceof Reply.Refused refused) {
-        String who = catalog.groupName(asks.get(i).group()) + " did not answer: ";
-        throw new Refusal(
-            refused.problem(),
-            (refused.problem() == Problem.UNAVAILABLE ? who : "") + refused.detail());
+        throw refusal(asks.get(i), refused);
       }
     }
     return replies.stream().map(answer::cast).toList();
+  }
+
+  Refusal refusal(Leaders.Ask ask, Reply.Refused refused) {
+    String who = catalog.groupName(ask.group()) + " did not answer: ";
+    return new Refusal(
+        refused.problem(),
+        (refused.problem() == Problem.UNAVAILABLE ? who : "") + refused.detail());
   }
 
   <A> List<A> askEach(List<Integer> partitions, IntFunction<Command> command, Class<A> answer) {

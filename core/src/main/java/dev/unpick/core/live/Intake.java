@@ -3,6 +3,7 @@ package dev.unpick.core.live;
 import dev.unpick.core.exec.Edits;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
@@ -18,8 +19,12 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Handler;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a client's write into a task, if it is within the limits and fits its service. */
 final class Intake {
@@ -39,7 +44,13 @@ final class Intake {
     Origin.Request origin() {
       String key = write.idempotencyKey();
       int fingerprint = key.isEmpty() ? 0 : (int) Hashes.of(Hashes.of(0, handler), input);
-      return new Origin.Request(write.caller().principal(), write.caller().via(), key, fingerprint);
+      boolean isSave = write instanceof Command.Edit it && it.edit().kind() == EditInput.Kind.SAVE;
+      return new Origin.Request(
+          write.caller().principal(),
+          write.caller().via(),
+          key,
+          fingerprint,
+          isSave && !key.isEmpty() ? Repeats.digest(input) : "");
     }
   }
 
@@ -53,7 +64,9 @@ final class Intake {
     try {
       return switch (arrival.write()) {
         case Command.Invoke invoke ->
-            parts.deployments().inActive(release -> prepare(origin, invoke, release));
+            Objects.requireNonNullElseGet(
+                posting(origin, invoke),
+                () -> parts.deployments().inActive(release -> prepare(origin, invoke, release)));
         case Command.Edit edit ->
             parts
                 .deployments()
@@ -102,13 +115,44 @@ final class Intake {
       throw new Refusal(
           Problem.UNAVAILABLE, handler.endpoint() + " is not read-only in the code that is active");
     }
-    // A posting is saved as its sender wrote it, so like a call it runs the version that it fits.
-    Program.Handled<?> program =
-        invoke.caller().equals(Caller.EFFECTS)
-                && parts.code().forCall(invoke.handler(), invoke.input(), null)
-                    instanceof Program.Handled<?> taker
-            ? taker
-            : parts.executor().bind(release, handler, invoke.input());
+    return task(origin, invoke, parts.executor().bind(release, handler, invoke.input()));
+  }
+
+  /** Null unless it is a posting that some version takes. */
+  private Runner.@Nullable Task posting(Origin origin, Command.Invoke invoke) {
+    Command.Posting posting = invoke.posting();
+    Program.Handled<?> taker =
+        posting == null
+            ? null
+            : parts.code().forPosting(invoke.handler(), invoke.input(), posting.clock());
+    if (posting == null || taker == null) {
+      return null;
+    }
+    Runner.Task task = task(origin, invoke, taker);
+    for (String key : posting.amends()) {
+      Revised amended = postedUnder(key);
+      if (amended != null && isChangedByHand(amended)) {
+        return task.running(
+            new Program.Broken(
+                "A person has undone or changed the posting %s, which this would take back in full"
+                    .formatted(new ActionId(parts.id(), amended.action().position()))));
+      }
+    }
+    return task;
+  }
+
+  private @Nullable Revised postedUnder(String key) {
+    Action posted = Repeats.first(parts.history(), Caller.EFFECTS.principal(), key, 0);
+    return posted == null ? null : parts.history().get(posted.position());
+  }
+
+  /** Releases before 0.4.0 allowed that. */
+  private static boolean isChangedByHand(Revised posting) {
+    Run now = posting.current();
+    return now.isCancelled() || !now.input().equals(posting.action().run().input());
+  }
+
+  private Runner.Task task(Origin origin, Command.Invoke invoke, Program.Handled<?> program) {
     String key = parts.requireOwn(parts.executor().keyOf(program));
     return new Runner.Task(
         origin,
@@ -117,7 +161,7 @@ final class Intake {
         program.handler().version(),
         invoke.input(),
         program,
-        handler.isReadOnly() ? List.of() : invoke.receipts(),
+        program.isReadOnly() ? List.of() : invoke.receipts(),
         false);
   }
 

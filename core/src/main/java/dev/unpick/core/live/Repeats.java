@@ -1,20 +1,27 @@
 package dev.unpick.core.live;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.unpick.core.history.History;
+import dev.unpick.core.history.Terms;
 import dev.unpick.model.Json;
-import dev.unpick.model.api.Command;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the repeat of a request from another request under the same idempotency key. */
 final class Repeats {
+  private static final int DIGEST_BYTES = 18;
+
   private Repeats() {}
 
   /**
-   * The record has the say. Its hash of the request is short, and counts only for what is not
-   * recorded: the fields that a save left as they were, or an input that was dropped.
+   * The record has the say. Its hash of the request is short, and counts only for the input of a
+   * failure that was too large to keep.
    *
    * @param task null if the request could not run now
    */
@@ -26,11 +33,31 @@ final class Repeats {
     if (isSame(recorded, arrival.input()) || (task != null && isSame(recorded, task.input()))) {
       return true;
     }
-    return ((Origin.Request) first.origin()).fingerprint() == arrival.origin().fingerprint()
-        && (recorded.isEmpty()
-            || (arrival.write() instanceof Command.Edit edit
-                && edit.edit().kind() == EditInput.Kind.SAVE
-                && isPartOf(recorded, arrival.input())));
+    var earlier = (Origin.Request) first.origin();
+    return earlier.digest().isEmpty()
+        ? recorded.isEmpty() && earlier.fingerprint() == arrival.origin().fingerprint()
+        : earlier.digest().equals(arrival.origin().digest());
+  }
+
+  /** The first request under a principal's key, after a clock value. */
+  static @Nullable Action first(History history, String principal, String key, long afterClock) {
+    return history.findLive(
+        Terms.idempotency(principal, key),
+        afterClock,
+        action ->
+            action.origin() instanceof Origin.Request earlier
+                && earlier.idempotencyKey().equals(key)
+                && earlier.principal().equals(principal));
+  }
+
+  static String digest(String input) {
+    try {
+      byte[] whole =
+          MessageDigest.getInstance("SHA-256").digest(Json.escapeSurrogates(input).getBytes(UTF_8));
+      return Base64.getEncoder().encodeToString(Arrays.copyOf(whole, DIGEST_BYTES));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JDK has SHA-256", e);
+    }
   }
 
   /**
@@ -39,23 +66,5 @@ final class Repeats {
   private static boolean isSame(String recorded, String input) {
     return recorded.equals(input)
         || (!recorded.isEmpty() && Json.canonical(recorded).equals(Json.canonical(input)));
-  }
-
-  private static boolean isPartOf(String narrowed, String save) {
-    JsonNode set = Json.read(narrowed, JsonNode.class);
-    JsonNode whole = Json.read(save, JsonNode.class);
-    return set.path("table").equals(whole.path("table"))
-        && set.path("key").equals(whole.path("key"))
-        && set.path("fields")
-            .propertyStream()
-            .allMatch(
-                field -> isEqual(field.getValue(), whole.path("fields").path(field.getKey())));
-  }
-
-  /** Bytes are recorded with their padding. */
-  private static boolean isEqual(JsonNode recorded, JsonNode given) {
-    return (recorded.isNumber() && given.isNumber())
-        ? recorded.decimalValue().compareTo(given.decimalValue()) == 0
-        : recorded.asText().replace("=", "").equals(given.asText().replace("=", ""));
   }
 }

@@ -1,6 +1,5 @@
 package dev.unpick.core.live;
 
-import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Growth;
@@ -87,13 +86,13 @@ public final class Requests {
   public void submit(long ticket, Command.Write write, long now) {
     var arrival = Intake.Arrival.of(write);
     Origin.Request origin = arrival.origin();
-    Runner.Task task;
+    Runner.Task task = null;
     try {
       task = intake.prepare(origin, arrival, now);
       requireRoom();
     } catch (Refusal e) {
       // What was once accepted keeps its answer, even if a deployment has since changed the rules.
-      Reply first = growth.isFull() ? NO_ROOM : firstAnswer(origin, arrival, null, now);
+      Reply first = growth.isFull() ? NO_ROOM : firstAnswer(origin, arrival, task, now);
       parts.post().respond(ticket, Objects.requireNonNullElse(first, e.refusal()));
       return;
     }
@@ -161,15 +160,7 @@ public final class Requests {
     Action first =
         key.isEmpty()
             ? null
-            : parts
-                .history()
-                .findLive(
-                    Terms.idempotency(request.principal(), key),
-                    keys.liveAfter(now),
-                    action ->
-                        action.origin() instanceof Origin.Request earlier
-                            && earlier.idempotencyKey().equals(key)
-                            && earlier.principal().equals(request.principal()));
+            : Repeats.first(parts.history(), request.principal(), key, keys.liveAfter(now));
     if (first == null) {
       return null;
     }

@@ -51,7 +51,11 @@ public final class Runner {
       String input,
       @Nullable Program program,
       List<Receipt> receipts,
-      boolean amended) {}
+      boolean amended) {
+    Task running(Program other) {
+      return new Task(origin, key, handler, version, input, other, receipts, amended);
+    }
+  }
 
   sealed interface Outcome {}
 
@@ -76,7 +80,8 @@ public final class Runner {
 
   private Outcome run(Task task, Lookups.Reader reader, int reruns, long now) {
     if (task.program instanceof Program.Handled<?> handled
-        && !handled.release().equals(parts.code().active())) {
+        && !handled.release().equals(parts.code().active())
+        && !isStillItsTaker(task, handled)) {
       return new Refused(Problem.UNAVAILABLE, "New code became active while it waited. Try again");
     }
     var position = Position.live(parts.clock().tick(now), parts.id());
@@ -140,6 +145,15 @@ public final class Runner {
       outbox.requested(action, now);
     }
     return new Committed(action);
+  }
+
+  /** A posting may run a version that has left the jar. */
+  private boolean isStillItsTaker(Task task, Program.Handled<?> handled) {
+    Program.Handled<?> taker =
+        task.origin instanceof Origin.Request request && request.isPosting()
+            ? parts.code().forPosting(task.handler, task.input, 0)
+            : null;
+    return taker != null && taker.release().equals(handled.release());
   }
 
   private Run execute(Task task, Action header, Source source) {

@@ -21,5 +21,13 @@ public enum Cause {
   /** It is right, but a person has left the wrong one standing that it was to replace. */
   REPLACES_LEFT,
   /** A person had decided against its last step, and a repair has changed it since. */
-  LEFT_BEFORE
+  LEFT_BEFORE,
+  /**
+   * An earlier release sent it, while its kind moved to another receiver, and did not note where.
+   */
+  RECEIVER_UNKNOWN,
+  /** An earlier release corrected it, perhaps in a message that has since failed. */
+  MAYBE_FAILED,
+  /** A step that a person had called lost has turned out to have been carried out. */
+  NOT_LOST
 }

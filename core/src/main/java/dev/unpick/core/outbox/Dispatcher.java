@@ -7,11 +7,13 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.history.Releases.Activation;
+import dev.unpick.model.history.Run;
 import dev.unpick.sdk.EffectKind;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the attempts that are due, a bounded number at a time, and takes their outcomes. */
@@ -31,6 +33,7 @@ final class Dispatcher {
   private final Kinds kinds;
   private final Reconciler reconciler;
   private final Operations operations;
+  private final WriteOffs writeOffs;
   private final SteadyClock clock;
   private final Outbox.Host host;
 
@@ -49,6 +52,7 @@ final class Dispatcher {
       Lanes lanes,
       Kinds kinds,
       Reconciler reconciler,
+      WriteOffs writeOffs,
       SteadyClock clock,
       Outbox.Host host) {
     this.clock = clock;
@@ -57,6 +61,7 @@ final class Dispatcher {
     this.lanes = lanes;
     this.kinds = kinds;
     this.reconciler = reconciler;
+    this.writeOffs = writeOffs;
     this.operations = new Operations(settings, book, kinds, reconciler, host);
     this.host = host;
     for (Stage stage :
@@ -158,10 +163,26 @@ final class Dispatcher {
 
   private boolean reconsider(EffectId id, long now) {
     Entry entry = take(id);
+    if (entry.stage == Stage.WITHHELD
+        && !reconciler.isWithheld(entry)
+        && hasBecomeLate(entry, now)) {
+      entry.question = Cause.LATE;
+    }
     if (entry.stage != Stage.PARKED || reconciler.causeOf(reconciler.carrierOf(entry)) == null) {
       reconciler.reconcile(entry, now);
     }
     return !growth.isFull();
+  }
+
+  /** Unless a person has had it sent though it was late already. */
+  private boolean hasBecomeLate(Entry entry, long now) {
+    Run.Effect wanted = entry.wanted;
+    if (entry.newAsOfMicros == 0 || wanted == null || entry.operation != null || entry.isRight()) {
+      return false;
+    }
+    LongPredicate isLateAt = at -> kinds.isLate(entry.position(), wanted, at - entry.newAsOfMicros);
+    return isLateAt.test(clock.toWall(now))
+        && entry.decisions.stream().noneMatch(word -> isLateAt.test(word.atMicros()));
   }
 
   private void giveUpOnSilent(Lane lane, long now) {
@@ -253,6 +274,9 @@ final class Dispatcher {
     Entry entry = book.find(report.effect());
     Operation operation = entry == null ? null : entry.operation;
     if (entry == null || operation == null || !operation.owns(report.number())) {
+      if (entry != null && report.outcome().isCarriedOut()) {
+        writeOffs.arrived(entry, report.number(), reconciler, now);
+      }
       return;
     }
     Outcome outcome = report.outcome();
@@ -283,8 +307,7 @@ final class Dispatcher {
       operation.doubt = Operation.NO_DOUBT;
       operation.pending = outcome.kind() == Outcome.Kind.PENDING;
     } else {
-      reconciler.land(entry);
-      Retries.learnLate(operation, outcome, now);
+      reconciler.learnLate(entry, outcome, now);
       if (operation.cause == null && reconciler.isLeft(entry)) {
         operation.park(
             operation.pending ? Cause.OUTCOME_UNKNOWN : Cause.UNREACHABLE, operation.note);

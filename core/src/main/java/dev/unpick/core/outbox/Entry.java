@@ -26,7 +26,8 @@ final class Entry {
    * @param takenBackOperation the operation that had sent that
    * @param takenBackRelease its {@link Entry#release}
    * @param takenBackAnswer what the receiver had answered to it, if a result took that
-   * @param sharedCorrection the key of that compensation, if other effects shared it; or else empty
+   * @param sharedCorrection the key of that compensation, if other effects shared it; or else
+   *     empty, or {@link EarlierCorrections#UNRECORDED}
    */
   record Listing(
       long repair,
@@ -110,7 +111,10 @@ final class Entry {
   /** By number, the keys that do not follow from its id: those of twins, and all but the first. */
   Map<Integer, String> inherited = Map.of();
 
-  /** What people are told of its last handover, if its latest repair made one. */
+  /** The time of its action, if a repair has found it new and it has yet to leave; or else 0. */
+  long newAsOfMicros;
+
+  /** What people are told of how its latest repair's work ended, as of a handover. */
   String moved = "";
 
   /** The repair that made its last handover, or 0. */
@@ -256,6 +260,7 @@ final class Entry {
     held = sent;
     heldOperation = number;
     answer = receiversAnswer;
+    newAsOfMicros = 0;
     question = null;
   }
 

@@ -27,7 +27,10 @@ final class EntryCodec {
           (out, entry) -> new EntryCodec(entry.id).write(out, entry),
           in -> new EntryCodec(ID.reader().apply(in)).read(in));
 
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
+
+  /** It lacks when an effect was new, and what an operation's receiver has promised and said. */
+  private static final int THIRD_FORMAT = 3;
 
   /** It lacks the release that an effect left under, and what came of people's words. */
   private static final int SECOND_FORMAT = 2;
@@ -80,6 +83,10 @@ final class EntryCodec {
     out.count(entry.listingsServed).flag(entry.leftOld);
     out.number(entry.movedBy).number(entry.slowFor).list(entry.spares, Encoder::text);
     out.flag(entry.operation != null && entry.operation.mayResend);
+    out.number(entry.newAsOfMicros);
+    if (entry.operation != null) {
+      out.number(entry.operation.keyLifetimeMicros).number(entry.operation.failuresSincePending);
+    }
   }
 
   private Entry read(Decoder in) {
@@ -136,6 +143,13 @@ final class EntryCodec {
         Objects.requireNonNull(entry.operation).mayResend = true;
       }
     }
+    if (format > THIRD_FORMAT) {
+      entry.newAsOfMicros = in.number();
+      if (entry.operation != null) {
+        entry.operation.keyLifetimeMicros = in.number();
+        entry.operation.failuresSincePending = in.count();
+      }
+    }
     return entry;
   }
 
@@ -188,7 +202,7 @@ final class EntryCodec {
         in.count(),
         format > SECOND_FORMAT ? in.optional(Decoder::fixed) : null,
         format > SECOND_FORMAT ? in.text() : "",
-        format > SECOND_FORMAT ? in.text() : "");
+        format > SECOND_FORMAT ? in.text() : EarlierCorrections.UNRECORDED);
   }
 
   /** 0 is none, n is the nth effect of this entry, and the first mention spells it out. */

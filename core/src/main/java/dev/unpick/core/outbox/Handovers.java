@@ -48,7 +48,8 @@ final class Handovers {
   Run.@Nullable Effect surplus(Entry entry, Round round, boolean byPayload) {
     // What a person is asked about goes only to a twin that keeps it, not to one that takes it
     // back.
-    if (!byPayload && entry.linkedTo != null && entry.question != null) {
+    if ((!byPayload && entry.linkedTo != null && entry.question != null)
+        || entry.question == Cause.MAYBE_FAILED) {
       return null;
     }
     Run.Effect had = had(entry, byPayload);

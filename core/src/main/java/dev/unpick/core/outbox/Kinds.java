@@ -12,11 +12,15 @@ import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import java.lang.reflect.RecordComponent;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -44,13 +48,26 @@ final class Kinds {
     }
   }
 
+  /** For a release: one of those that were active before receivers were recorded. */
+  private static final long UNRECORDED = Long.MIN_VALUE;
+
   private final Catalog catalog;
   private final int partition;
   private final Settings settings;
   private final Supplier<Releases> releases;
+
+  /** How many of the first activations came before receivers were recorded. */
+  private final int unrecorded;
+
   private boolean lackedCopy;
 
-  Kinds(Catalog catalog, int partition, Settings settings, Supplier<Releases> releases) {
+  Kinds(
+      Catalog catalog,
+      int partition,
+      Settings settings,
+      Supplier<Releases> releases,
+      int unrecorded) {
+    this.unrecorded = unrecorded;
     this.catalog = catalog;
     this.partition = partition;
     this.settings = settings;
@@ -118,17 +135,49 @@ final class Kinds {
     return dropsResult && haveOneReceiver(own, newest) ? own : newest;
   }
 
+  /** Whether an effect that a repair has found new is too old to leave unasked. */
+  boolean isLate(Position action, Run.Effect effect, long ageMicros) {
+    Declared declared = toSend(action, effect);
+    return declared == null || declared.kind.isTooLate(Duration.of(ageMicros, ChronoUnit.MICROS));
+  }
+
+  /**
+   * The receivers that may have what an entry has sent, by name and oldest first, if its record
+   * leaves more than one. Otherwise none.
+   */
+  SequencedMap<String, Declared> receiversInDoubt(Entry entry) {
+    var receivers = new LinkedHashMap<String, Declared>();
+    if (unrecorded > 1 && (entry.held != null || entry.isUnderWay())) {
+      declarations(unrecordedFor(entry), entry.subject().kind())
+          .forEach(it -> receivers.putIfAbsent(receiver(it), it));
+    }
+    return receivers.size() > 1 ? receivers : new LinkedHashMap<>();
+  }
+
+  private List<Activation> unrecordedFor(Entry entry) {
+    List<Activation> all = releases.get().activations();
+    int from = entry.release == null ? all.size() - since(entry.position()).size() : 0;
+    boolean isRecorded = entry.release != null && entry.release != UNRECORDED;
+    return isRecorded || from >= unrecorded ? List.of() : all.subList(from, unrecorded);
+  }
+
   /** Notes in an entry which release its effect is about to leave under. */
   void stamp(Entry entry, Declared declared) {
     long release = declared.release.fingerprint();
     Activation own = since(entry.position()).getFirst();
-    entry.release = own.namesItsCode() && own.fingerprint() == release ? null : release;
+    entry.release = null;
+    if (!own.namesItsCode() || own.fingerprint() != release || unrecordedFor(entry).size() > 1) {
+      entry.release = release;
+    }
   }
 
   /** The release that an entry's effect left under, for another entry to know it by. */
   @Nullable Long releaseOf(Entry entry, Run.Effect effect) {
     if (entry.release != null) {
       return entry.release;
+    }
+    if (!receiversInDoubt(entry).isEmpty()) {
+      return UNRECORDED;
     }
     Declared sent = asSent(entry, effect);
     return sent != null
@@ -174,17 +223,19 @@ final class Kinds {
   }
 
   /**
-   * Throws an {@link IllegalArgumentException} if the active code of its handler refuses a posting.
+   * Throws an {@link IllegalArgumentException} if no version of a posting's handler that has been
+   * active since its action takes it.
    */
-  void requireTaker(EffectKind<?> kind, String payload) {
-    Catalog release = catalog.copyOf(active());
-    if (release != null && kind.route() instanceof EffectKind.Inside<?>(var endpoint)) {
-      if (!release.serviceOrThrow(endpoint.service()).takes(endpoint.name(), payload)) {
-        throw new IllegalArgumentException(
-            "No version of "
-                + endpoint
-                + " takes this input any more. Deploy one that does, and send it again");
-      }
+  void requireTaker(Position action, EffectKind<?> kind, String payload) {
+    if (kind.route() instanceof EffectKind.Inside<?>(var endpoint)
+        && since(action).reversed().stream()
+            .map(catalog::copyOf)
+            .filter(Objects::nonNull)
+            .noneMatch(
+                it -> it.serviceOrThrow(endpoint.service()).takes(endpoint.name(), payload))) {
+      throw new IllegalArgumentException(
+          "No version of %s takes this input. Deploy one that does, and send it again"
+              .formatted(endpoint));
     }
   }
 
@@ -210,6 +261,9 @@ final class Kinds {
     Activation own = since(entry.position()).getFirst();
     if (entry.release == null && !own.namesItsCode()) {
       return firstSince(entry.position(), effect.kind());
+    }
+    if (entry.release != null && entry.release == UNRECORDED) {
+      return declarations(unrecordedFor(entry), effect.kind()).findFirst().orElse(null);
     }
     Catalog release = entry.release == null ? catalog.copyOf(own) : catalog.release(entry.release);
     if (release == null) {
@@ -290,7 +344,7 @@ final class Kinds {
 
   private static String receiver(Declared declared) {
     return switch (declared.kind.route()) {
-      case EffectKind.Outside<?> outside -> "through " + outside.connector();
+      case EffectKind.Outside<?> outside -> outside.connector();
       case EffectKind.Inside<?> inside -> "into " + inside.endpoint();
     };
   }

@@ -66,6 +66,24 @@ final class Listings {
     }
   }
 
+  /**
+   * Takes late news of an entry. If a person has left it, its last status only said that something
+   * may stand, and is chosen again.
+   */
+  void learn(Entry entry, Runnable news) {
+    Entry.Listing last = entry.listings.isEmpty() ? null : entry.listings.getLast();
+    if (!entry.left || last == null || last.status() != Status.RE_EXECUTED) {
+      news.run();
+      return;
+    }
+    Entry.Listing open = last.with(Status.PENDING);
+    count(last, -1);
+    count(open, 1);
+    entry.listings = Entry.plus(entry.listings.subList(0, entry.listings.size() - 1), open);
+    news.run();
+    entry.listings = entry.listings.stream().map(listing -> raise(entry, listing)).toList();
+  }
+
   /** Raises an entry's open statuses to what its stage shows. */
   void update(Entry entry) {
     if (!entry.listings.isEmpty()

@@ -12,7 +12,7 @@ import java.util.Objects;
  */
 record Offshoots(Book book, Listings listings, Reconciler reconciler) {
   /** The old status stands. What the receiver turns out to hold becomes an effect of its own. */
-  void openFailed(Entry failed, Entry.Listing listing, long now) {
+  void openFailed(Entry failed, Entry.Listing listing, Cause question, long now) {
     Run.Effect sent = Objects.requireNonNull(listing.takenBack());
     var linked = new Entry(failed.linkedId(listing.repair()));
     linked.key = failed.key;
@@ -24,7 +24,7 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
         sent, foreignKey == null ? number : linked.inherit(foreignKey), listing.takenBackAnswer());
     linked.wanted = isOneMessage(failed, linked) ? failed.wanted : null;
     linked.wanted = reconciler.isCorrected(linked) ? linked.corrected() : null;
-    linked.question = Cause.FAILED_LATER;
+    linked.question = question;
     listings.open(linked, listing.repair(), sent);
     reconciler.reconcile(linked, now);
   }
@@ -54,6 +54,7 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
     Entry carrier = reconciler.carrierOf(offshoot);
     boolean isOne = isOneMessage(origin, offshoot);
     if (origin.operation == null
+        && offshoot.question != Cause.MAYBE_FAILED
         && !carrier.isUnderWay()
         && (isOne || origin.held == null)
         && Objects.equals(origin.held, offshoot.wanted)) {

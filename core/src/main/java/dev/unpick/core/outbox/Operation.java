@@ -55,6 +55,13 @@ final class Operation {
 
   boolean pending;
   int failures;
+
+  /** Those since the receiver last said that it is pending. */
+  int failuresSincePending;
+
+  /** How long the receiver was declared to remember the key when it may first have seen it. */
+  long keyLifetimeMicros = Long.MAX_VALUE;
+
   long startedMicros;
 
   /** The receiver cannot have seen the key before this, so it remembers the key from here on. */
@@ -79,6 +86,8 @@ final class Operation {
     pending = same.pending;
     mayResend = same.mayResend;
     failures = same.failures;
+    failuresSincePending = same.failuresSincePending;
+    keyLifetimeMicros = same.keyLifetimeMicros;
     startedMicros = same.startedMicros;
     firstSeenMicros = same.firstSeenMicros;
     dueMicros = same.dueMicros;

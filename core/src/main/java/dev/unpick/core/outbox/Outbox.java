@@ -28,8 +28,6 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Compensation;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,6 +89,7 @@ public final class Outbox {
   private final Questions questions;
   private final Resolver resolver;
   private final Offshoots offshoots;
+  private final EarlierCorrections earlierCorrections;
   private final SteadyClock clock;
   private final Rounds rounds;
   private final Mailboxes mailboxes;
@@ -102,7 +101,8 @@ public final class Outbox {
     this.partition = partition;
     book = new Book(staging, partition);
     listings = new Listings(staging, partition);
-    kinds = new Kinds(catalog, partition, settings, host::releases);
+    int unrecorded = Math.toIntExact(unrecordedReleases(staging).get());
+    kinds = new Kinds(catalog, partition, settings, host::releases, unrecorded);
     lanes = new Lanes(staging, catalog, service, kinds);
     releasedEpoch = staging.register(Book.QUEUES, 'e', Codec.NUMBER, 0L);
     awaitingResults =
@@ -114,6 +114,7 @@ public final class Outbox {
             List.of());
     rounds = new Rounds(staging, partition);
     var results = new Results(kinds, host);
+    var writeOffs = new WriteOffs(settings.cluster(), book, listings);
     reconciler =
         new Reconciler(
             settings.cluster(),
@@ -122,6 +123,7 @@ public final class Outbox {
             listings,
             lanes,
             results,
+            writeOffs,
             rounds,
             releasedEpoch,
             awaitingResults);
@@ -131,19 +133,38 @@ public final class Outbox {
         new Netting(
             service, kinds, book, listings, rounds, mailboxes, new Matcher(staging), handovers);
     clock = new SteadyClock(staging);
-    dispatcher = new Dispatcher(settings, book, lanes, kinds, reconciler, clock, host);
-    questions = new Questions(book, reconciler);
+    dispatcher = new Dispatcher(settings, book, lanes, kinds, reconciler, writeOffs, clock, host);
+    questions = new Questions(book, reconciler, kinds);
     offshoots = new Offshoots(book, listings, reconciler);
-    resolver = new Resolver(staging, book, offshoots, reconciler, questions, handovers, kinds);
+    earlierCorrections = new EarlierCorrections(staging, book, kinds);
+    resolver =
+        new Resolver(
+            staging, book, offshoots, reconciler, questions, handovers, kinds, earlierCorrections);
+  }
+
+  /**
+   * Notes that the effects so far were sent by a release that kept neither their receivers nor who
+   * shared a correction.
+   */
+  public static void upgraded(Staging staging) {
+    unrecordedReleases(staging).set((long) releasesIn(staging).activations().size());
+    EarlierCorrections.begin(staging);
+  }
+
+  private static Register<Long> unrecordedReleases(Staging staging) {
+    return staging.register(Book.QUEUES, 'U', Codec.NUMBER, 0L);
+  }
+
+  private static Releases releasesIn(Staging staging) {
+    byte[] stored = staging.store().get(Spaces.META, new byte[] {Releases.TAG});
+    return stored == null ? Releases.NONE : Releases.CODEC.decode(stored);
   }
 
   /** The outbox in a store that nothing else is using, for its listings and counts alone. */
   public static Outbox reading(Store store, Catalog catalog, int partition) {
     var settings = Settings.defaults("");
     var staging = new Staging(store, 0, settings.cacheEntries());
-    var host =
-        new NoHost(
-            staging.register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE).get());
+    var host = new NoHost(releasesIn(staging));
     return new Outbox(staging, new Post(partition), catalog, partition, settings, host);
   }
 
@@ -218,8 +239,9 @@ public final class Outbox {
     entry.left = false;
     entry.leftOld = false;
     entry.moved = "";
-    if (before == null && isLate(action, subject, now)) {
-      entry.question = Cause.LATE;
+    if (before == null) {
+      entry.newAsOfMicros = action.wallMicros();
+      entry.question = isLate(action, subject, now) ? Cause.LATE : entry.question;
     }
     listings.open(entry, repair, subject);
     offshoots.reopen(entry, repair, clock.read(now));
@@ -227,9 +249,7 @@ public final class Outbox {
   }
 
   private boolean isLate(Action action, Run.Effect effect, long now) {
-    Kinds.Declared declared = kinds.toSend(action.position(), effect);
-    return declared == null
-        || declared.kind().isTooLate(Duration.of(now - action.wallMicros(), ChronoUnit.MICROS));
+    return kinds.isLate(action.position(), effect, now - action.wallMicros());
   }
 
   /** What publishing one changed, new or vanished effect would mean now. Changes nothing. */
@@ -357,6 +377,7 @@ public final class Outbox {
         dispatcher.wake(Stage.AWAITING_TWINS);
       }
       dispatcher.pump(clock.read(now));
+      earlierCorrections.advance();
     }
     mailboxes.links().flush(now);
   }

@@ -18,15 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class Questions {
   private final Book book;
   private final Reconciler reconciler;
+  private final Kinds kinds;
 
-  Questions(Book book, Reconciler reconciler) {
+  Questions(Book book, Reconciler reconciler, Kinds kinds) {
+    this.kinds = kinds;
     this.book = book;
     this.reconciler = reconciler;
   }
 
-  /** Shows an entry that waits for a person, under its latest repair. */
+  /** Shows an entry that waits for a person, under its latest repair if that is not over. */
   EffectView view(Entry entry) {
-    return view(entry, entry.listings.isEmpty() ? null : entry.listings.getLast());
+    Entry.Listing last = entry.listings.isEmpty() ? null : entry.listings.getLast();
+    return view(entry, last != null && last.isOpen() ? last : null);
   }
 
   /** Shows an entry as one repair lists it, or as it stands if there is no listing. */
@@ -77,7 +80,7 @@ final class Questions {
         : "";
   }
 
-  private static String note(Entry entry, Entry carrier, @Nullable Cause cause) {
+  private String note(Entry entry, Entry carrier, @Nullable Cause cause) {
     Operation operation = carrier.leftOld ? null : carrier.operation;
     String said = operation == null ? "" : operation.note;
     String step =
@@ -99,6 +102,13 @@ final class Questions {
           case FAILED_LATER -> "The compensation failed after it was confirmed";
           case KIND_MISSING -> "No release on this node declares its kind and receiver";
           case LEFT_BEFORE -> "A person had left it as it is, and a repair has changed it since";
+          case RECEIVER_UNKNOWN ->
+              "An earlier release sent it to one of %s, and did not note which"
+                  .formatted(kinds.receiversInDoubt(carrier).keySet());
+          case MAYBE_FAILED ->
+              "A correction to this recipient failed. An earlier release sent it, and did not note"
+                  + " whether it covered this effect too";
+          case NOT_LOST -> "A step that a person had called lost was carried out after all";
           case REPLACES_LEFT ->
               "The right one has not been sent, and the wrong one was left standing";
           case null ->
@@ -141,6 +151,12 @@ final class Questions {
             it ->
                 it.status() == Status.COMPENSATED && book.find(entry.linkedId(it.repair())) == null)
         .toList();
+  }
+
+  /** Whether its step is the send that follows a void or a reversal. */
+  static boolean isRebooking(Entry entry) {
+    return entry.held == null
+        && entry.listings.stream().anyMatch(it -> it.isOpen() && it.takenBack() != null);
   }
 
   /** Whether a parked entry has only ever asked what it asks now. */

@@ -1,6 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.state.Register;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.List;
@@ -25,6 +26,7 @@ final class Reconciler {
   private final Listings listings;
   private final Lanes lanes;
   private final Results results;
+  private final WriteOffs writeOffs;
   private final Rounds rounds;
   private final Register<Long> releasedEpoch;
   private final Register<List<Long>> awaitingResults;
@@ -39,6 +41,7 @@ final class Reconciler {
       Listings listings,
       Lanes lanes,
       Results results,
+      WriteOffs writeOffs,
       Rounds rounds,
       Register<Long> releasedEpoch,
       Register<List<Long>> awaitingResults) {
@@ -50,6 +53,7 @@ final class Reconciler {
     this.listings = listings;
     this.lanes = lanes;
     this.results = results;
+    this.writeOffs = writeOffs;
     this.releasedEpoch = releasedEpoch;
   }
 
@@ -123,7 +127,9 @@ final class Reconciler {
 
   /** Drops an operation that certainly had no effect. The next one gets a new key. */
   void abandon(Entry carrier, long now) {
-    for (Entry member : groupOf(carrier)) {
+    List<Entry> group = groupOf(carrier);
+    writeOffs.keep(carrier, group);
+    for (Entry member : group) {
       member.operation = null;
       place(member, List.of(member), now);
     }
@@ -140,15 +146,27 @@ final class Reconciler {
     }
     for (Entry member : group) {
       Operation operation = Objects.requireNonNull(member.operation);
-      if (operation.step == Operation.Step.SEND) {
-        member.received(operation.subject, operation.number, answer);
-      } else {
-        member.compensated(operation.target, shared, answerOf(member), creditedBy(member));
-      }
+      listings.learn(
+          member,
+          () -> {
+            if (operation.step == Operation.Step.SEND) {
+              member.received(operation.subject, operation.number, answer);
+            } else {
+              member.compensated(operation.target, shared, answerOf(member), creditedBy(member));
+            }
+          });
       member.operation = null;
-      member.left = false;
+      // Whoever left it may have made up for it by hand, so no further step follows unasked.
+      member.left &= !member.isRight();
       place(member, List.of(member), now);
     }
+  }
+
+  /** The only attempt of a carrier that was in doubt has not been carried out so far. */
+  void learnLate(Entry carrier, Outcome outcome, long now) {
+    land(carrier);
+    Operation operation = Objects.requireNonNull(carrier.operation);
+    listings.learn(carrier, () -> Retries.learnLate(operation, outcome, now));
   }
 
   /**
@@ -265,6 +283,9 @@ final class Reconciler {
       return Cause.KIND_MISSING;
     }
     boolean isFinal = carrier.held != null && declared.compensation() instanceof Compensation.None;
+    if (!isFinal && !kinds.receiversInDoubt(carrier).isEmpty()) {
+      return Cause.RECEIVER_UNKNOWN;
+    }
     if (carrier.operation != null) {
       return isFinal && carrier.operation.step == Operation.Step.VOID && declared.isInside()
           ? Cause.NO_COMPENSATION

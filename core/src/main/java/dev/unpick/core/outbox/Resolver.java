@@ -16,11 +16,13 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Encoder;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a person's word about effects, and carries it out. */
@@ -31,6 +33,7 @@ final class Resolver {
   private final Questions questions;
   private final Handovers handovers;
   private final Kinds kinds;
+  private final EarlierCorrections earlierCorrections;
 
   /** The authors and keys of the orders that have been carried out here. */
   private final Shelf<String, Boolean> orders;
@@ -42,7 +45,9 @@ final class Resolver {
       Reconciler reconciler,
       Questions questions,
       Handovers handovers,
-      Kinds kinds) {
+      Kinds kinds,
+      EarlierCorrections earlierCorrections) {
+    this.earlierCorrections = earlierCorrections;
     this.handovers = handovers;
     this.kinds = kinds;
     orders =
@@ -55,7 +60,9 @@ final class Resolver {
   }
 
   /** What an order would settle. */
-  private record Plan(Map<EffectId, Entry> carriers, Map<EffectId, Entry.Listing> failures) {}
+  private record Plan(Map<EffectId, Entry> carriers, Map<EffectId, Failure> failures) {}
+
+  private record Failure(Entry.Listing listing, Cause question) {}
 
   /** Answers as {@link #resolve} would. With no effects, says whether the order has been here. */
   Reply check(Resolve command) {
@@ -89,11 +96,11 @@ final class Resolver {
             wallMicros);
     plan.carriers.values().forEach(carrier -> settle(carrier, decision, command.answer(), now));
     plan.failures.forEach(
-        (id, listing) -> {
+        (id, failure) -> {
           Entry failed = book.get(id);
           failed.decisions = Entry.plus(failed.decisions, decision);
           book.save(failed);
-          offshoots.openFailed(failed, listing, now);
+          offshoots.openFailed(failed, failure.listing, failure.question, now);
         });
     if (!author.idempotencyKey().isEmpty()) {
       orders.put(keyOf(command), true);
@@ -123,12 +130,42 @@ final class Resolver {
       if (earlier == null && command.resolution() != FAILED) {
         requireOpen(entry, command);
         Entry carrier = reconciler.carrierOf(entry);
+        var _ = chosenReceiver(carrier, command.resolution(), command.answer());
         plan.carriers.put(carrier.id, carrier);
-      } else if (earlier == null && !plan.failures.containsKey(id)) {
+      } else if (earlier == null && !isKnownToHaveFailed(id, plan)) {
         addFailures(entry, Results.parse(command.answer()).path("repair").asLong(), plan);
       }
     }
     return plan;
+  }
+
+  private static boolean isKnownToHaveFailed(EffectId id, Plan plan) {
+    Failure failure = plan.failures.get(id);
+    return failure != null && failure.question == Cause.FAILED_LATER;
+  }
+
+  /** Where a word says that an effect went, if that is what it was asked. */
+  private Kinds.@Nullable Declared chosenReceiver(Entry carrier, Resolution word, String answer) {
+    if (word != SEND) {
+      return null;
+    }
+    String name = Results.parse(answer).path("receiver").asText("");
+    if (reconciler.causeOf(carrier) != Cause.RECEIVER_UNKNOWN) {
+      if (!answer.isEmpty()) {
+        throw conflict(carrier, "is not asked where it went, so send takes no input");
+      }
+      return null;
+    }
+    SequencedMap<String, Kinds.Declared> receivers = kinds.receiversInDoubt(carrier);
+    Kinds.Declared chosen =
+        answer.isEmpty() ? receivers.firstEntry().getValue() : receivers.get(name);
+    if (chosen == null) {
+      throw conflict(
+          carrier,
+          "went to one of %s. Name it with {\"receiver\": NAME} (--receiver)"
+              .formatted(receivers.keySet()));
+    }
+    return chosen;
   }
 
   private void requireOpen(Entry entry, Resolve command) {
@@ -144,6 +181,16 @@ final class Resolver {
     if (seen == null && entry.stage == Stage.PARKED && !Questions.isFirst(entry)) {
       throw conflict(
           entry, "is not at its first question. List the decisions, and pass back its seen");
+    }
+    // The word may have been meant for the void, which has been confirmed since it was shown.
+    if (seen == null
+        && command.resolution() == HAPPENED
+        && command.answer().isEmpty()
+        && Questions.isRebooking(entry)) {
+      throw conflict(
+          entry,
+          "has been taken back, and the right one is what is open now. If that has happened too,"
+              + " give its receiver's answer, or {} for none");
     }
   }
 
@@ -167,12 +214,22 @@ final class Resolver {
         .anyMatch(it -> isOne(it, listing) && book.find(entry.linkedId(it.repair())) != null)) {
       throw conflict(entry, "has had this failure reported already");
     }
-    plan.failures.put(entry.id, listing);
+    plan.failures.put(entry.id, new Failure(listing, Cause.FAILED_LATER));
     String shared = listing.sharedCorrection();
+    if (earlierCorrections.isOne(listing)) {
+      for (Entry member : earlierCorrections.mayHaveShared(listing)) {
+        questions.mayHaveFailed(member).stream()
+            .filter(earlierCorrections::isOne)
+            .min(Comparator.comparingLong(it -> Math.abs(it.repair() - listing.repair())))
+            .ifPresent(
+                it -> plan.failures.putIfAbsent(member.id, new Failure(it, Cause.MAYBE_FAILED)));
+      }
+      return;
+    }
     for (Entry member : shared.isEmpty() ? List.<Entry>of() : book.correctedBy(shared)) {
       questions.mayHaveFailed(member).stream()
           .filter(it -> it.sharedCorrection().equals(shared))
-          .forEach(it -> plan.failures.put(member.id, it));
+          .forEach(it -> plan.failures.put(member.id, new Failure(it, Cause.FAILED_LATER)));
     }
   }
 
@@ -201,7 +258,11 @@ final class Resolver {
   private void settle(Entry carrier, EffectView.Decision decision, String answer, long now) {
     Resolution word = decision.resolution();
     boolean asksNext = word == LEAVE && holdsUpAnother(carrier);
+    Kinds.Declared receiver = chosenReceiver(carrier, word, answer);
     for (Entry member : reconciler.groupOf(carrier)) {
+      if (receiver != null) {
+        kinds.stamp(member, receiver);
+      }
       member.decisions = Entry.plus(member.decisions, decision);
       member.left = word == LEAVE && !asksNext;
       member.question =
@@ -209,6 +270,10 @@ final class Resolver {
               ? null
               : member.question;
       book.save(member);
+    }
+    if (receiver != null) {
+      reconciler.reconcile(carrier, now);
+      return;
     }
     if (carrier.leftOld && word != LEAVE) {
       handovers.leaveAside(carrier, now);

@@ -33,7 +33,9 @@ final class Retries {
 
   /** The last moment at which a repeat is sure to arrive while the receiver knows the key. */
   private static long lastSafeRepeat(EffectKind<?> kind, Operation operation) {
-    long lifetime = Math.min(keyLifetimeMicros(kind), Long.MAX_VALUE / 2);
+    long lifetime =
+        Math.min(
+            Math.min(keyLifetimeMicros(kind), operation.keyLifetimeMicros), Long.MAX_VALUE / 2);
     long margin = Math.min(Attempt.MAX_DURATION_MICROS, lifetime / 4);
     return lifetime == 0 ? Long.MIN_VALUE : operation.firstSeenMicros + lifetime - margin;
   }
@@ -72,6 +74,7 @@ final class Retries {
     operation.dueMicros = 0;
     if (!operation.mayHaveArrived() || operation.mayResend) {
       operation.firstSeenMicros = now;
+      operation.keyLifetimeMicros = keyLifetimeMicros(kind);
     } else if (!operation.lookingUp) {
       return Math.min(now + START_WITHIN_MICROS, lastSafeRepeat(kind, operation));
     }
@@ -121,6 +124,8 @@ final class Retries {
           throw new IllegalArgumentException("A finished operation is not retried");
     }
     operation.failures++;
+    operation.failuresSincePending =
+        outcome.kind() == Outcome.Kind.PENDING ? 0 : operation.failuresSincePending + 1;
     schedule(operation, outcome.retryAfterMicros(), now);
   }
 
@@ -128,8 +133,9 @@ final class Retries {
   private static void schedule(Operation operation, long retryAfterMicros, long now) {
     long age = now - operation.startedMicros;
     long patience = retryAfterMicros > 0 ? THROTTLED_PATIENCE_MICROS : PATIENCE_MICROS;
+    boolean isPending = operation.pending && operation.failuresSincePending < MIN_FAILURES;
     if (operation.failures >= MIN_FAILURES
-        && age >= (operation.pending ? PENDING_PATIENCE_MICROS : patience)) {
+        && age >= (isPending ? PENDING_PATIENCE_MICROS : patience)) {
       operation.park(
           operation.mayHaveArrived() ? Cause.OUTCOME_UNKNOWN : Cause.UNREACHABLE, operation.note);
       return;
@@ -160,6 +166,7 @@ final class Retries {
   static void restart(Operation operation, long now) {
     operation.cause = null;
     operation.failures = 0;
+    operation.failuresSincePending = 0;
     operation.startedMicros = now;
     operation.dueMicros = 0;
   }

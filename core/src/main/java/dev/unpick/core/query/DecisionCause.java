@@ -27,7 +27,10 @@ public enum DecisionCause {
   FAILED_LATER("Was compensated, but the compensation has since failed"),
   KIND_MISSING("Is of a kind whose code is missing. It goes on by itself if that comes"),
   REPLACES_LEFT("Is right, but the wrong one that it replaces was left standing"),
-  LEFT_BEFORE("Was left as it is, and a repair has changed it since");
+  LEFT_BEFORE("Was left as it is, and a repair has changed it since"),
+  RECEIVER_UNKNOWN("Went to one of several receivers, and the record does not say which"),
+  MAYBE_FAILED("May have been corrected by a message that has since failed"),
+  NOT_LOST("Was called lost, but has been carried out after all");
 
   private static final Option KEEP =
       new Option(
@@ -76,6 +79,10 @@ public enum DecisionCause {
               + " did arrive, a receiver that does not deduplicate has it twice.");
   private static final Option SEND_BESIDE =
       new Option("send", "It is sent now. The receiver then has both.");
+  private static final Option SEND_THERE =
+      new Option(
+          "send",
+          "It goes on at the receiver that you name, or else at the one of its action's time.");
   private static final Option LOST =
       new Option(
           "lost",
@@ -119,7 +126,15 @@ public enum DecisionCause {
       case NO_COMPENSATION, KIND_MISSING -> List.of(HAPPENED, LEAVE);
       case OUTCOME_UNKNOWN -> List.of(HAPPENED, SEND_IN_DOUBT, LEAVE, LOST);
       case REPLACES_LEFT -> List.of(HAPPENED, SEND_BESIDE, LEAVE);
-      case LATE, COMPENSATION_THREW, REFUSED, UNREACHABLE, FAILED_LATER, LEFT_BEFORE ->
+      case RECEIVER_UNKNOWN -> List.of(HAPPENED, SEND_THERE, LEAVE);
+      case LATE,
+          COMPENSATION_THREW,
+          REFUSED,
+          UNREACHABLE,
+          FAILED_LATER,
+          LEFT_BEFORE,
+          MAYBE_FAILED,
+          NOT_LOST ->
           List.of(HAPPENED, SEND, LEAVE);
     };
   }

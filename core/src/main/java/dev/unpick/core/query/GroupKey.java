@@ -48,6 +48,16 @@ public record GroupKey(
         .toList();
   }
 
+  /** Throws an {@link IllegalArgumentException} unless a choice is one of its options. */
+  public void require(String choice, String member) {
+    List<String> choices = options().stream().map(DecisionGroup.Option::choice).toList();
+    if (!choices.contains(choice)) {
+      throw cause.options().stream().anyMatch(option -> option.choice().equals(choice))
+          ? notForPosting(member)
+          : new IllegalArgumentException("The choices for " + member + " are " + choices);
+    }
+  }
+
   public String question() {
     return cause.question(subject);
   }

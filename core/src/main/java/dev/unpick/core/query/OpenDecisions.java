@@ -117,7 +117,7 @@ final class OpenDecisions {
         each(
             ids,
             touch -> patch == null ? brief(touch) : toRun(touch, replacements, patch),
-            OpenDecisions::brief),
+            this::brief),
         null);
   }
 
@@ -128,7 +128,7 @@ final class OpenDecisions {
     boolean onActiveCode = patch.isEmpty() && doubt(touch).cause() != Doubt.Cause.TOO_DEEP;
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
     return new Query.Open(
-        open.id(), open.clock(), codeClock, open.onlyAskedBy(), open.askedBy(), open.isPosting());
+        open.id(), open.clock(), codeClock, open.onlyAskedBy(), open.askedBy(), open.group());
   }
 
   Query.Decisions show(List<String> ids) {
@@ -215,12 +215,17 @@ final class OpenDecisions {
         seen,
         only ? asker : 0,
         touch.revision().repair(),
-        touch.action().isPosting());
+        groupOf(touch).toString());
   }
 
-  private static Query.Open brief(EffectView view) {
+  private Query.Open brief(EffectView view) {
     return new Query.Open(
-        view.id().toString(), view.id().action().position().clock(), view.seen(), 0, 0, false);
+        view.id().toString(),
+        view.id().action().position().clock(),
+        view.seen(),
+        0,
+        0,
+        groupOf(view).toString());
   }
 
   private Decision describe(Touch touch) {

@@ -16,7 +16,8 @@ public final class Upgrade {
           new EarlierCode(), new EarlierTexts(), new RevocationLists(), new PublishedVerdicts());
 
   /** These also meet what {@link #FROM_FIRST} has just written, in today's encodings. */
-  private static final List<Conversion> FROM_SECOND = List.of(new EarlierDeciders());
+  private static final List<Conversion> FROM_SECOND =
+      List.of(new EarlierDeciders(), new EarlierEffects());
 
   private Upgrade() {}
 

@@ -8,7 +8,6 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Attempt.Verb;
 import dev.unpick.model.api.EffectId;
@@ -383,21 +382,6 @@ class CompensationTest {
     assertThat(rig.verdicts).hasSize(1);
     assertThat(rig.resultInputs.getLast()).contains("T0");
     assertThat(rig.resultsToRun).hasSize(1);
-  }
-
-  @Test
-  void whatAnEarlierReleaseSentThroughANewerConnectorIsTakenBackThere() {
-    EffectId id = rig.request(effect(CHARGE, "ann", "10"));
-    rig.deploy(Rig.catalog(EffectKind.through("second", "charge", Rig.Note.class).voidable()));
-    Attempt sent = rig.next();
-    rig.answer(sent, DONE);
-    assertThat(sent.target()).isEqualTo(new Attempt.Outside("second"));
-    rig.forgetRelease(id);
-
-    rig.repair(id, null);
-
-    Attempt back = rig.next();
-    KnownBug.stillBreaks(() -> assertThat(back.target()).isEqualTo(sent.target()));
   }
 
   /** Each rig is the same cluster, restored to the same backup. */

@@ -24,6 +24,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
@@ -223,19 +224,28 @@ final class Rig implements Outbox.Host {
   }
 
   Reply resolve(OutboxCommand.Resolution resolution, String key, EffectId... ids) {
-    return resolve(resolution, key, List.of(ids), Map.of());
+    return resolve(resolution, key, List.of(ids), "", Map.of());
   }
 
   /** Answers a question as it was shown. */
   Reply resolve(OutboxCommand.Resolution resolution, EffectView shown) {
+    return resolve(resolution, shown, "");
+  }
+
+  Reply resolve(OutboxCommand.Resolution resolution, EffectView shown, String input) {
     return resolve(
-        resolution, "", List.of(shown.id()), Map.of(shown.id().toString(), shown.seen()));
+        resolution, "", List.of(shown.id()), input, Map.of(shown.id().toString(), shown.seen()));
   }
 
   private Reply resolve(
-      OutboxCommand.Resolution resolution, String key, List<EffectId> ids, Map<String, Long> seen) {
+      OutboxCommand.Resolution resolution,
+      String key,
+      List<EffectId> ids,
+      String input,
+      Map<String, Long> seen) {
     var author = new Control.Author("olga", "I rang them", key);
-    Reply reply = outbox.submit(new OutboxCommand.Resolve(author, ids, resolution, "", seen), now);
+    Reply reply =
+        outbox.submit(new OutboxCommand.Resolve(author, ids, resolution, input, seen), now);
     commit();
     return reply;
   }
@@ -266,13 +276,33 @@ final class Rig implements Outbox.Host {
     restart();
   }
 
-  /** Leaves an entry as one of format 2 is read. */
-  void forgetRelease(EffectId id) {
+  /** Leaves entries as those of format 2 are read, in a store that has just been converted. */
+  void upgrade(EffectId... ids) {
     staging = new Staging(store, ++term, 4);
     var book = new Book(staging, 1);
-    Entry entry = book.get(id);
-    entry.release = null;
-    book.save(entry);
+    for (EffectId id : ids) {
+      Entry entry = book.findOrDelivered(id);
+      entry.release = null;
+      entry.listings =
+          entry.listings.stream()
+              .map(
+                  it ->
+                      new Entry.Listing(
+                          it.repair(),
+                          it.status(),
+                          it.subject(),
+                          it.right(),
+                          it.takenBack(),
+                          it.takenBackOperation(),
+                          null,
+                          "",
+                          EarlierCorrections.UNRECORDED))
+              .toList();
+      book.save(entry);
+    }
+    staging.register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE).set(releases);
+    commit();
+    Outbox.upgraded(staging);
     commit();
     restart();
   }

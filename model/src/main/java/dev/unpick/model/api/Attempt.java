@@ -56,7 +56,9 @@ public record Attempt(
   }
 
   public Command.Invoke invocation(Inside inside) {
-    return new Command.Invoke(Caller.EFFECTS, key, inside.handler(), payload, List.of());
+    var posting = new Command.Posting(effect.action().position().clock(), amends);
+    return new Command.Invoke(
+        Caller.EFFECTS, key, inside.handler(), payload, List.of(), false, posting);
   }
 
   public OutboxCommand.Attempted ended(Outcome outcome) {

@@ -36,6 +36,7 @@ public sealed interface Command
    * Runs a handler on its JSON input, in the partition of the input's key field.
    *
    * @param query the caller's rights were checked for a read-only handler, so no other may run
+   * @param posting set if an {@code into} effect is the caller
    */
   record Invoke(
       Caller caller,
@@ -43,8 +44,19 @@ public sealed interface Command
       String handler,
       String input,
       List<Receipt> receipts,
-      boolean query)
+      boolean query,
+      @Nullable Posting posting)
       implements Write {
+    public Invoke(
+        Caller caller,
+        String idempotencyKey,
+        String handler,
+        String input,
+        List<Receipt> receipts,
+        boolean query) {
+      this(caller, idempotencyKey, handler, input, receipts, query, null);
+    }
+
     public Invoke(
         Caller caller,
         String idempotencyKey,
@@ -54,6 +66,14 @@ public sealed interface Command
       this(caller, idempotencyKey, handler, input, receipts, false);
     }
   }
+
+  /**
+   * What the receiver of an {@code into} effect is told about it.
+   *
+   * @param clock of the action that requested it
+   * @param amends the keys of the postings that it takes back
+   */
+  record Posting(long clock, List<String> amends) {}
 
   /**
    * A direct edit.

@@ -14,7 +14,8 @@ public sealed interface OutboxCommand extends Command {
    *
    * @param effects none only to note that the order has been here
    * @param answer for {@link Resolution#HAPPENED}, the receiver's JSON answer; for {@link
-   *     Resolution#FAILED}, JSON that may name a {@code repair}; otherwise empty
+   *     Resolution#FAILED}, JSON that may name a {@code repair}; for {@link Resolution#SEND}, a
+   *     {@code receiver}; otherwise empty
    * @param seen by effect id, the {@link Query.Open#seen} of the question that is being answered.
    *     An effect without one takes the word only if it has never asked anything else.
    */

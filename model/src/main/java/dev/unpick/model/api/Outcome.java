@@ -1,5 +1,7 @@
 package dev.unpick.model.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+
 /**
  * What one {@link Attempt} showed.
  *
@@ -51,6 +53,11 @@ public record Outcome(Kind kind, String text, long retryAfterMicros) {
 
   public static Outcome notFound() {
     return new Outcome(Kind.NOT_FOUND, "The receiver does not know the key", 0);
+  }
+
+  @JsonIgnore
+  public boolean isCarriedOut() {
+    return kind == Kind.DONE || kind == Kind.CUT_SHORT;
   }
 
   /** What a partition's reply to an {@link Attempt#invocation} means. */

@@ -243,8 +243,9 @@ public sealed interface Query extends Command {
    * @param onlyAskedBy the repair that raised it, if the action has never raised another question;
    *     otherwise 0, as for a draft or an outside effect
    * @param askedBy the repair that raised it, or 0
+   * @param group the id of its group, which says what may be chosen
    */
-  record Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, boolean isPosting) {
+  record Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, String group) {
     /** In place of a repair, for a live call that failed. */
     public static final long ASKED_LIVE = -1;
 

@@ -83,12 +83,16 @@ public final class HistoryCodec {
 
   private static void writeOrigin(Encoder out, Origin origin) {
     switch (origin) {
-      case Origin.Request r ->
-          out.number(0)
-              .text(r.principal())
-              .list(r.via(), Encoder::text)
-              .text(r.idempotencyKey())
-              .signed(r.fingerprint());
+      case Origin.Request r -> {
+        out.number(r.digest().isEmpty() ? 0 : 4)
+            .text(r.principal())
+            .list(r.via(), Encoder::text)
+            .text(r.idempotencyKey())
+            .signed(r.fingerprint());
+        if (!r.digest().isEmpty()) {
+          out.text(r.digest());
+        }
+      }
       case Origin.Called c ->
           out.number(3)
               .number(c.source())
@@ -105,7 +109,13 @@ public final class HistoryCodec {
   private static Origin readOrigin(Decoder in) {
     int tag = in.count();
     return switch (tag) {
-      case 0 -> new Origin.Request(in.text(), in.list(Decoder::text), in.text(), (int) in.signed());
+      case 0, 4 ->
+          new Origin.Request(
+              in.text(),
+              in.list(Decoder::text),
+              in.text(),
+              (int) in.signed(),
+              tag == 0 ? "" : in.text());
       case 1, 3 ->
           new Origin.Called(
               in.count(),

@@ -3,7 +3,6 @@ package dev.unpick.model.history;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.api.Caller;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -105,7 +104,6 @@ public record Action(
 
   /** Whether an {@code into} effect made it. Only its sender's outbox takes such an action back. */
   public boolean isPosting() {
-    return origin instanceof Origin.Request request
-        && request.principal().equals(Caller.EFFECTS.principal());
+    return origin instanceof Origin.Request request && request.isPosting();
   }
 }

@@ -1,6 +1,7 @@
 package dev.unpick.model.history;
 
 import dev.unpick.model.Position;
+import dev.unpick.model.api.Caller;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,20 @@ public sealed interface Origin {
    * @param via the principals and grants through which the principal got its authority
    * @param idempotencyKey empty if there was none
    * @param fingerprint the hash of the request as sent, for a key's reuse
+   * @param digest of a save as sent, whose action records only what it changed; otherwise empty
    */
-  record Request(String principal, List<String> via, String idempotencyKey, int fingerprint)
+  record Request(
+      String principal, List<String> via, String idempotencyKey, int fingerprint, String digest)
       implements Origin {
+    public Request(String principal, List<String> via, String idempotencyKey, int fingerprint) {
+      this(principal, via, idempotencyKey, fingerprint, "");
+    }
+
+    /** Whether an {@code into} effect is the client. */
+    public boolean isPosting() {
+      return principal.equals(Caller.EFFECTS.principal());
+    }
+
     public boolean isBy(String name) {
       return principal.equals(name) || via.contains(name);
     }

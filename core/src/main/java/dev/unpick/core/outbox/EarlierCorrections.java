@@ -1,0 +1,86 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Quota;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Store;
+import dev.unpick.sdk.Compensation;
+import dev.unpick.sdk.EffectKind;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Earlier releases did not note which effects shared a correction. One pass over the entries sorts
+ * those that they corrected by addressee, since any of one addressee's may have shared a message.
+ */
+final class EarlierCorrections {
+  /** In place of the key of a shared correction. */
+  static final String UNRECORDED = "?";
+
+  private static final String DONE = "done";
+  private static final int ENTRIES_PER_PUMP = 256;
+
+  private final Staging staging;
+  private final Book book;
+  private final Kinds kinds;
+  private final Register<String> nextKey;
+
+  EarlierCorrections(Staging staging, Book book, Kinds kinds) {
+    this.staging = staging;
+    this.book = book;
+    this.kinds = kinds;
+    nextKey = nextKey(staging);
+  }
+
+  private static Register<String> nextKey(Staging staging) {
+    return staging.register(Book.QUEUES, 'E', Codec.json(String.class), DONE);
+  }
+
+  static void begin(Staging staging) {
+    nextKey(staging).set("");
+  }
+
+  void advance() {
+    if (nextKey.get().equals(DONE)) {
+      return;
+    }
+    byte[] from = HexFormat.of().parseHex(nextKey.get());
+    List<Store.Entry> page =
+        staging.store().scan(Book.ENTRIES, from, null, Quota.page(ENTRIES_PER_PUMP));
+    for (Store.Entry stored : page) {
+      Entry entry = EntryCodec.ENTRY.decode(stored.value());
+      entry.listings.stream()
+          .filter(this::isOne)
+          .forEach(listing -> book.corrected(List.of(entry), setOf(listing)));
+    }
+    nextKey.set(page.isEmpty() ? DONE : HexFormat.of().formatHex(page.getLast().key()) + "00");
+  }
+
+  /** Whether an earlier release made a listing's compensation, and that was a correction. */
+  boolean isOne(Entry.Listing listing) {
+    if (listing.takenBack() == null || !listing.sharedCorrection().equals(UNRECORDED)) {
+      return false;
+    }
+    EffectKind<?> kind = kinds.latest(listing.takenBack().kind());
+    return kind != null && kind.compensation() instanceof Compensation.Correction;
+  }
+
+  /** The effects that such a correction may have covered. */
+  List<Entry> mayHaveShared(Entry.Listing listing) {
+    if (!nextKey.get().equals(DONE)) {
+      throw new Refusal(
+          Problem.UNAVAILABLE, "The corrections from before the upgrade are still being read");
+    }
+    return book.correctedBy(setOf(listing));
+  }
+
+  private static String setOf(Entry.Listing listing) {
+    Run.Effect sent = Objects.requireNonNull(listing.takenBack());
+    return UNRECORDED + sent.kind() + " " + sent.reference();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.unpick.core.outbox;
+
+import static dev.unpick.core.outbox.Rig.CHARGE;
+import static dev.unpick.core.outbox.Rig.LABEL;
+import static dev.unpick.core.outbox.Rig.MAIL;
+import static dev.unpick.core.outbox.Rig.effect;
+import static dev.unpick.core.outbox.Rig.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Status;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A sender that was paused reports after a person has spoken. The record then says what stands. */
+class LateNewsTest {
+  private static final Outcome DONE = Outcome.done("");
+
+  private final Rig rig = new Rig();
+
+  /** The next attempt is with a leader that is paused, and its successor asks a person. */
+  private Attempt inDoubt() {
+    Attempt attempt = rig.next();
+    rig.restart();
+    rig.after(Duration.ofHours(1));
+    assertThat(rig.parked().getFirst().cause()).isEqualTo(Cause.OUTCOME_UNKNOWN);
+    return attempt;
+  }
+
+  private void say(Resolution word) {
+    assertThat(rig.resolve(word, rig.parked().getFirst())).isInstanceOf(Reply.Accepted.class);
+    rig.restart();
+  }
+
+  private void arrives(Attempt attempt) {
+    rig.answer(attempt, DONE);
+    rig.restart();
+    rig.answer(attempt, DONE);
+    assertThat(rig.soon()).isEmpty();
+  }
+
+  @Test
+  void aCorrectionThatWasLeftAndArrivesIsCompensated() {
+    EffectId id = rig.delivered(effect(MAIL, "ann", "99"));
+    rig.repair(id, null);
+    Attempt correction = inDoubt();
+    say(Resolution.LEAVE);
+
+    arrives(correction);
+
+    assertThat(rig.view(id).status()).isEqualTo(Status.COMPENSATED);
+    assertThat(rig.outbox.counts(1).get("mail")).containsOnlyKeys(Status.COMPENSATED);
+  }
+
+  @Test
+  void aWrongMailThatWasLeftAndNeverWentIsUndone() {
+    EffectId id = rig.request(effect(MAIL, "ann", "99"));
+    Attempt mail = inDoubt();
+    rig.repair(id, null);
+    rig.soon();
+    say(Resolution.LEAVE);
+
+    rig.answer(mail, Outcome.notSent("It lost the lead", 0));
+
+    assertThat(rig.view(id).status()).isEqualTo(Status.UNDONE);
+  }
+
+  @Test
+  void aWrongPaymentThatWasLeftAndArrivesStands_andIsNotRefundedUnasked() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "99"));
+    Attempt payment = inDoubt();
+    rig.repair(id, null);
+    rig.soon();
+    say(Resolution.LEAVE);
+
+    arrives(payment);
+
+    assertThat(rig.view(id).status()).isEqualTo(Status.RE_EXECUTED);
+    assertThat(rig.view(id).sent()).contains("99");
+  }
+
+  @Test
+  void aWrongMailThatWasCalledLostAndArrivesCanBeCorrected() {
+    EffectId id = rig.request(effect(MAIL, "ann", "99"));
+    Attempt mail = inDoubt();
+    rig.repair(id, null);
+    rig.soon();
+    say(Resolution.LOST);
+
+    arrives(mail);
+
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.NOT_LOST);
+    say(Resolution.SEND);
+    Attempt correction = rig.next();
+    assertThat(text(correction.payload())).isEqualTo("99>null");
+    assertThat(correction.amends()).containsExactly(mail.key());
+  }
+
+  @Test
+  void aRefundThatWasCalledLostAndArrivesIsAskedAbout_thoughThePaymentIsRightAgain() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "99"));
+    rig.repair(id, null);
+    Attempt refund = inDoubt();
+    rig.repair(id, effect(CHARGE, "ann", "99"));
+    rig.soon();
+    say(Resolution.LOST);
+
+    arrives(refund);
+
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.NOT_LOST);
+    say(Resolution.SEND);
+    assertThat(text(rig.next().payload())).isEqualTo("99");
+  }
+
+  @Test
+  void soIsOneThatArrivesAfterASecondRefund() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "99"));
+    rig.repair(id, null);
+    Attempt refund = inDoubt();
+    rig.repair(id, effect(CHARGE, "ann", "99"));
+    rig.soon();
+    say(Resolution.LOST);
+    rig.repair(id, null);
+    rig.answer(rig.next(), DONE);
+
+    arrives(refund);
+
+    say(Resolution.SEND);
+    assertThat(text(rig.next().payload())).isEqualTo("99");
+  }
+
+  @Test
+  void happenedForAVoidThatIsConfirmedMeanwhileDoesNotLandOnTheRebooking() {
+    EffectId id = rig.delivered(effect(LABEL, "p1", "far"));
+    rig.runResults();
+    rig.repair(id, effect(LABEL, "p1", "near"));
+    rig.answer(rig.next(), Outcome.pending(0));
+    rig.answer(rig.next(), DONE);
+    rig.answer(rig.next(), Outcome.pending(0));
+
+    assertThat(rig.resolve(Resolution.HAPPENED, "", id)).isInstanceOf(Reply.Refused.class);
+    assertThat(rig.view(id).status()).isEqualTo(Status.PENDING);
+  }
+}
