@@ -76,7 +76,7 @@ final class Partition implements Machine, Outbox.Host {
     lookAhead = new LookAhead(parts);
     var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
     recovery = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
-    realignment = new Realignment(parts, recovery, outbox.links(), now);
+    realignment = new Realignment(parts, recovery, outbox.links(), repairs::links, now);
     liaison = new Liaison(parts, repairs, outbox, realignment);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, recovery);
     sentCalls = new SentCalls(parts);
@@ -166,7 +166,10 @@ final class Partition implements Machine, Outbox.Host {
 
   @Override
   public void receive(byte[] message, long now) {
-    Envelope envelope = Envelope.CODEC.decode(message);
+    receive(Envelope.CODEC.decode(message), now);
+  }
+
+  private void receive(Envelope envelope, long now) {
     int from = envelope.from();
     if (from > parts.catalog().partitionCount()) {
       return; // A service that this node has not loaded yet. It resends.
@@ -180,6 +183,11 @@ final class Partition implements Machine, Outbox.Host {
         case Frame.Stamped it -> vouchedFor = realignment.witness().admit(from, it.stamp());
         case Frame.Challenge challenge -> realignment.witness().receive(from, challenge, now);
         case Frame.Vouch vouch -> realignment.witness().receive(from, vouch);
+        case Frame.Relayed it ->
+            realignment
+                .relay()
+                .receive(from, it.message())
+                .ifPresent(parcel -> receive(parcel, now));
         case Frame.Callers callers -> sentCalls.serve(from, callers);
         case Frame.LostCallers lost -> recovery.receive(from, lost, now);
         case Frame.Packet packet when packet.epoch() == 0 -> {
@@ -291,6 +299,7 @@ final class Partition implements Machine, Outbox.Host {
     parts.calls().flush(now);
     liaison.flush(now);
     parts.clock().secure(now);
+    realignment.relay().flush();
     realignment.stampRepairMessages();
     return parts.post().drain(changes.record(parts.staging().seal(), now));
   }

@@ -3,12 +3,14 @@ package dev.unpick.core;
 import dev.unpick.core.link.Alignment;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Relay;
 import dev.unpick.core.link.Witness;
 import dev.unpick.core.live.CallRecovery;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What a partition does in case it or a peer has gone back in time. */
@@ -17,8 +19,14 @@ final class Realignment {
   private final Witness witness;
   private final Alignment calls;
   private final Alignment outbox;
+  private final Relay relay;
 
-  Realignment(Parts parts, CallRecovery recovery, Links<?> outboxLinks, long now) {
+  Realignment(
+      Parts parts,
+      CallRecovery recovery,
+      Links<?> outboxLinks,
+      Supplier<List<Links<?>>> epochLinks,
+      long now) {
     this.parts = parts;
     witness = new Witness(parts.staging(), parts.post(), parts.term(), now);
     calls =
@@ -34,6 +42,9 @@ final class Realignment {
             outboxLinks,
             others(parts.service().firstPartition(), parts.service().partitions()),
             (peer, packets, _) -> outboxLinks.passOver(peer, packets));
+    relay =
+        new Relay(
+            parts.id(), parts.staging(), parts.post(), witness, parts.calls(), calls, epochLinks);
   }
 
   private Alignment align(char tag, Links<?> links, List<Integer> peers, Alignment.Losses losses) {
@@ -43,6 +54,10 @@ final class Realignment {
 
   Witness witness() {
     return witness;
+  }
+
+  Relay relay() {
+    return relay;
   }
 
   /** The peers that may yet say that this partition has lost repair messages. */

@@ -114,9 +114,8 @@ final class OutagesTest {
 
     RepairView repair = takeTurns(12);
 
-    KnownBug.stillBreaks(() -> assertThat(repair.state()).isEqualTo(RepairView.State.DONE));
-    groups.forEach(Group::start);
-    unpick.finish(repair);
+    assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.get(shops.get(1).total, "a")).isEqualTo(sold[1]);
   }
 
   @Test

@@ -6,8 +6,6 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,13 +71,7 @@ public record Directive(
       Position drafted,
       long clock,
       boolean wideFence,
-      Map<Integer, Long> reported) {
-    public Drive unreportedBy(Set<Integer> peers) {
-      var others = new TreeMap<>(reported);
-      others.keySet().removeAll(peers);
-      return new Drive(epoch, brief, applying, frontier, drafted, clock, wideFence, others);
-    }
-  }
+      Map<Integer, Long> reported) {}
 
   /**
    * Some of a repair's rulings, as far as one partition needs them.

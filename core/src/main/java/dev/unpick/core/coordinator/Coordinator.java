@@ -7,9 +7,11 @@ import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.link.Depot;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.link.RelayMessage;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
@@ -42,6 +44,7 @@ public final class Coordinator implements Machine {
   private final Catalog catalog;
   private final Staging staging;
   private final Post post = new Post(Catalog.COORDINATOR);
+  private final Depot depot = new Depot(post);
   private final Docket docket;
   private final Register<Long> losingEpoch;
   private final Reports reports;
@@ -239,6 +242,8 @@ public final class Coordinator implements Machine {
       } else if (frame instanceof Frame.Recall page) {
         vetting.take(envelope.from(), Lineage.Recall.CODEC.decode(page.bytes()), now);
         schedule();
+      } else if (frame instanceof Frame.Relayed(RelayMessage.Carried parcel)) {
+        depot.take(envelope.from(), parcel);
       } else if (frame instanceof Frame.Inquiry answer) {
         Inquiry inquiry = Inquiry.CODEC.decode(answer.bytes());
         cascades.values().forEach(cascade -> cascade.take(envelope.from(), inquiry));
@@ -284,6 +289,11 @@ public final class Coordinator implements Machine {
     reports.save(now);
     reports.enlist();
     director.direct(docket.books(), docket.revocations(), courses.values(), now);
+    if (courses.isEmpty()) {
+      depot.clear();
+    } else {
+      depot.run(reports.partitions(), partition -> reports.isSilent(partition, now), now);
+    }
   }
 
   private void advance(Repair repair, Course course, long now) {

@@ -126,6 +126,16 @@ public final class Alignment {
     }
   }
 
+  /** As far as a peer has the packets up to a number, they are known to be this history's. */
+  void trust(int peer, long packets) {
+    Unconfirmed at = unconfirmed.get().get(peer);
+    if (at != null && packets > at.lastPacket) {
+      unconfirmed.get().put(peer, new Unconfirmed(packets, at.clock, at.lost));
+      unconfirmed.set(unconfirmed.get());
+      links.holdAfter(peer, packets);
+    }
+  }
+
   /** The peers that have yet to answer this leader. */
   public Set<Integer> silent() {
     return Collections.unmodifiableSet(unconfirmed.get().keySet());

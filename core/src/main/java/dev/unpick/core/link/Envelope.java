@@ -59,6 +59,7 @@ public record Envelope(int from, List<Frame> frames) {
         Stamp.CODEC.writer().accept(out.number(16), f.heard());
         Stamp.CODEC.writer().accept(out, f.own());
       }
+      case Frame.Relayed f -> RelayMessage.write(out.number(30), f.message());
       case Frame.Callers f -> out.number(17).number(f.page()).list(f.clocks(), Encoder::number);
       case Frame.LostCallers f -> out.number(18).number(f.page()).list(f.clocks(), Encoder::number);
       case Frame.MissingCalls f -> out.number(11).number(f.afterClock());
@@ -109,6 +110,7 @@ public record Envelope(int from, List<Frame> frames) {
       case 16 -> new Frame.Vouch(Stamp.CODEC.reader().apply(in), Stamp.CODEC.reader().apply(in));
       case 17 -> new Frame.Callers(in.number(), in.list(Decoder::number));
       case 18 -> new Frame.LostCallers(in.number(), in.list(Decoder::number));
+      case 30 -> new Frame.Relayed(RelayMessage.read(in));
       default -> throw Decoder.unknown("frame", tag);
     };
   }

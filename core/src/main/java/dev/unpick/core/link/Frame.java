@@ -41,6 +41,8 @@ public sealed interface Frame {
   /** It does, or the loss has been noted. */
   record Vouch(Stamp heard, Stamp own) implements Frame {}
 
+  record Relayed(RelayMessage message) implements Frame {}
+
   /** Asks which of some actions, by their clock values, the receiver has lost. */
   record Callers(long page, List<Long> clocks) implements Frame {}
 

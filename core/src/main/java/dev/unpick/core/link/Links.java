@@ -4,11 +4,14 @@ import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -58,6 +61,7 @@ public final class Links<M> {
     int window = WINDOW_PACKETS;
     boolean owedAck;
     long arrived;
+    long proven;
     final Map<Long, Frame.Packet> early = new HashMap<>();
 
     /** For each packet of the window, a running total of the bytes that were sent up to it. */
@@ -237,8 +241,30 @@ public final class Links<M> {
         epoch, number, Objects.requireNonNull(packets.get(new PacketKey(to, number))));
   }
 
-  private long limitFor(int to) {
+  long limitFor(int to) {
     return limits.isEmpty() ? Long.MAX_VALUE : limits.getOrDefault(to, Long.MAX_VALUE);
+  }
+
+  /** The first packets that a peer has not acknowledged, held ones too. */
+  List<Frame.Packet> unacknowledged(int to, Quota quota) {
+    Peer peer = peers.get().getOrDefault(to, UNUSED);
+    var found = new ArrayList<Frame.Packet>();
+    for (long next = peer.acknowledged + 1; next <= peer.sealed && !quota.isSpent(); next++) {
+      found.add(packet(to, next));
+      quota.spend(found.getLast().messages().length);
+    }
+    return found;
+  }
+
+  void proven(int to, long number) {
+    if (number > provenTo(to)) {
+      peer(to).proven = number;
+    }
+  }
+
+  /** The last packet that a {@link Parcel} has shown this leader to be the same at a peer. */
+  public long provenTo(int to) {
+    return peers.get().getOrDefault(to, UNUSED).proven;
   }
 
   long epoch() {

@@ -8,6 +8,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out that a partition has lost repair messages that it had sent or taken. They carry a stamp
@@ -49,6 +50,15 @@ public final class Witness {
       heard.putLazily(from, stamp);
     }
     return true;
+  }
+
+  @Nullable Stamp heardOf(int peer) {
+    return heard.get(peer);
+  }
+
+  /** Takes a stamp whose history is known to include the last. */
+  void hear(int peer, Stamp stamp) {
+    heard.putLazily(peer, stamp);
   }
 
   public void challenge(int peer) {

@@ -6,6 +6,7 @@ import dev.unpick.core.exec.Patches;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Links;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.RemoteValues;
@@ -27,6 +28,7 @@ import dev.unpick.model.store.Spaces;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -174,6 +176,10 @@ public final class Epoch {
     return drafts;
   }
 
+  Links<?> links() {
+    return messenger.links();
+  }
+
   Amendments amendments() {
     return amendments;
   }
@@ -212,7 +218,7 @@ public final class Epoch {
     return Position.min(queue.lowMark(), Position.min(sought, requeued));
   }
 
-  void drive(Directive.Drive drive, long horizon, long now) {
+  void drive(Directive.Drive drive, Set<Integer> silent, long horizon, long now) {
     if (drive.brief() != null) {
       boolean first = rulings.count() == 0;
       rulings.take(drive.brief(), horizon, sweeps);
@@ -223,7 +229,7 @@ public final class Epoch {
       }
       news = true;
     }
-    messenger.forget(drive.reported());
+    messenger.forget(drive.reported(), silent);
     scouting.safeUpTo(drive.drafted());
     if (drive.applying() && !applying.get()) {
       applying.set(true);

@@ -13,6 +13,7 @@ import dev.unpick.model.codec.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -77,11 +78,13 @@ final class Messenger {
     logs.set(logs.get());
   }
 
-  void forget(Map<Integer, Long> reported) {
+  /** What a silent peer has reported may be packets that this partition has lost. */
+  void forget(Map<Integer, Long> reported, Set<Integer> silent) {
     logs.get()
         .forEach(
             (to, log) -> {
               long through = reported.getOrDefault(to, 0L);
+              through = silent.contains(to) ? Math.min(through, links.provenTo(to)) : through;
               while (!log.spans.isEmpty() && log.spans.getFirst().through() <= through) {
                 log.forgotten = log.spans.removeFirst().through();
               }

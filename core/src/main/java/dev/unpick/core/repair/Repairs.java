@@ -7,6 +7,7 @@ import dev.unpick.core.exec.Source;
 import dev.unpick.core.history.PastValues;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Links;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Message;
@@ -94,7 +95,7 @@ public final class Repairs {
     for (Directive.Drive drive : directive.drafts()) {
       driven.add(drive.epoch());
       Objects.requireNonNull(epoch(drive.epoch()))
-          .drive(drive.unreportedBy(silent), directive.standing().horizon(), now);
+          .drive(drive, silent, directive.standing().horizon(), now);
     }
     for (long epoch : epochs.get()) {
       if (epoch <= directive.standing().lastEpoch() && !driven.contains(epoch)) {
@@ -126,6 +127,10 @@ public final class Repairs {
     if (each != null) {
       each.receive(from, hint, now);
     }
+  }
+
+  public List<Links<?>> links() {
+    return open.values().stream().<Links<?>>map(Epoch::links).toList();
   }
 
   public boolean awaitsHint() {

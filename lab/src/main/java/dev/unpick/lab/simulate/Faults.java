@@ -48,6 +48,28 @@ final class Faults {
     strikeLater();
   }
 
+  /** Within a time, two sets of partitions begin to take turns. That outlasts the other faults. */
+  void takeTurns(long withinMicros) {
+    List<Group> some = cluster.partitions().stream().filter(_ -> dice.percent(50)).toList();
+    List<Group> others = cluster.partitions().stream().filter(it -> !some.contains(it)).toList();
+    unmended++;
+    cluster
+        .timeline()
+        .after(dice.between(0, (int) withinMicros), () -> turn(some, others, dice.between(2, 8)));
+  }
+
+  private void turn(List<Group> up, List<Group> down, int left) {
+    if (left == 0) {
+      up.forEach(Group::start);
+      unmended--;
+      return;
+    }
+    down.forEach(group -> group.stop(survivors(group)));
+    up.forEach(Group::start);
+    count++;
+    cluster.timeline().after(dice.between(900_000, 1_500_000), () -> turn(down, up, left - 1));
+  }
+
   void stop() {
     stopped = true;
   }

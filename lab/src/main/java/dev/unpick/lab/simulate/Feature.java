@@ -58,7 +58,9 @@ enum Feature {
   /** Handlers are patched with the code of later deployments. */
   PATCHES(20),
   /** The order of a handler's calls to one key depends on what it has read. */
-  REORDERED_CALLS(25);
+  REORDERED_CALLS(25),
+  /** Two sets of partitions take turns to be down, for long enough that they exchange parcels. */
+  TURNS(15);
 
   private final int percent;
 
@@ -80,6 +82,9 @@ enum Feature {
     }
     if (drawn.contains(PATCHES)) {
       drawn.add(DEPLOYMENTS);
+    }
+    if (drawn.contains(OLD_DAMAGE)) {
+      drawn.remove(TURNS);
     }
     return drawn;
   }

@@ -125,12 +125,15 @@ final class Simulation {
 
   /**
    * The features of each of a seed's runs. Old damage gets a run of its own, since deployments and
-   * a late service begin meanwhile, before any order or fault can meet them.
+   * a late service begin meanwhile, before any order or fault can meet them. So do turns, which
+   * leave half of the partitions out of the storm.
    */
   static List<Set<Feature>> runsOf(long seed) {
     Set<Feature> drawn = Feature.draw(new Dice(seed, "features"));
     Set<Feature> fresh = EnumSet.copyOf(drawn);
-    return fresh.remove(Feature.OLD_DAMAGE) ? List.of(fresh, drawn) : List.of(drawn);
+    return fresh.removeAll(EnumSet.of(Feature.OLD_DAMAGE, Feature.TURNS))
+        ? List.of(fresh, drawn)
+        : List.of(drawn);
   }
 
   private Settings settings() {
@@ -232,6 +235,9 @@ final class Simulation {
     weather.worsen();
     clients.start();
     faults.start();
+    if (features.contains(Feature.TURNS)) {
+      faults.takeTurns(micros);
+    }
     operator.start(micros);
     cluster.timeline().runFor(Duration.of(micros, ChronoUnit.MICROS));
     faults.stop();
