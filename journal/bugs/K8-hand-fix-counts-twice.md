@@ -1,8 +1,22 @@
-# Some fixes by hand count twice, unasked
+# Some fixes by hand counted twice, unasked
 
 - **Found by:** An outside check of the known issues, by a model.
 - **How it showed:** A fix in two parts, a total of over 1,000 adds, and a total or a call behind a floor check all left the counter wrong.
-- **Cause:** Fixes are found by their amounts, and sales are left out so that they raise no questions.
-- **Fix:** None. It is open.
-- **Test:** `FixByHandTest.oneInTwoPartsDoesNotCountTwiceUnasked`, which is expected to fail.
-- **Also:** Two ways were considered, and neither was built. Lifting the cap and the exclusions matches ordinary sales, and that flood was not measured. Asking once for each counter needs a walk over its later adds, which a repair now avoids.
+- **Cause:** Fixes were found only by their amounts, and sales were left out so that they raised no questions.
+- **Fix:** While something is owed on a counter that no matching add has paid, its first other add in that direction is asked about (`UnmatchedDebts`). An `undo` that leaves something
+  open passes the question to the next add. Adds are now indexed by counter and direction, so a counter that only rises costs one probe.
+- **The same mistake elsewhere:** Only a cancelled add was a debt. A cancelled set of a counter, and an overcharge that a replay makes smaller, were fixed by hand with no question too. They are debts now.
+- **Test:** `FixByHandTest`, from `oneInTwoPartsIsAskedAboutUntilBothAreUndone` on, and `HandFixTest`.
+
+| Option | Why not |
+|---|---|
+| Ask about later adds until their sum covers the debt | 400 revoked restocks of 1 would question 200 sales of 2 |
+| Only adds no larger than the debt | Somebody who counts the shelf adds 32 for 30 |
+| Put the question on the cancelled action | It would be listed as awaiting a decision and not as undone, and `undo` could not name the fix |
+| Ask about facts too | On the bad night nearly every overbilled account has a later payment, and every released product a later delivery |
+| A debt for an add that grows | The next ordinary sale of every underpriced product has that direction, and often that amount |
+
+The last two are limits: a fix of another amount through a fact, and a top-up, are recorded just like a delivery and a sale.
+
+**Cost.** One more posting for each add that is no fact's. History from before 0.4.0 has none, so there a repair reads a counter's later adds until it meets one in the right direction.
+Two tests had demanded that no sale is asked about, which was the bug. They now demand that only the first is.

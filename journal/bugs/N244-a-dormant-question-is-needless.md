@@ -1,13 +1,7 @@
-# A reinstatement asks about an agent's own add as a fix by hand
+# A reinstatement asked about an agent's own add as a fix by hand
 
-**Open.**
-
-**Found by** an outside check of the fixes, by a model.
-
-**How it showed.** The question advises `undo`, which would make the right stock wrong.
-
-**Cause.** The fix for questions that vanished notes a dormant suspicion on a cancelled add. It stays when the add that it matched comes back too.
-
-**Tried.** Nothing yet. The fix that caused it stays, since without it a fix by hand counts twice, unasked.
-
-**Test.** `DormantQuestionTest`, expected to fail.
+- **Found by:** An outside check of the fixes, by a model.
+- **How it showed:** The question advised `undo`, which would have made the right stock wrong.
+- **Cause:** The note on a cancelled add did not say which add it had matched, so any difference in the counter kept it alive.
+- **Fix:** It records that action, as [questions do](K9-hand-fix-question-vanishes.md). Once that is back, the note ends, unless the counter is still short by the whole amount.
+- **Test:** `FixByHandTest.nothingIsAskedOnceTheAddThatItMatchedIsBackToo`.

@@ -2,7 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -21,29 +21,45 @@ final class RejectedFactTest {
   private final Endpoint<Goods> deliver = new Endpoint<>("van", "deliver", Goods.class, "key");
   private final Endpoint<Goods> receive = new Endpoint<>("store", "receive", Goods.class, "key");
 
+  private final Handler<Goods> receiver =
+      Handler.of(
+          receive,
+          1,
+          (it, in) -> {
+            if (in.count() > it.row(bin, in.key()).get(room)) {
+              throw new Rejection("Too many");
+            }
+          });
+  private final TestCluster unpick =
+      TestCluster.of(
+          Service.named("van")
+              .handler(Handler.of(deliver, 1, (it, in) -> it.call("it", receive, in)))
+              .build(),
+          Service.named("store").tables(bin).handler(receiver.fact()).build());
+
   @Test
   void nobodyIsAsked() {
-    Handler<Goods> receiver =
-        Handler.of(
-            receive,
-            1,
-            (it, in) -> {
-              if (in.count() > it.row(bin, in.key()).get(room)) {
-                throw new Rejection("Too many");
-              }
-            });
-    var unpick =
-        TestCluster.of(
-            Service.named("van")
-                .handler(Handler.of(deliver, 1, (it, in) -> it.call("it", receive, in)))
-                .build(),
-            Service.named("store").tables(bin).handler(receiver.fact()).build());
     unpick.as("ann").insert(bin, "a", Map.of("room", 5));
     unpick.as("bot").set(room, "a", 6L);
     unpick.as("ann").call(deliver, new Goods("a", 50));
 
     unpick.revoke("bot");
 
-    KnownBug.stillBreaks(() -> assertThat(unpick.decisions()).isEmpty());
+    assertThat(unpick.decisions()).isEmpty();
+  }
+
+  @Test
+  void butSomebodyIsOnceALaterRepairWouldLetItSucceed() {
+    unpick.as("ann").insert(bin, "a", Map.of("room", 100));
+    unpick.as("other").set(room, "a", 5L);
+    unpick.as("bot").set(room, "a", 6L);
+    unpick.as("ann").call(deliver, new Goods("a", 50));
+    unpick.revoke("bot");
+
+    unpick.revoke("other");
+
+    assertThat(unpick.decisions())
+        .extracting(decision -> decision.doubt().cause())
+        .containsExactly(Doubt.Cause.FACT_CHANGED);
   }
 }

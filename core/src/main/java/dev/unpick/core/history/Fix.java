@@ -36,12 +36,19 @@ public record Fix(Add add, Way way) {
 
   private record Counter(RowRef row, int cell) {}
 
+  /** The adds of a client's request or of a call. Those that outside effects make are no fixes. */
+  public static List<Add> addsOf(Action action) {
+    return switch (action.origin()) {
+      case Origin.Request request when request.principal().equals(Caller.EFFECTS.principal()) ->
+          List.of();
+      case Origin.Request _, Origin.Called _ -> Add.of(action.run());
+      case Origin.Result _ -> List.of();
+    };
+  }
+
   public static List<Fix> of(Action action) {
-    boolean called = action.origin() instanceof Origin.Called;
-    boolean requested =
-        action.origin() instanceof Origin.Request request
-            && !request.principal().equals(Caller.EFFECTS.principal());
-    List<Add> adds = called || requested ? Add.of(action.run()) : List.of();
+    boolean requested = action.origin() instanceof Origin.Request;
+    List<Add> adds = addsOf(action);
     if (adds.isEmpty()) {
       return List.of();
     }

@@ -39,6 +39,10 @@ public final class History extends HistoryView {
   private final RevisionIndex index;
   private final Timelines<Long, Boolean> replayPostings;
   private final Register<Long> firstClock;
+
+  /** Earlier actions were recorded by a release that did not index them by {@link Heading}. */
+  private final Register<Long> headingsFrom;
+
   private final Register<Long> storedLongestText;
   private volatile int longestText;
   private long indexedIn;
@@ -61,6 +65,7 @@ public final class History extends HistoryView {
     replayPostings =
         new Timelines<>(staging, Spaces.POSTINGS, REPLAYS_TAG, Encoder::fixed, Timelines.NO_VALUE);
     firstClock = staging.register(Spaces.META, 'f', Codec.NUMBER, Long.MAX_VALUE);
+    headingsFrom = staging.register(Spaces.META, '+', Codec.NUMBER, Long.MAX_VALUE);
     storedLongestText = staging.register(Spaces.META, LONGEST_TEXT_TAG, Codec.NUMBER, 0L);
     longestText = storedLongestText.get().intValue();
   }
@@ -96,9 +101,12 @@ public final class History extends HistoryView {
   }
 
   /** Call it before the action's writes are applied to the rows. */
-  public void append(Action action) {
+  public void append(Action action, boolean isFact) {
     willWrite(action.run().longestWritten());
-    log.append(action, Postings.of(action, rows));
+    log.append(action, Postings.of(action, isFact, rows));
+    if (headingsFrom.get() == Long.MAX_VALUE) {
+      headingsFrom.set(action.position().clock());
+    }
     if (firstClock.get() == Long.MAX_VALUE) {
       firstClock.set(action.position().clock());
     }
@@ -140,6 +148,25 @@ public final class History extends HistoryView {
     }
     Position live = Position.live(clock, partition);
     return replayed == null ? live : Position.max(live, replayed.position());
+  }
+
+  /** Whether the action at a position, if any, was indexed by its headings. */
+  public boolean hasHeadings(Position position) {
+    return position.clock() >= headingsFrom.get();
+  }
+
+  /** Whether an action is indexed under a heading. A fact is not. */
+  public boolean moves(Heading heading, Position position) {
+    return position.equals(ceiling(heading.term(), heading.mask(), position));
+  }
+
+  /** The next action that may move a counter one way. Without headings, that is any of its adds. */
+  public @Nullable Position nextMove(Heading heading, Position after) {
+    Position add =
+        hasHeadings(after)
+            ? null
+            : next(Terms.row(heading.row()), Terms.adds(Cells.bit(heading.cell())), after);
+    return add != null && !hasHeadings(add) ? add : next(heading.term(), heading.mask(), after);
   }
 
   /** The store has every action up to the result, given the partition's clock. */

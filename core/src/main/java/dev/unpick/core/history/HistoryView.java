@@ -120,6 +120,20 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
         replayed == null ? null : replayed.position());
   }
 
+  /** Whether a first run between two positions, both excluded, set a cell. */
+  public final boolean wasSet(RowRef row, int cell, Position after, Position before) {
+    for (long clock = after.clock();
+        (clock = nextRecord(Terms.row(row), Terms.sets(Cells.bit(cell)), clock)) != Store.NONE
+            && clock < before.clock(); ) {
+      Action action = record(clock);
+      Write write = action == null ? null : action.run().write(row);
+      if (write != null && write.sets(cell)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** A call's first position, and then all to which drafts may have moved it. */
   public final List<Position> placesOf(Position home) {
     long term = Terms.moved(home);

@@ -52,13 +52,17 @@ public final class Postings {
   }
 
   /** The rows are as they were before the action. */
-  static Postings of(Action action, Rows rows) {
+  static Postings of(Action action, boolean isFact, Rows rows) {
     Postings postings = of(action.run(), action.position());
     for (Reads.Guard guard : action.run().reads().guards()) {
       postings.add(guard, rows.get(guard.row()).get(guard.cell()));
     }
     for (Fix fix : Fix.of(action)) {
       postings.add(fix.term(), fix.way().mask());
+    }
+    for (Add add : isFact ? List.<Add>of() : Fix.addsOf(action)) {
+      Heading heading = Heading.of(add);
+      postings.add(heading.term(), add.amount() == 0 ? 0 : heading.mask());
     }
     switch (action.origin()) {
       case Origin.Request request -> {

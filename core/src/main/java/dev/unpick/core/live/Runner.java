@@ -139,7 +139,7 @@ public final class Runner {
     if (run.isDone() && live.wasLarge() && !parts.settings().largeTurn().getAsBoolean()) {
       return NO_TURN;
     }
-    Action action = commit(header, run);
+    Action action = commit(header, run, task.program != null && task.program.isFact());
     admission.committed(action);
     if (!run.effects().isEmpty()) {
       outbox.requested(action, now);
@@ -175,7 +175,7 @@ public final class Runner {
     return fetched == null ? List.of() : fetched.suspicions();
   }
 
-  private Action commit(Action header, Run run) {
+  private Action commit(Action header, Run run, boolean isFact) {
     var writes = new ArrayList<Write>(run.writes().size());
     for (Write write : run.writes()) {
       writes.add(
@@ -189,7 +189,7 @@ public final class Runner {
               parts.catalog().targetOf(call), SentCalls.deliveryOf(parts, header.position(), call));
     }
     Action action = header.with(run.withWrites(writes));
-    parts.history().append(action);
+    parts.history().append(action, isFact);
     writes.forEach(parts.rows()::apply);
     return action;
   }

@@ -13,7 +13,7 @@ public enum DecisionCause {
   NOW_THROWS("Succeeded, but its handler fails with the right values"),
   HANDLER_MISSING("Cannot be run: its code is missing. It runs by itself if that comes"),
   ROW_MISSING("Edits a row that no longer exists"),
-  FIXED_BY_HAND("Added to %s exactly what a revoked action had taken, or the reverse"),
+  FIXED_BY_HAND("May have been to put %s right by hand, and would then count twice"),
   ROW_INCOMPLETE("Brings back a row from before %s was added"),
   TOO_DEEP("Ends a chain of calls that a replay made too deep"),
   CALL_FAILED("Is a call whose handler failed, so it has had no effect"),

@@ -114,7 +114,7 @@ public final class Epoch {
             this::nextTakenBack,
             staging.register(space, '{', Codec.POSITION, Position.END));
     patchScan = new PatchScan(parts, space, rulings, queue);
-    handFixes = new HandFixes(parts, space, keys, queue);
+    handFixes = new HandFixes(parts, space, keys, queue, drafts);
     var remote = new RemoteValues();
     var contexts = new JobContexts(parts, space, number, rulings, remote, handFixes, applying);
     var said = new Hearsay(parts, space, number, remote, contexts, allotment);

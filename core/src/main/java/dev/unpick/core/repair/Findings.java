@@ -68,6 +68,7 @@ final class Findings {
     switch (finding) {
       case Finding.Drafted draft -> drafted(key, draft, now);
       case Finding.TakenBack takenBack -> handFixes.take(takenBack);
+      case Finding.Recounted recounted -> handFixes.take(recounted);
       case Finding.RanOut ranOut -> follow(key, ranOut, through);
       case Finding.Amended amended -> amend(amended);
       case Finding.Changed changed -> notices.tell(changed.notice(), through);

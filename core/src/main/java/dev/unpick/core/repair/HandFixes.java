@@ -19,17 +19,19 @@ import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Debt;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Trigger;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An add that is taken back is a debt, and so are its counter's {@link Totals}. Each such action
  * pays one, if any before it is still open for its {@link Fix.Way}. Actions are found by their
- * amounts, so a counter's other adds cost nothing.
+ * amounts, so a counter's other adds cost nothing. What they leave open goes to {@link
+ * UnmatchedDebts}.
  */
 final class HandFixes implements Totals.Debts {
   private static final long PAIRED = 1;
@@ -53,6 +56,7 @@ final class HandFixes implements Totals.Debts {
   private final RepairQueue queue;
   private final EarlierAdds earlier;
   private final Totals totals;
+  private final UnmatchedDebts unmatched;
   private final Register<Boolean> hasDebts;
 
   /** Listed under the term of the actions that pay them, and with the ways in which they may. */
@@ -64,9 +68,9 @@ final class HandFixes implements Totals.Debts {
   /** The actions that are paired, and those whose pairing has to be worked out again. */
   private final Timelines<Boolean, Boolean> payers;
 
-  private final Map<Position, Trigger.Read> pairings = new ConcurrentHashMap<>();
+  private final Map<Position, Debt> pairings = new ConcurrentHashMap<>();
 
-  HandFixes(Parts parts, int space, OpenKeys keys, RepairQueue queue) {
+  HandFixes(Parts parts, int space, OpenKeys keys, RepairQueue queue, Drafts drafts) {
     this.parts = parts;
     this.keys = keys;
     this.queue = queue;
@@ -74,6 +78,7 @@ final class HandFixes implements Totals.Debts {
     Staging staging = parts.staging();
     earlier = new EarlierAdds(parts, space, this::book);
     totals = new Totals(staging, space, this);
+    unmatched = new UnmatchedDebts(parts, space, drafts, this::matched);
     hasDebts = staging.register(space, '7', Epoch.FLAG, false);
     debts = new Timelines<>(staging, space, '8', Encoder::fixed, Timelines.NO_VALUE);
     payments = new Timelines<>(staging, space, '3', Encoder::fixed, Codec.NUMBER);
@@ -88,7 +93,7 @@ final class HandFixes implements Totals.Debts {
   }
 
   /** For jobs. An action whose pairing changes is queued, so one that saw the old is corrected. */
-  Map<Position, Trigger.Read> pairings() {
+  Map<Position, Debt> pairings() {
     return pairings;
   }
 
@@ -96,10 +101,23 @@ final class HandFixes implements Totals.Debts {
     earlier.take(found);
   }
 
-  private void book(Finding.TakenBack found) {
+  void take(Finding.Recounted found) {
+    if (!found.debts().isEmpty()) {
+      noteDebts();
+    }
+    if (hasDebts.get()) {
+      unmatched.take(found);
+    }
+  }
+
+  private void noteDebts() {
     if (!hasDebts.get()) {
       hasDebts.set(true);
     }
+  }
+
+  private void book(Finding.TakenBack found) {
+    noteDebts();
     for (Add add : found.adds()) {
       owe(add.opposite(), Fix.Way.ANY, found.position(), found.cancelled());
       totals.book(add.opposite(), found.position(), found.cancelled());
@@ -138,10 +156,12 @@ final class HandFixes implements Totals.Debts {
 
   /** A live action has been committed. An idle partition has published all that it could meet. */
   void ran(Action action, BooleanSupplier active) {
-    List<Fix> fixes = hasDebts.get() ? Fix.of(action) : List.of();
-    if (fixes.stream().anyMatch(fix -> !debts.isEmpty(fix.term()))
-        && pair(action)
-        && active.getAsBoolean()) {
+    if (!hasDebts.get()) {
+      return;
+    }
+    boolean owed = Fix.of(action).stream().anyMatch(fix -> !debts.isEmpty(fix.term()));
+    boolean paid = owed && pay(action);
+    if ((unmatched.ran(action) || paid) && pair(action) && active.getAsBoolean()) {
       queue.add(action.key(), action.position(), Visit.PLAIN);
     }
   }
@@ -153,7 +173,8 @@ final class HandFixes implements Totals.Debts {
 
   private Position firstOutdated() {
     return hasDebts.get()
-        ? Position.min(totals.lowMark(), next(Position.START, OUTDATED))
+        ? Position.min(
+            Position.min(totals.lowMark(), unmatched.lowMark()), next(Position.START, OUTDATED))
         : Position.END;
   }
 
@@ -171,7 +192,7 @@ final class HandFixes implements Totals.Debts {
       Position position = firstOutdated();
       if (position.equals(totals.lowMark())) {
         totals.step();
-      } else {
+      } else if (position.equals(next(Position.START, OUTDATED)) || unmatched.step()) {
         pairAgain(position);
       }
     }
@@ -182,19 +203,38 @@ final class HandFixes implements Totals.Debts {
     Action payer = action(position);
     if (payer == null) {
       payers.remove(true, position);
-    } else if (pair(payer)) {
+      return;
+    }
+    if (pay(payer)) {
+      unmatched.review(payer);
+    }
+    if (pair(payer)) {
       OpenKey key = keys.open(payer.key());
       key.indexed(position, parts.staging().openBatch());
       queue.add(key, position, Visit.PLAIN, false);
     }
   }
 
-  /** Lets an action pay what is open before it, and returns whether its pairing has changed. */
+  /** Lets an action pay what is open before it, and returns whether it pays other debts now. */
+  private boolean pay(Action payer) {
+    Set<Add> before = matched(payer);
+    Revised stored = history.get(payer.position());
+    boolean counts = stored != null && !stored.current().isCancelled();
+    Fix.of(payer).forEach(fix -> pay(fix, payer.position(), counts));
+    return !matched(payer).equals(before);
+  }
+
+  private Set<Add> matched(Action payer) {
+    return Fix.of(payer).stream()
+        .filter(fix -> payments.get(account(fix), payer.position()) != null)
+        .map(Fix::add)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether an action's pairing has changed. */
   private boolean pair(Action payer) {
     Position position = payer.position();
-    List<Fix> fixes = Fix.of(payer);
-    fixes.forEach(fix -> pay(fix, position));
-    Trigger.Read cause = cause(payer);
+    Debt cause = cause(payer);
     if (cause != null) {
       payers.put(true, position, PAIRED, true);
       var counters = Add.of(payer.run()).stream().map(add -> add.read(Cells.EMPTY)).toList();
@@ -206,18 +246,20 @@ final class HandFixes implements Totals.Debts {
     return share(position, cause);
   }
 
-  private boolean share(Position position, Trigger.@Nullable Read cause) {
-    Trigger.Read old = cause == null ? pairings.remove(position) : pairings.put(position, cause);
+  private boolean share(Position position, @Nullable Debt cause) {
+    Debt old = cause == null ? pairings.remove(position) : pairings.put(position, cause);
     return !Objects.equals(old, cause);
   }
 
-  private void pay(Fix fix, Position position) {
+  /** One that an earlier repair has cancelled is paired, and leaves the debt for the next. */
+  private void pay(Fix fix, Position position, boolean counts) {
     long open = openBefore(fix, position);
-    if (Math.max(0, open - 1) != leftOpen(fix, position)) {
+    long left = Math.max(0, counts ? open - 1 : open);
+    if (left != leftOpen(fix, position)) {
       outdateNext(fix, position);
     }
     if (open > 0) {
-      payments.put(account(fix), position, Terms.PRESENT, open - 1);
+      payments.put(account(fix), position, Terms.PRESENT, left);
     } else {
       payments.remove(account(fix), position);
     }
@@ -228,15 +270,15 @@ final class HandFixes implements Totals.Debts {
   }
 
   /** The change behind a debt that an action pays, or null if it pays none. */
-  private Trigger.@Nullable Read cause(Action payer) {
+  private @Nullable Debt cause(Action payer) {
     for (Fix fix : Fix.of(payer)) {
       var debt = debts.previous(fix.term(), payer.position(), fix.way().mask());
       if (debt != null && payments.get(account(fix), payer.position()) != null) {
         Add add = fix.add();
-        return new Trigger.Read(parts.id(), add.row(), add.cell(), debt.position().successor());
+        return new Debt(add.row(), add.cell(), debt.position(), true);
       }
     }
-    return null;
+    return unmatched.debtOf(payer);
   }
 
   private long openBefore(Fix fix, Position position) {

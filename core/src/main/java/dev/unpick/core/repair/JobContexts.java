@@ -16,6 +16,7 @@ final class JobContexts {
   private final HandFixes handFixes;
   private final Register<Boolean> applying;
   private final Register<Long> lastJob;
+  private final Register<Long> unpublishedThrough;
   private final boolean inherited;
 
   JobContexts(
@@ -33,6 +34,7 @@ final class JobContexts {
     this.remote = remote;
     this.handFixes = handFixes;
     lastJob = parts.staging().register(space, 'j', Codec.NUMBER, 0L);
+    unpublishedThrough = parts.staging().register(space, '^', Codec.NUMBER, Long.MAX_VALUE);
     inherited = inheritedBatches(parts.staging(), space).get() > 0;
   }
 
@@ -47,6 +49,9 @@ final class JobContexts {
   }
 
   Setting forJob(long through) {
+    if (applying.get() && unpublishedThrough.get() == Long.MAX_VALUE) {
+      unpublishedThrough.set(parts.clock().read());
+    }
     return new Setting(
         parts.id(),
         epoch,
@@ -60,6 +65,7 @@ final class JobContexts {
         rulings.snapshot(),
         remote,
         handFixes.pairings(),
+        unpublishedThrough.get(),
         parts.readers().tables(parts.schema().tableCount()),
         parts.settings().sliceSteps(),
         applying.get(),

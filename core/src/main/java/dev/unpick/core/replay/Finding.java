@@ -35,6 +35,13 @@ public sealed interface Finding {
   /** An action whose published run made these adds is now cancelled, or is so no longer. */
   record TakenBack(Position position, List<Add> adds, boolean cancelled) implements Finding {}
 
+  /**
+   * An action's changes to counters fare otherwise than in its last draft.
+   *
+   * @param affected the adds and debts of that draft
+   */
+  record Recounted(Position position, List<Add> affected, List<Add> debts) implements Finding {}
+
   /** An action makes a call differently, newly, or no more. */
   record Amended(Action parent, Call call, boolean withdrawn) implements Finding {}
 

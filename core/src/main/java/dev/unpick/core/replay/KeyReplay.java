@@ -158,7 +158,7 @@ public final class KeyReplay {
     RevisionEntry.Waiting waiting = null;
     try {
       revision =
-          new Judge(bench, lineage.past(), offered, source)
+          new Judge(new Hearing(view, lineage.past(), offered, source))
               .judge(reusable, setting.pairings().get(position));
       if (lineage.comesFromElsewhere()) {
         revision =
@@ -207,13 +207,7 @@ public final class KeyReplay {
         bench.spend(before.outputChars() + run.outputChars() + (long) CALL_BYTES * calls);
       }
       spread.calls(action, before, run);
-      List<Add> adds =
-          takesBack(old == null ? null : was) == takesBack(revision)
-              ? List.of()
-              : Add.of(published);
-      if (!adds.isEmpty()) {
-        bench.findings.add(new Finding.TakenBack(position, adds, takesBack(revision)));
-      }
+      recount(stored, old == null ? null : was, revision);
     }
     var next =
         address == KeyDraft.Entry.NO_ADDRESS && footprint.steps.isEmpty()
@@ -234,6 +228,24 @@ public final class KeyReplay {
     spread.cells(position, told, footprint.steps, moved);
     spread.pass(visit.cursors(), position, source, run);
     bench.visits.judged(position, waiting == null);
+  }
+
+  /** Tells of the changes to counters that one draft takes back, and another did not. */
+  private void recount(Revised stored, @Nullable Revision was, @Nullable Revision now) {
+    Position position = stored.action().position();
+    List<Add> adds = takesBack(was) == takesBack(now) ? List.of() : Add.of(stored.current());
+    if (!adds.isEmpty()) {
+      bench.findings.add(new Finding.TakenBack(position, adds, takesBack(now)));
+    }
+    if (Recount.counts(stored.action().run(), setting.schema())) {
+      Recount before = Recount.of(stored, was, setting.schema());
+      Recount after = Recount.of(stored, now, setting.schema());
+      if (!before.equals(after)) {
+        var affected = new ArrayList<>(before.fates().keySet());
+        affected.addAll(before.debts());
+        bench.findings.add(new Finding.Recounted(position, affected, after.debts()));
+      }
+    }
   }
 
   /** Whoever undoes an action by a decision has seen what it did, so that does not count. */

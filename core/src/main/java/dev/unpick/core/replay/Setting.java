@@ -6,7 +6,7 @@ import dev.unpick.core.history.History;
 import dev.unpick.core.history.Schema;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
-import dev.unpick.model.history.Trigger;
+import dev.unpick.model.history.Debt;
 import java.util.BitSet;
 import java.util.Map;
 
@@ -15,7 +15,8 @@ import java.util.Map;
  * the remote values and the pairings.
  *
  * @param through the store has every action up to this clock value
- * @param pairings by action, an add that is taken back, of which it added the opposite
+ * @param pairings by action, what is taken back that it may have made up for
+ * @param unpublishedThrough the actions up to this clock value ran before anything was published
  * @param readTables by table, whether another action may hold a read of it, and so be owed notices
  * @param trustsReads whether history's recorded reads are what history has at their positions. Only
  *     a repair that an earlier release has half published leaves them otherwise
@@ -32,7 +33,8 @@ public record Setting(
     History history,
     RulingSet rulings,
     RemoteValues remote,
-    Map<Position, Trigger.Read> pairings,
+    Map<Position, Debt> pairings,
+    long unpublishedThrough,
     BitSet readTables,
     int sliceSteps,
     boolean applying,

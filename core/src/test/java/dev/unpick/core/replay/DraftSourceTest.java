@@ -108,6 +108,7 @@ final class DraftSourceTest {
             null,
             remote,
             Map.of(),
+            0,
             new BitSet(),
             1,
             true,

@@ -59,14 +59,12 @@ final class Judge {
   private Judgement weigh(Subject subject) {
 
     Judgement replayed = replay(isRecodedSince(subject) ? withoutChange(subject) : subject);
-    boolean suspected = handFixes.isSuspected(subject, replayed.run().isCancelled());
+    boolean suspected = handFixes.isSuspected(subject, replayed.run());
     Orders.Standing orders = orders(subject);
     if (suspected && replayed.run().isCancelled()) {
       return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, true, false, false);
     }
-    if (suspected
-        && replayed.cause() == null
-        && handFixes.addsToChangedCounter(subject, replayed.run())) {
+    if (suspected && replayed.cause() == null) {
       boolean kept = isKeptAgain(subject, Cause.FIXED_BY_HAND, replayed.run());
       return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, kept, false, false);
     }
@@ -265,6 +263,7 @@ final class Judge {
             && !isNewlyReplaced(subject)
             && !isGivenCode(subject, input)
             && !isUndisturbed(subject, input)
+            && (last.isDone() || execute(subject, input).status() != Run.Status.REJECTED)
         ? Cause.FACT_CHANGED
         : null;
   }

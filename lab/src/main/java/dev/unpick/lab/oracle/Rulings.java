@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class Rulings {
   private final Set<Long> bringingBack = new HashSet<>();
 
   private long last;
+  private long lastOrderedMicros;
   private final Catalog catalog;
 
   Rulings(Catalog catalog, List<RepairView> repairs, Moves moves) {
@@ -58,6 +60,7 @@ final class Rulings {
             repair -> {
               orders.put(repair.id(), repair.order());
               last = repair.id();
+              lastOrderedMicros = repair.createdMicros();
               add(repair);
             });
   }
@@ -163,6 +166,11 @@ final class Rulings {
 
   boolean bringsBack(long repair) {
     return bringingBack.contains(repair);
+  }
+
+  /** Whether an action surely ran before the last repair was ordered, however clocks differ. */
+  boolean isBeforeLastOrder(Action action) {
+    return action.position().clock() < lastOrderedMicros - TimeUnit.HOURS.toMicros(1);
   }
 
   /** Whether a repair is the last that is done. */

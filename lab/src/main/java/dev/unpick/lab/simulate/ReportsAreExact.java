@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator is told is so. A repair's counts and listing are those of the revisions that it
@@ -91,13 +92,26 @@ final class ReportsAreExact implements Checker {
                         ? homeOf(verdict.action()).equals(homeOf(last.id()))
                         : ruling instanceof Ruling.OnHandler on
                             ? on.patch().handler().equals(last.handler())
-                            : last.principal() != null && !last.principal().equals(Clients.STAFF));
+                            : voids(ruling, last.id())
+                                || (last.principal() != null
+                                    && !last.principal().equals(Clients.STAFF)));
+  }
+
+  /** Whether it takes back a repair that had revised the action. */
+  private boolean voids(Ruling ruling, ActionId action) {
+    Revised revised = revised(action);
+    return ruling instanceof Ruling.TakeBack back
+        && revised != null
+        && revised.revisions().stream().anyMatch(revision -> revision.repair() == back.repair());
+  }
+
+  private @Nullable Revised revised(ActionId action) {
+    return new Archive(cluster.groups().get(action.partition()).store()).revised(action.position());
   }
 
   /** An order follows a call that has moved. */
   private ActionId homeOf(ActionId action) {
-    Revised revised =
-        new Archive(cluster.groups().get(action.partition()).store()).revised(action.position());
+    Revised revised = revised(action);
     return revised == null
         ? action
         : new ActionId(action.partition(), revised.action().home().position());

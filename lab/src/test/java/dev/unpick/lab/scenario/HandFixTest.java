@@ -11,6 +11,7 @@ import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Decision;
 import dev.unpick.testkit.Group;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The agent takes from a stock of 100, and a person adds the same again without citing a read. */
@@ -57,8 +58,8 @@ class HandFixTest extends Scenario {
     add(h, 30);
     add(a, -30);
     add(a, -30);
-    add(h, 29);
     List<ActionId> fixes = List.of(add(h, 30), add(b, 30));
+    add(h, 29);
     add(h, 30);
 
     unpick.revoke("A");
@@ -121,25 +122,36 @@ class HandFixTest extends Scenario {
   }
 
   @Test
-  void aSaleThroughACallIsNotAskedAbout() {
-    add(a, 1);
-    b.call(Shop.ORDER_SALE, new Amount("tea", 1));
+  void ofTheSalesThroughCallsOnlyTheFirstIsAskedAbout() {
+    IntStream.range(0, 5).forEach(_ -> add(a, 1));
+    IntStream.range(0, 5).forEach(_ -> b.call(Shop.ORDER_SALE, new Amount("tea", 1)));
 
     unpick.revoke("A");
 
-    assertThat(asked()).isEmpty();
-    assertThat(unpick.get(STOCK, "tea")).isEqualTo(99);
+    assertThat(asked()).hasSize(1);
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
   }
 
   @Test
-  void norIsASaleThatMatchesATotal() {
-    add(a, 1);
-    add(a, 1);
-    b.call(Shop.SELL, new Amount("tea", 2));
+  void soItIsWithSalesThatMatchTotals() {
+    IntStream.range(0, 5).forEach(_ -> add(a, 1));
+    ActionId first = b.call(Shop.SELL, new Amount("tea", 2)).action();
+    b.call(Shop.SELL, new Amount("tea", 3));
 
     unpick.revoke("A");
 
-    assertThat(asked()).isEmpty();
+    assertThat(asked()).containsExactly(first);
+  }
+
+  @Test
+  void aFixOfMoreAddsThanAreSummedIsAskedAbout() {
+    unpick.settleAfterEachWrite(false);
+    IntStream.range(0, 1001).forEach(_ -> add(a, 1));
+    ActionId fix = add(h, -1001);
+
+    unpick.revoke("A");
+
+    assertThat(asked()).containsExactly(fix);
   }
 
   @Test

@@ -24,6 +24,12 @@ final class SimulationTest {
     assertThat(new Campaign(601148, 1, 1).run(1, _ -> {}).failed()).isEmpty();
   }
 
+  /** In this seed the values that a keep was given over change in a draft, and come back. */
+  @Test
+  void aPassingDraftDoesNotOverruleAKeep() {
+    assertThat(new Campaign(567183942671L, 1, 1).run(1, _ -> {}).failed()).isEmpty();
+  }
+
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 1; seed <= 10; seed++) {

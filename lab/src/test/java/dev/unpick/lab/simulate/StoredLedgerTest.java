@@ -10,6 +10,7 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
@@ -62,8 +63,13 @@ class StoredLedgerTest {
     }
     unpick.finish(repair);
 
-    assertThat(notes(FIXES)).containsExactly("first fix", "second fix", "a later fix");
-    decide("undo", FIXES);
+    // The second is the counter's one question about amounts that match nothing.
+    assertThat(notes(FIXES)).containsExactly("first fix", "", "second fix", "a later fix");
+    unpick.decide(
+        unpick.decisions().stream()
+            .filter(each -> each.doubt().detail().contains("If so, undo it"))
+            .map(each -> each.undo())
+            .toArray(Ruling.Verdict[]::new));
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(100 + 3 * 30);
   }
 
@@ -75,7 +81,7 @@ class StoredLedgerTest {
 
     unpick.apply(unpick.await(repair(OPEN_PLAN), RepairView.State.PLANNED));
 
-    assertThat(notes(FIXES)).containsExactly("fix for the plan");
+    assertThat(notes(FIXES)).containsExactly("first fix", "fix for the plan");
     assertNothingIsWrong();
   }
 

@@ -3,6 +3,7 @@ package dev.unpick.model.codec;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Debt;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
@@ -20,6 +21,9 @@ public final class HistoryCodec {
 
   /** A log begins with this, where the single verdict of value format 2 has its partition. */
   private static final int LOG = 0;
+
+  /** In place of its cause, it marks a doubt about a fix by hand that is followed by its debt. */
+  private static final int DEBT = 127;
 
   private static final List<Doubt.Cause> CAUSES = List.of(Doubt.Cause.values());
   private static final List<Ruling.Choice> CHOICES = List.of(Ruling.Choice.values());
@@ -138,15 +142,7 @@ public final class HistoryCodec {
       out.list(revision.voids(), Encoder::number);
     }
     RunCodec.write(out, revision.run());
-    out.optional(
-            revision.doubt(),
-            (o, d) ->
-                o.constant(d.cause())
-                    .text(d.subject())
-                    .text(d.detail())
-                    .fixed(d.seen())
-                    .flag(d.kept()))
-        .flag(revision.wouldSucceed());
+    out.optional(revision.doubt(), HistoryCodec::writeDoubt).flag(revision.wouldSucceed());
     switch (revision.trigger()) {
       case Trigger.Ruled _ -> out.number(0);
       case Trigger.Amended _ -> out.number(1);
@@ -170,10 +166,36 @@ public final class HistoryCodec {
         offered,
         verdicts,
         RunCodec.read(in),
-        in.optional(i -> new Doubt(i.constant(CAUSES), i.text(), i.text(), i.fixed(), i.flag())),
+        in.optional(HistoryCodec::readDoubt),
         in.flag(),
         readTrigger(in),
         voids);
+  }
+
+  private static void writeDoubt(Encoder out, Doubt doubt) {
+    Debt debt = doubt.debt();
+    out.number(debt == null ? CAUSES.indexOf(doubt.cause()) : DEBT)
+        .text(doubt.subject())
+        .text(doubt.detail())
+        .fixed(doubt.seen())
+        .flag(doubt.kept());
+    if (debt != null) {
+      out.row(debt.row()).number(debt.cell()).position(debt.at()).flag(debt.exact());
+    }
+  }
+
+  private static Doubt readDoubt(Decoder in) {
+    int tag = in.count();
+    if (tag != DEBT && (tag < 0 || tag >= CAUSES.size())) {
+      throw Decoder.unknown("cause", tag);
+    }
+    return new Doubt(
+        tag == DEBT ? Doubt.Cause.FIXED_BY_HAND : CAUSES.get(tag),
+        in.text(),
+        in.text(),
+        in.fixed(),
+        in.flag(),
+        tag == DEBT ? new Debt(in.row(), in.count(), in.position(), in.flag()) : null);
   }
 
   private static Trigger readTrigger(Decoder in) {

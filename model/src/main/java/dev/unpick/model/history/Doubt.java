@@ -4,6 +4,7 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.RunCodec;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Why an action could not be replayed safely, and keeps its recorded results.
@@ -12,8 +13,14 @@ import java.nio.charset.StandardCharsets;
  * @param detail a sentence for the decider, such as the handler's reason for rejecting it
  * @param seen a hash of the replay's input and reads; a decision to keep holds only for these
  * @param kept whether somebody has decided to keep it
+ * @param debt behind a question about a fix by hand, unless that is from before release 0.4.0
  */
-public record Doubt(Cause cause, String subject, String detail, long seen, boolean kept) {
+public record Doubt(
+    Cause cause, String subject, String detail, long seen, boolean kept, @Nullable Debt debt) {
+  public Doubt(Cause cause, String subject, String detail, long seen, boolean kept) {
+    this(cause, subject, detail, seen, kept, null);
+  }
+
   /** The only reasons for which an action waits for a person, in the order that they are tried. */
   public enum Cause {
     /** A chain of replay-only calls passed the depth limit. */
@@ -30,7 +37,7 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
     NOW_REJECTED,
     /** It would now throw. */
     NOW_THROWS,
-    /** It added the exact opposite of adds that were taken back. Its replay's results count. */
+    /** Its add may have made up for what is now taken back. Its replay's results count. */
     FIXED_BY_HAND,
     /**
      * It brings back a row from before its table gained a field. Its replay's results count too.
@@ -40,6 +47,10 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
     CALL_FAILED,
     /** It may have come after the order to revoke its principal. Its replay's results count. */
     MAYBE_SLIPPED
+  }
+
+  public Doubt onceKept() {
+    return new Doubt(cause, subject, detail, seen, true, debt);
   }
 
   /** The results count too: a keep must not cover others than those that the decider saw. */

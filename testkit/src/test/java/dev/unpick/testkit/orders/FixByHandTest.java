@@ -2,9 +2,11 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.testkit.Decision;
 import dev.unpick.testkit.TestCluster;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A fix by hand gives the right value or a question, which stays until somebody answers it. */
@@ -63,17 +65,153 @@ final class FixByHandTest {
     assertThat(depot.asked()).isEmpty();
   }
 
+  private void assertAskedAbout(ActionId... actions) {
+    assertThat(unpick.decisions()).extracting(Decision::action).containsExactly(actions);
+  }
+
   @Test
-  void oneInTwoPartsDoesNotCountTwiceUnasked() {
+  void oneInTwoPartsIsAskedAboutUntilBothAreUndone() {
     depot.charge("owner", 100);
     depot.charge("bot", -30);
-    depot.charge("clerk", 20);
-    depot.charge("clerk", 10);
+    ActionId first = depot.charge("clerk", 20);
+    ActionId second = depot.charge("clerk", 10);
+    depot.charge("supplier", 7);
 
     unpick.revoke("bot");
 
-    KnownBug.stillBreaks(
-        () -> assertThat(depot.owed() == 100 || !depot.asked().isEmpty()).isTrue());
+    assertAskedAbout(first);
+    depot.decide("undo");
+    assertAskedAbout(second);
+    depot.decide("undo");
+    assertAskedAbout();
+    depot.assertOwed(107);
+  }
+
+  @Test
+  void aCounterWhoseAmountsMatchNothingIsAskedAboutOnce() {
+    IntStream.range(0, 20).forEach(_ -> depot.charge("bot", -30));
+    ActionId first = depot.charge("supplier", 7);
+    for (int day = 0; day < 20; day++) {
+      depot.charge("bot", -30);
+      depot.charge("supplier", 7);
+    }
+
+    unpick.revoke("bot");
+
+    assertAskedAbout(first);
+    depot.decide("keep");
+    assertAskedAbout();
+  }
+
+  @Test
+  void thatQuestionPassesOnIfItsActionIsRevoked() {
+    depot.charge("bot", -30);
+    depot.charge("supplier", 7);
+    ActionId fix = depot.charge("clerk", 32);
+    unpick.revoke("bot");
+
+    unpick.revoke("supplier");
+
+    assertAskedAbout(fix);
+  }
+
+  @Test
+  void andItEndsIfTheAgentIsReinstated() {
+    depot.charge("bot", -30);
+    depot.charge("clerk", 32);
+    unpick.revoke("bot");
+    assertAsked();
+
+    unpick.reinstate("bot");
+
+    assertAskedAbout();
+  }
+
+  @Test
+  void anExactFixOfOneAddDoesNotHideAnotherOfTheRest() {
+    depot.charge("bot", -10);
+    depot.charge("bot", -20);
+    ActionId exact = depot.charge("clerk", 10);
+    ActionId other = depot.charge("clerk", 12);
+
+    unpick.revoke("bot");
+
+    assertAskedAbout(exact, other);
+  }
+
+  @Test
+  void aStocktakeDoesNotUseUpTheQuestion() {
+    depot.charge("bot", -30);
+    unpick.as("owner").set(Depot.OWED, "ann", 0L);
+    depot.charge("supplier", 7);
+    depot.charge("bot", -30);
+    ActionId fix = depot.charge("clerk", 20);
+
+    unpick.revoke("bot");
+
+    assertAskedAbout(fix);
+  }
+
+  @Test
+  void oneOfACounterThatTheAgentHadSetIsAskedAbout() {
+    depot.charge("owner", 100);
+    unpick.as("bot").set(Depot.OWED, "ann", 70L);
+    ActionId fix = depot.charge("clerk", 30);
+
+    unpick.revoke("bot");
+
+    assertAskedAbout(fix);
+  }
+
+  @Test
+  void soIsTheRefundOfAChargeThatItsPriceHadMadeTooHigh() {
+    depot.price("bot", 7000);
+    depot.place();
+    depot.place();
+    ActionId refund = depot.charge("clerk", -6930);
+
+    unpick.revoke("bot");
+
+    assertAskedAbout(refund);
+  }
+
+  @Test
+  void oneOfAnotherAmountIsAskedAboutThoughItCameWhileThePlanWasOpen() {
+    depot.charge("bot", -30);
+    RepairView plan = unpick.plan("bot");
+    ActionId fix = depot.charge("clerk", 20);
+    depot.charge("clerk", 10);
+    unpick.cluster().partitionOf("bill", "ann").restart();
+
+    unpick.apply(plan);
+
+    assertAskedAbout(fix);
+  }
+
+  @Test
+  void aCancelledAddOfTheSameAmountDoesNotHideIt() {
+    depot.charge("bot", 5);
+    depot.charge("other", -5);
+    unpick.revoke("other");
+    ActionId fix = depot.charge("clerk", -5);
+
+    unpick.revoke("bot");
+
+    assertAskedAbout(fix);
+    assertThat(unpick.decisions().getFirst().doubt().detail()).contains("If so, undo it");
+  }
+
+  @Test
+  void nothingIsAskedOnceTheAddThatItMatchedIsBackToo() {
+    depot.charge("other", 3);
+    depot.charge("bot", 5);
+    depot.charge("bot", -5);
+    unpick.revoke("bot");
+    unpick.revoke("other");
+
+    unpick.reinstate("bot");
+
+    assertAskedAbout();
   }
 
   @Test
@@ -89,13 +227,12 @@ final class FixByHandTest {
   }
 
   @Test
-  void norDoesOneWhoseCounterTwoRevocationsLeaveAsItWasFound() {
+  void itIsAskedAboutThoughTwoRevocationsLeaveItsCounterAsItWasFound() {
     depot.charge("supplier", 30);
-    spoilAndFix();
+    ActionId fix = spoilAndFix();
 
     unpick.revoke("supplier", "bot");
 
-    KnownBug.stillBreaks(
-        () -> assertThat(depot.owed() == 100 || !depot.asked().isEmpty()).isTrue());
+    assertAskedAbout(fix);
   }
 }

@@ -1,0 +1,126 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.core.history.Add;
+import dev.unpick.core.history.Schema;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Debt;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a draft makes of an action's first changes to counters, as far as fixes by hand of any
+ * amount go.
+ *
+ * @param fates of its adds
+ * @param debts what would make up for the parts that are newly taken back, by hand
+ */
+public record Recount(Map<Add, Fate> fates, List<Add> debts) {
+  /** What has become of an add. */
+  public enum Fate {
+    STANDS,
+    CANCELLED,
+    /** A person is asked about its action for another reason, or has been. */
+    SHOWN,
+    CHANGED
+  }
+
+  /** The draft is null if the action stands as published. */
+  static Recount of(Revised stored, @Nullable Revision draft, Schema schema) {
+    Revision now = Objects.requireNonNullElse(draft, stored.standing());
+    Map<Add, Fate> fates = fates(stored.action(), now);
+    return new Recount(fates, draft == null ? List.of() : debts(stored, draft, fates, schema));
+  }
+
+  public static Map<Add, Fate> fates(Action action, Revision now) {
+    var fates = new LinkedHashMap<Add, Fate>(0);
+    var again = new HashSet<>(Add.of(now.run()));
+    for (Add add : Add.of(action.run())) {
+      fates.put(
+          add,
+          now.run().isCancelled()
+              ? Fate.CANCELLED
+              : !now.isExecuted() ? Fate.SHOWN : again.contains(add) ? Fate.STANDS : Fate.CHANGED);
+    }
+    return fates;
+  }
+
+  /** Whether a run adds to a counter or sets one. */
+  static boolean counts(Run run, Schema schema) {
+    for (Write write : run.writes()) {
+      if (counters(write, schema) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long counters(Write write, Schema schema) {
+    return write.isWholeRow()
+        ? 0
+        : (write.setMask() | write.addMask()) & schema.counters(write.row().table());
+  }
+
+  private static List<Add> debts(
+      Revised stored, Revision draft, Map<Add, Fate> fates, Schema schema) {
+    Revision published = stored.standing();
+    // Whoever decides about an action has seen what it did.
+    boolean knowingly =
+        draft.verdicts().sum().isCancelledKnowingly()
+            || (published.awaitsDecision() && !draft.verdicts().equals(stored.verdicts()));
+    Doubt doubt = published.awaitsDecision() ? published.doubt() : null;
+    Debt open = doubt == null ? null : doubt.debt();
+    var debts = new ArrayList<Add>(0);
+    for (Write first : stored.action().run().writes()) {
+      Write was = published.run().write(first.row());
+      for (long rest = was == null ? 0 : counters(first, schema); rest != 0; rest &= rest - 1) {
+        int cell = Cells.first(rest);
+        long found = first.before().get(cell).count();
+        var add =
+            new Add(
+                first.row(), cell, first.applyTo(cell, first.before().get(cell)).count() - found);
+        int sign = Long.signum(add.amount());
+        long taken;
+        if (first.sets(cell)) {
+          taken = draft.run().isCancelled() ? sign * add.amount() : 0;
+        } else {
+          long had = Math.min(sign * add.amount(), sign * added(was, cell));
+          taken = had <= 0 ? 0 : had - sign * added(draft.run().write(first.row()), cell);
+        }
+        if (taken > 0 && !knowingly) {
+          debts.add(new Add(first.row(), cell, -sign * taken));
+        }
+        // Its question stood for the later adds too, so the next of them is asked about.
+        if (open != null
+            && !open.exact()
+            && open.row().equals(first.row())
+            && open.cell() == cell
+            && (fates.get(add) == Fate.CANCELLED || fates.get(add) == Fate.CHANGED)) {
+          Value right = Objects.requireNonNull(published.run().reads().cell(first.row(), cell));
+          long left = sign * (knowingly ? right.count() - found - add.amount() : add.amount());
+          if (left > 0) {
+            debts.add(new Add(first.row(), cell, sign * left));
+          }
+        }
+      }
+    }
+    return debts;
+  }
+
+  static long added(@Nullable Write write, int cell) {
+    return write == null || write.dormant() || !Cells.has(write.adds(), cell)
+        ? 0
+        : write.values().get(cell).count();
+  }
+}
