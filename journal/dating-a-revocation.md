@@ -27,9 +27,21 @@ Dating the order tomorrow would mend the fourth, and let a day's slips stand. So
 (`priorClocks`), which normally none is. What had been reported before the order is no slip, whatever its date. The simulator's check on slips had demanded that such work be
 undone. It now lets it stand, but only if it was truly committed before the order.
 
-**What no design can know.** A partition that reaches nobody cannot tell whether a write came just before the order or just after. Within the clocks' difference one
-of the two errors has to be chosen. The write now stands, because a wider revocation can still take it, and promise 2 forbids the other error.
-A node that none of the coordinator's nodes has heard since they all started has an unknown clock, and is taken to have theirs.
+**Dates cannot show that a request came before the order.** The next design gave an order a second date, by the slowest clock, and asked about what lay between.
+It trusted clocks within a second of each other, or else every busy agent would have raised questions. And it knew a clock only as it was last heard, though a machine may reboot with another.
 
-**Why the checks missed it.** The oracle and the simulator take the order's date from the record. `GroupsTest` now kills a node whose clock is ahead,
+Now each partition's answer to the order is a position, its *cut*. The answer comes between the operator's sending and the reply, so all that is above it may be undone, and
+nothing below it is. No clock is compared. For a partition that does not answer, the last reported position takes that place, and what is above it is asked about, unless the fastest clock
+shows it to be later. The coordinator stores those positions every 5 s (`Moments`). A new leader would otherwise have to ask about all of a silent partition's history.
+
+| Also considered (argued) | |
+|---|---|
+| Delay the reply until the slowest clock has passed the order's date | No questions, but it still rests on clocks that were heard earlier. |
+| Have the question raise each partition's dates to the order's | Nothing to store, but one fast clock would misdate all services. |
+| Ask about all that a silent partition had not reported | No clock at all. But a revoked agent's real slips would stand until somebody answers, at every outage. |
+
+**What is left.** A request at a silent partition that is dated after every clock that the coordinator's nodes have heard is undone. It can be earlier work only if a majority of that
+group restarted with a faster clock, took the request, and reached none of the coordinator's nodes in all that time.
+
+**Why the checks missed it.** The oracle takes the order's date from the record, and so did the simulator. `SlipsAreToldFromEarlierWork` now holds it to the true order of events. `GroupsTest` now kills a node whose clock is ahead,
 and `SelectiveRevocationTest` blocks plainly first.

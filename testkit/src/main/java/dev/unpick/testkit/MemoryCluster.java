@@ -7,8 +7,10 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
 import dev.unpick.sdk.Service;
@@ -17,6 +19,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -149,6 +154,33 @@ public final class MemoryCluster {
         catalog(),
         asks -> asks.stream().map(ask -> call(group(ask.group()), ask.command())).toList(),
         viewer);
+  }
+
+  /**
+   * Asks the partitions where an order falls, as a node does, and hands it on with their answers.
+   */
+  public void place(Control.Revoke order, Consumer<Control.Revoke> then) {
+    var answers = new TreeMap<Integer, Long>();
+    var handedOn = new AtomicBoolean();
+    Runnable handOn =
+        () -> {
+          if (!handedOn.getAndSet(true)) {
+            then.accept(order.after(new TreeMap<>(answers)));
+          }
+        };
+    for (Group partition : partitions()) {
+      partition.submit(
+          new Query.ShowTime(),
+          reply -> {
+            if (reply instanceof Query.Time time) {
+              answers.put(partition.number(), time.micros());
+            }
+            if (answers.size() == partitions().size()) {
+              handOn.run();
+            }
+          });
+    }
+    timeline.after(TimeUnit.MICROSECONDS.convert(order.patience()), handOn);
   }
 
   /** Submits a command and runs the cluster until it is answered. */

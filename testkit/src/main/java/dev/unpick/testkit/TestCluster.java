@@ -141,7 +141,7 @@ public final class TestCluster {
 
   /** Revokes all that these principals ever did, and repairs it. */
   public RepairView revoke(String... principals) {
-    return finish(order(new Control.Revoke(author(), always(principals), true)));
+    return finish(order(always(principals, true)));
   }
 
   /** Revokes what a principal did with {@code since <= time < until}, and repairs it. */
@@ -156,12 +156,12 @@ public final class TestCluster {
 
   /** Revokes and applies, but returns at once. See {@link #finish}. */
   public RepairView startRevoking(String... principals) {
-    return order(new Control.Revoke(author(), always(principals), true));
+    return order(always(principals, true));
   }
 
   /** Blocks these principals and drafts their repair, without changing any value. */
   public RepairView plan(String... principals) {
-    RepairView plan = order(new Control.Revoke(author(), always(principals), false));
+    RepairView plan = order(always(principals, false));
     return await(plan, RepairView.State.PLANNED);
   }
 
@@ -218,7 +218,14 @@ public final class TestCluster {
 
   /** Sends any command to the coordinator, and returns the repair as it then stands. */
   public RepairView order(Control command) {
-    return expect(cluster.call(cluster.coordinator(), command), Reply.Repairs.class)
+    var placed = new ArrayList<Control>();
+    if (command instanceof Control.Revoke revoke && revoke.cuts() == null) {
+      cluster.place(revoke, placed::add);
+      cluster.timeline().runUntil(() -> !placed.isEmpty(), MemoryCluster.PATIENCE);
+    } else {
+      placed.add(command);
+    }
+    return expect(cluster.call(cluster.coordinator(), placed.getFirst()), Reply.Repairs.class)
         .repairs()
         .getFirst();
   }
@@ -313,9 +320,12 @@ public final class TestCluster {
     return expected.cast(reply);
   }
 
-  private static List<Ruling.Revoke> always(String... principals) {
-    return Arrays.stream(principals)
-        .map(principal -> new Ruling.Revoke(principal, 0, Long.MAX_VALUE))
-        .toList();
+  /** It covers what slips in anyway, so no partition need be asked first. */
+  private Control.Revoke always(String[] principals, boolean apply) {
+    List<Ruling.Revoke> all =
+        Arrays.stream(principals)
+            .map(principal -> new Ruling.Revoke(principal, 0, Long.MAX_VALUE))
+            .toList();
+    return new Control.Revoke(author(), all, apply).after(Map.of());
   }
 }

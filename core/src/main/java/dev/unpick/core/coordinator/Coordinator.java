@@ -48,6 +48,7 @@ public final class Coordinator implements Machine {
   private final Docket docket;
   private final Register<Long> losingEpoch;
   private final Reports reports;
+  private final Moments moments;
   private final Orders orders;
   private final Reversals reversals;
   private final Upkeep upkeep;
@@ -71,13 +72,14 @@ public final class Coordinator implements Machine {
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
+    moments = new Moments(staging, reports, now);
     reversals = new Reversals(docket);
     orders =
         new Orders(
             staging,
             docket,
             reversals,
-            reports,
+            moments,
             catalog,
             repair -> Course.outsideCount(sharesOf(repair)));
     upkeep = new Upkeep(staging, docket, reports, settings.retention(), now);
@@ -114,7 +116,7 @@ public final class Coordinator implements Machine {
     List<Repair> repairs =
         switch (control) {
           case Control.Revoke c ->
-              List.of(orders.once(c.notBefore(null), c.author(), () -> orders.revoke(c, now)));
+              List.of(orders.once(c.undated(), c.author(), () -> orders.revoke(c, now)));
           case Control.Reinstate c ->
               List.of(orders.once(c, c.author(), () -> orders.reinstate(c, now)));
           case Control.Unblock c ->
@@ -287,6 +289,7 @@ public final class Coordinator implements Machine {
     upkeep.run(now);
     schedule();
     reports.save(now);
+    moments.tick(now);
     reports.enlist();
     director.direct(docket.books(), docket.revocations(), courses.values(), now);
     if (courses.isEmpty()) {

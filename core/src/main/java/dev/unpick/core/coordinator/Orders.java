@@ -21,8 +21,10 @@ import dev.unpick.model.history.Selector;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.AmendmentOrder;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -37,7 +39,7 @@ final class Orders {
   private final Docket docket;
   private final Reversals reversals;
   private final Answers answers;
-  private final Reports reports;
+  private final Moments moments;
   private final Catalog catalog;
   private final ToLongFunction<Repair> outsideCount;
 
@@ -48,13 +50,13 @@ final class Orders {
       Staging staging,
       Docket docket,
       Reversals reversals,
-      Reports reports,
+      Moments moments,
       Catalog catalog,
       ToLongFunction<Repair> outsideCount) {
     this.docket = docket;
     this.reversals = reversals;
     answers = new Answers(staging, docket);
-    this.reports = reports;
+    this.moments = moments;
     this.catalog = catalog;
     this.outsideCount = outsideCount;
     known =
@@ -128,29 +130,47 @@ final class Orders {
     Repair repair = twin(content);
     if (repair == null || !standsWhole(repair)) {
       long ordered = command.dateAt(now);
+      Ruling.Moment moment = moments.of(Objects.requireNonNullElse(command.cuts(), Map.of()), now);
       List<Ruling.Revoke> stamped =
-          command.revocations().stream()
-              .map(each -> stamp(each, ordered, command.unsureMicros()))
-              .toList();
+          command.revocations().stream().map(each -> stamp(each, ordered, moment)).toList();
+      var blockedSince = new TreeMap<String, Long>();
+      stamped.stream()
+          .map(each -> docket.stateOf(each.principal()))
+          .filter(PrincipalState::isBlocked)
+          .forEach(state -> blockedSince.put(state.principal(), firstBlock(state)));
       repair = docket.create(stamped, "revoke", command.author(), now, ordered);
+      repair.moment = moment;
+      repair.blockedSince = blockedSince;
+      docket.save(repair);
       known.put(content, repair.id);
     }
     return command.apply() ? approveIfPlan(repair, command.author(), now) : repair;
   }
 
   /** A principal that is blocked already may have slipped writes in ever since that order. */
-  private Ruling.Revoke stamp(Ruling.Revoke revocation, long now, @Nullable Long unsure) {
+  private Ruling.Revoke stamp(Ruling.Revoke revocation, long ordered, Ruling.Moment moment) {
     PrincipalState state = docket.stateOf(revocation.principal());
-    if (!state.isBlocked()) {
-      return revocation.orderedAt(now, reports.clocksFrom(unsure == null ? now : unsure), unsure);
-    }
-    Ruling.Revoke blocking =
-        findOrThrow(state.blockedBy()).rulingsOf(Ruling.Revoke.class).stream()
-            .filter(earlier -> earlier.principal().equals(revocation.principal()))
+    return state.isBlocked()
+        ? revocation.orderedAt(Math.min(state.blockedMicros(), ordered), blockedAt(state))
+        : revocation.orderedAt(ordered, moment);
+  }
+
+  /** The moment of the first order since a principal was last unblocked. */
+  private Ruling.Moment blockedAt(PrincipalState state) {
+    Repair first = findOrThrow(firstBlock(state));
+    return first.moment != null
+        ? first.moment
+        : first.rulingsOf(Ruling.Revoke.class).stream()
+            .filter(earlier -> earlier.principal().equals(state.principal()))
+            .map(earlier -> new Ruling.Moment(null, earlier.priorClocks(), earlier.unsureMicros()))
             .findFirst()
-            .orElse(revocation);
-    return revocation.orderedAt(
-        Math.min(state.blockedMicros(), now), blocking.priorClocks(), blocking.unsureMicros());
+            .orElse(Ruling.Moment.UNKNOWN);
+  }
+
+  private long firstBlock(PrincipalState state) {
+    return findOrThrow(state.blockedBy())
+        .blockedSince
+        .getOrDefault(state.principal(), state.blockedBy());
   }
 
   private @Nullable Repair twin(String content) {

@@ -32,6 +32,12 @@ final class Repair {
   /** It was found withheld after a resume, and stays so until it is approved again. */
   boolean overLimit;
 
+  /** Where the partitions were when its revocation was ordered. Null in an earlier format. */
+  Ruling.@Nullable Moment moment;
+
+  /** For each of its principals that was blocked already, the repair that began that. */
+  TreeMap<String, Long> blockedSince = new TreeMap<>();
+
   long blockVersion;
   long createdMicros;
   long blockedMicros;

@@ -89,14 +89,6 @@ final class Reports {
     return latest.values().stream().mapToLong(Report::clock).max().orElse(0);
   }
 
-  /** By partition, the clock values that have reached a time. Null if none has. */
-  @Nullable Map<Integer, Long> clocksFrom(long micros) {
-    var clocks = new TreeMap<Integer, Long>();
-    latest.forEach((partition, report) -> clocks.put(partition, report.clock()));
-    clocks.values().removeIf(clock -> clock < micros);
-    return clocks.isEmpty() ? null : clocks;
-  }
-
   boolean isSilent(int partition, long now) {
     return now - heardAt.getOrDefault(partition, 0L) > SILENT_MICROS;
   }

@@ -47,7 +47,7 @@ public final class Queries {
       case Query.CheckAmendments check -> new AmendmentCheck(evidence).check(check);
       case Query.ShowCode _ ->
           new Query.ActiveCode(parts.code().releases().active(), parts.deployments().isPending());
-      case Query.ShowTime _ -> new Query.Time(parts.timestamps().afterLast(now));
+      case Query.ShowTime _ -> new Query.Time(parts.clock().read());
       case Query.FindWriters find -> new Writers(evidence).find(find);
       case Query.Trace trace -> new Trails(evidence, trace.repair()).follow(trace.clue());
       case Query.ListRows list -> new Provenance(evidence).rows(list);

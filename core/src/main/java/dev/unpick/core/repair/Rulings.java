@@ -37,6 +37,7 @@ final class Rulings {
   private final RevocationLog log;
   private final History history;
   private final String service;
+  private final int partition;
   private final Deployments deployments;
   private Patches patches;
   private RulingSet snapshot;
@@ -44,6 +45,7 @@ final class Rulings {
   Rulings(Parts parts, int space) {
     Staging staging = parts.staging();
     service = parts.service().name();
+    partition = parts.id();
     log = parts.revocations();
     history = parts.history();
     deployments = parts.deployments();
@@ -73,8 +75,7 @@ final class Rulings {
       return;
     }
     for (Ruling.Revoke revocation : count() == 0 ? next.changed() : List.<Ruling.Revoke>of()) {
-      // An action's clock value is never below its wall time, so nothing earlier can be covered.
-      Position after = Position.before(Math.max(horizon, revocation.earliestMicros()));
+      Position after = Position.before(Math.max(horizon, revocation.earliestClock(partition)));
       sweeps.add(
           new Sweep(
               Terms.principal(revocation.principal()), Terms.PRESENT, after, Long.MAX_VALUE, null));

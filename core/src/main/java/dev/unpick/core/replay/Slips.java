@@ -8,9 +8,9 @@ import dev.unpick.model.history.Run;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks about the requests of which only two clocks could say whether they came after the order to
- * revoke their principal. Their replays count meanwhile, so the {@link Judge} is shown each
- * revision without this question.
+ * Asks about the requests of which nothing but two clocks could say whether they came after the
+ * order to revoke their principal. Their replays count meanwhile, so the {@link Judge} is shown
+ * each revision without this question.
  */
 final class Slips {
   private Slips() {}
@@ -34,8 +34,8 @@ final class Slips {
     return new Doubt(
         Doubt.Cause.MAYBE_SLIPPED,
         "",
-        "The revocation does not select it, but it may have come after the order. The nodes' clocks"
-            + " differ too much to tell",
+        "The revocation does not select it, but it may have come after the order. Its partition"
+            + " could not be reached then",
         seen,
         ruled.keeps(seen));
   }

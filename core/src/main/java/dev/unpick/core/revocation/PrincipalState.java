@@ -19,6 +19,7 @@ public record PrincipalState(
     String principal, long blockedBy, long blockedMicros, List<InForce> inForce) {
   private static final int HAS_PRIOR = 1;
   private static final int HAS_UNSURE = 2;
+  private static final int HAS_CUTS = 4;
   private static final Codec<Selector> SELECTOR = Codec.json(Selector.class);
 
   static final Codec<PrincipalState> CODEC =
@@ -67,11 +68,18 @@ public record PrincipalState(
     Ruling.Revoke revocation = each.revocation;
     Map<Integer, Long> prior = revocation.priorClocks();
     Long unsure = revocation.unsureMicros();
+    Map<Integer, Long> cuts = revocation.cuts();
     out.number(each.repair)
         .signed(revocation.sinceMicros())
         .signed(revocation.untilMicros())
         .optional(revocation.orderedMicros(), Encoder::number)
-        .number((prior == null ? 0 : HAS_PRIOR) | (unsure == null ? 0 : HAS_UNSURE));
+        .number(
+            (prior == null ? 0 : HAS_PRIOR)
+                | (unsure == null ? 0 : HAS_UNSURE)
+                | (cuts == null ? 0 : HAS_CUTS));
+    if (cuts != null) {
+      out.map(cuts, Encoder::count, Encoder::number);
+    }
     if (prior != null) {
       out.map(prior, Encoder::count, Encoder::number);
     }
@@ -98,6 +106,7 @@ public record PrincipalState(
         since,
         until,
         ordered,
+        (parts & HAS_CUTS) == 0 ? null : in.map(Decoder::count, Decoder::number),
         (parts & HAS_PRIOR) == 0 ? null : in.map(Decoder::count, Decoder::number),
         (parts & HAS_UNSURE) == 0 ? null : in.number(),
         in.optional(SELECTOR.reader()),

@@ -26,7 +26,7 @@ public final class Timestamps {
   }
 
   /** Just after the time of the last action, unless a wrong clock gave it that. */
-  public long afterLast(long now) {
+  private long afterLast(long now) {
     return last.get() - now > MAX_SKEW_MICROS ? now : last.get() + 1;
   }
 

@@ -136,12 +136,7 @@ final class Rulings {
                 || request.via().contains(revoke.principal());
         long time = action.wallMicros();
         boolean inRange = !unsure && time >= revoke.sinceMicros() && time < revoke.untilMicros();
-        Map<Integer, Long> prior = Objects.requireNonNullElse(revoke.priorClocks(), Map.of());
-        Long from = unsure ? revoke.unsureMicros() : revoke.orderedMicros();
-        boolean slippedIn =
-            from != null
-                && time >= from
-                && clock > prior.getOrDefault(action.position().partition(), 0L);
+        boolean slippedIn = unsure ? mayFollow(revoke, action) : follows(revoke, action);
         if (named
             && clock >= revocation.fromClock
             && clock < revocation.untilClock
@@ -152,6 +147,31 @@ final class Rulings {
       }
     }
     return false;
+  }
+
+  /** A partition's answer to the order is exact. Without one, the fastest clock is a bound. */
+  private static boolean follows(Ruling.Revoke order, Action action) {
+    Long cut = entry(order.cuts(), action);
+    Long ordered = order.orderedMicros();
+    return cut != null
+        ? action.position().clock() > cut
+        : ordered != null
+            && action.wallMicros() >= ordered
+            && action.position().clock()
+                > Objects.requireNonNullElse(entry(order.priorClocks(), action), 0L);
+  }
+
+  private static boolean mayFollow(Ruling.Revoke order, Action action) {
+    Long reported = entry(order.priorClocks(), action);
+    return order.unsureMicros() != null
+        && entry(order.cuts(), action) == null
+        && (reported != null
+            ? action.position().clock() > reported
+            : action.wallMicros() >= order.unsureMicros());
+  }
+
+  private static @Nullable Long entry(@Nullable Map<Integer, Long> clocks, Action action) {
+    return clocks == null ? null : clocks.get(action.position().partition());
   }
 
   private boolean selects(@Nullable Selector only, Action request) {

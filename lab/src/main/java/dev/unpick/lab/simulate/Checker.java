@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.link.Envelope;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
@@ -17,6 +18,9 @@ interface Checker {
   record Exchange(int partition, Command command, long sentAt, Reply reply) {}
 
   default void answered(Exchange exchange) {}
+
+  /** The operator is about to send an order, perhaps not for the first time. */
+  default void ordered(Control order) {}
 
   /** A machine has sent a message, which may never arrive. */
   default void sent(int from, int to, Envelope envelope) {}

@@ -26,7 +26,8 @@ final class DecidersAreNamed implements Checker {
     this.repairs = repairs;
   }
 
-  void ordered(Control order) {
+  @Override
+  public void ordered(Control order) {
     switch (order) {
       case Control.Decide decide -> sent.put(decide.author().reason(), order);
       case Control.Amend amend -> sent.put(amend.author().reason(), order);

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class Operator {
   private final MemoryCluster cluster;
   private final Repairs repairs;
   private final Clients clients;
+  private final LongSupplier fastestClock;
   private final Consumer<Control> observer;
   private final Set<String> revoked = new LinkedHashSet<>();
   private final Set<Long> triedToApply = new HashSet<>();
@@ -57,7 +59,9 @@ final class Operator {
       MemoryCluster cluster,
       Repairs repairs,
       Clients clients,
+      LongSupplier fastestClock,
       Consumer<Control> observer) {
+    this.fastestClock = fastestClock;
     this.observer = observer;
     this.dice = dice;
     this.features = features;
@@ -141,13 +145,7 @@ final class Operator {
       revocations.add(new Ruling.Revoke(principal, since, until).narrowedTo(selector()));
     }
     boolean apply = appliesAtOnce();
-    Long slowest =
-        features.contains(Feature.SELECTORS) && dice.percent(30)
-            ? Long.valueOf(cluster.timeline().now() - dice.around(300_000))
-            : null;
-    order(
-        new Control.Revoke(author(), revocations, apply).between(slowest, null),
-        repair -> follow(repair, apply));
+    order(new Control.Revoke(author(), revocations, apply), repair -> follow(repair, apply));
   }
 
   private @Nullable Selector selector() {
@@ -373,12 +371,22 @@ final class Operator {
 
   /** An order may be refused because others have overtaken it. That is the operator's problem. */
   private void order(Control command, Consumer<RepairView> then) {
-    observer.accept(command);
     waiting++;
+    if (command instanceof Control.Revoke revoke) {
+      observer.accept(command);
+      cluster.place(
+          revoke, placed -> send(placed.notBefore(fastestClock.getAsLong()), command, then));
+    } else {
+      send(command, command, then);
+    }
+  }
+
+  private void send(Control dated, Control command, Consumer<RepairView> then) {
+    observer.accept(dated);
     cluster
         .coordinator()
         .submit(
-            command,
+            dated,
             reply -> {
               waiting--;
               if (reply instanceof Reply.Repairs(List<RepairView> views)) {

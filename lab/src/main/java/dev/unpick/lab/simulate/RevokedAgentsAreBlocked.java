@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
@@ -10,11 +11,15 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Once a revocation is reported complete, nothing new is recorded for its principals. What slipped
@@ -33,9 +38,25 @@ final class RevokedAgentsAreBlocked implements Checker {
   /** For each request, how many repairs had been ordered when it was committed. */
   private final Map<Position, Integer> ordersBefore = new HashMap<>();
 
+  /** By an order's reason, what the fastest clock showed when it was sent. */
+  private final Map<String, Long> dates = new HashMap<>();
+
+  /** By reinstatement. */
+  private final Map<Long, Lifted> lifted = new TreeMap<>();
+
+  /** The revocations with no end that a reinstatement ended, and their principal's work since. */
+  private record Lifted(String principal, Set<Long> revocations, List<Action> newWork) {}
+
   RevokedAgentsAreBlocked(Repairs repairs, Replicas replicas) {
     this.replicas = replicas;
     this.repairs = repairs;
+  }
+
+  @Override
+  public void ordered(Control order) {
+    if (order instanceof Control.Revoke revoke) {
+      dates.merge(revoke.author().reason(), revoke.dateAt(0), Math::max);
+    }
   }
 
   @Override
@@ -44,6 +65,9 @@ final class RevokedAgentsAreBlocked implements Checker {
       Action action = HistoryCodec.ACTION.decode(append.bytes());
       if (action.origin() instanceof Origin.Request request) {
         ordersBefore.put(action.position(), repairs.all().size());
+        lifted.values().stream()
+            .filter(each -> request.isBy(each.principal))
+            .forEach(each -> each.newWork.add(action));
         require(
             Clients.SUSPECTS.stream().noneMatch(name -> request.isBy(name) && isBlocked(name)),
             () -> "Recorded although blocked: " + action);
@@ -62,6 +86,9 @@ final class RevokedAgentsAreBlocked implements Checker {
     if (!repair.orders().getFirst().command().equals("revoke")) {
       return;
     }
+    long ordered =
+        Math.max(
+            repair.createdMicros(), dates.getOrDefault(repair.orders().getFirst().reason(), 0L));
     for (MemoryStore store : replicas.stores()) {
       var archive = new Archive(store);
       var undone = new HashSet<Position>();
@@ -71,9 +98,9 @@ final class RevokedAgentsAreBlocked implements Checker {
               undone.add(revised.action().position());
             }
           });
-      for (Action action : archive.actions(repair.createdMicros() - 1, Integer.MAX_VALUE)) {
+      for (Action action : archive.actions(ordered - 1, Integer.MAX_VALUE)) {
         boolean slippedIn =
-            action.wallMicros() >= repair.createdMicros()
+            action.wallMicros() >= ordered
                 && action.origin() instanceof Origin.Request request
                 && names(repair, new Caller(request.principal(), request.via()));
         require(
@@ -90,14 +117,17 @@ final class RevokedAgentsAreBlocked implements Checker {
   /** The oracle takes the order's word for that, so this holds it to the true order of events. */
   private boolean wasReportedBefore(RepairView repair, Action action) {
     Position position = action.position();
-    return ordersBefore.getOrDefault(position, 0) < repair.id()
+    return Objects.requireNonNull(ordersBefore.get(position)) < repair.id()
         && repair.rulings().stream()
             .anyMatch(
                 ruling ->
                     ruling instanceof Ruling.Revoke order
-                        && order.priorClocks() != null
-                        && order.priorClocks().getOrDefault(position.partition(), 0L)
-                            >= position.clock());
+                        && Stream.of(order.cuts(), order.priorClocks())
+                            .anyMatch(
+                                known ->
+                                    known != null
+                                        && known.getOrDefault(position.partition(), 0L)
+                                            >= position.clock()));
   }
 
   private void follow(long repair, Ruling ruling) {
@@ -111,10 +141,26 @@ final class RevokedAgentsAreBlocked implements Checker {
               () -> "Repair " + repair + " outlives a later unblocking: " + revocation);
           endless.add(repair);
         }
-        case Ruling.Retract retraction -> endless.remove(retraction.repair());
-        case Ruling.Reinstate _ -> endless.clear();
+        case Ruling.Retract retraction -> {
+          endless.remove(retraction.repair());
+          lifted.values().forEach(each -> each.revocations.remove(retraction.repair()));
+        }
+        case Ruling.Reinstate(String principal) -> {
+          unblockedBy.merge(principal, repair, Math::max);
+          lifted.put(repair, new Lifted(principal, new HashSet<>(endless), new ArrayList<>()));
+          endless.clear();
+        }
+        case Ruling.Restore(_, long reinstatement) -> {
+          Lifted back = Objects.requireNonNull(lifted.remove(reinstatement));
+          require(
+              back.revocations.isEmpty() || back.newWork.isEmpty(),
+              () ->
+                  "To stop reinstatement " + reinstatement + " undoes " + back.newWork.getFirst());
+          endless.addAll(back.revocations);
+        }
         case Ruling.Unblock order when order.lastClock() != 0 -> {
           checkEnd(order);
+          liftedOf(order.principal()).forEach(each -> each.revocations.clear());
           unblockedBy.merge(order.principal(), repair, Math::max);
           // A plan that was discarded blocks, but leaves no revocation to fall inside.
           if (!endless.isEmpty()) {
@@ -122,9 +168,13 @@ final class RevokedAgentsAreBlocked implements Checker {
           }
           endless.clear();
         }
-        default -> {}
+        case Ruling.Unblock _, Ruling.Revoke _ -> {}
       }
     }
+  }
+
+  private Stream<Lifted> liftedOf(String principal) {
+    return lifted.values().stream().filter(each -> each.principal.equals(principal));
   }
 
   private boolean isBlocked(String principal) {

@@ -92,13 +92,14 @@ final class Simulation {
     replay =
         new StateEqualsSerialReplay(application.catalog(), replicas, repairs, rollout, effects);
     var inspector = cluster.inspector(Viewer.operator("operator"));
-    var deciders = new DecidersAreNamed(inspector, repairs);
+    var slips = new SlipsAreToldFromEarlierWork(cluster, repairs);
     checkers =
         List.of(
             new NoSavedWriteIsLost(cluster),
             new PublishedHistoryIsFinal(repairs),
             new OnlyTheClosureChanges(replicas, repairs),
             new RevokedAgentsAreBlocked(repairs, replicas),
+            slips,
             new LimitsHold(cluster, repairs),
             new LiveWritesContinue(repairs, application.releases().getFirst()),
             new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
@@ -108,7 +109,7 @@ final class Simulation {
             effects,
             new StatusesOnlyMoveForward(cluster, repairs),
             new SourcesAreWhole(cluster, inspector, replicas),
-            deciders,
+            new DecidersAreNamed(inspector, repairs),
             new QuestionsAreListed(inspector, replicas, rollout),
             new ReportsAreExact(cluster, inspector, replicas, repairs));
 
@@ -116,7 +117,13 @@ final class Simulation {
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
     operator =
         new Operator(
-            new Dice(seed, "operator"), features, cluster, repairs, clients, deciders::ordered);
+            new Dice(seed, "operator"),
+            features,
+            cluster,
+            repairs,
+            clients,
+            slips::fastestClock,
+            order -> checkers.forEach(checker -> checker.ordered(order)));
     cluster.setConditions(weather);
     cluster.setReceiver(receivers);
     cluster.onCommit(this::committed);

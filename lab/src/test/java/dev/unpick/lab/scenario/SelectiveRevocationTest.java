@@ -5,11 +5,10 @@ import static dev.unpick.lab.scenario.Shop.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.lab.scenario.Shop.Amount;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
-import dev.unpick.model.api.Query;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The agent was wrong in only some of its work, and goes back to work once it is mended. */
@@ -58,12 +58,10 @@ class SelectiveRevocationTest extends Scenario {
     var revocation =
         new Ruling.Revoke("A", 0, Long.MAX_VALUE).narrowedTo(new Selector("shop", "reprice", null));
     var order = new Control.Revoke(unpick.author(), List.of(revocation), false);
-    long time = ((Query.Time) cluster.call(shop, new Query.ShowTime())).micros();
-
-    RepairView plan = unpick.order(order.notBefore(time));
-    assertThat(unpick.order(order.notBefore(time + 1)).id()).isEqualTo(plan.id());
+    RepairView plan = unpick.order(order);
+    assertThat(unpick.order(order.notBefore(shop.wallClock())).id()).isEqualTo(plan.id());
     unpick.discard(plan);
-    var again = new Control.Revoke(unpick.author(), List.of(revocation), true).notBefore(time);
+    var again = new Control.Revoke(unpick.author(), List.of(revocation), true);
     unpick.finish(unpick.order(again));
 
     assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
@@ -110,19 +108,51 @@ class SelectiveRevocationTest extends Scenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"keep", "undo"})
-  void whatASlowClockMayHaveDatedBeforeTheOrderIsAskedAbout(String choice) {
-    Group shop = cluster.partitionOf("shop", "tea");
-    a.call(Shop.TAKE, new Amount("tea", 5));
+  @ValueSource(booleans = {false, true})
+  void theMailOfASlipIsCorrectedOnce(boolean wasDown) {
     unpick.advance(Duration.ofMinutes(5));
-    shop.skew(Duration.ofMinutes(-2));
-    a.call(Shop.TAKE, new Amount("tea", 1));
-    cluster.timeline().runFor(Duration.ofSeconds(1));
-    Network.Hold silence = cluster.network().hold((_, _) -> true);
+    office("ann").skew(Duration.ofMinutes(-2));
+    if (wasDown) {
+      office("ann").stop(0);
+    }
+    Network.Hold silence = cluster.network().hold((from, _) -> from == Catalog.COORDINATOR);
+    var lastHour = new Ruling.Revoke("A", 0, cluster.timeline().now() - TimeUnit.HOURS.toMicros(1));
+    RepairView repair = unpick.order(new Control.Revoke(unpick.author(), List.of(lastHour), true));
+    office("ann").start();
+    a.call(Office.ORDER, order("ann", Office.MAIL));
+    assertThat(inbox("ann")).hasSize(1);
+    silence.release();
+    unpick.finish(repair);
+
+    assertThat(unpick.decisions()).hasSize(wasDown ? 1 : 0);
+    unpick.decisions().forEach(asked -> unpick.decide(asked.undo()));
+    waitMinutes(20);
+
+    assertThat(unpick.get(Office.BALANCE, "ann")).isZero();
+    assertThat(inbox("ann")).containsExactly("Pay 10", "Not Pay 10: ignore it");
+  }
+
+  private Control.Revoke ofTheOffice() {
     var narrowed =
         new Ruling.Revoke("A", 0, Long.MAX_VALUE).narrowedTo(new Selector("office", null, null));
-    var order = new Control.Revoke(unpick.author(), List.of(narrowed), true);
-    RepairView repair = unpick.order(order.between(shop.wallClock() - 5_000_000, null));
+    return new Control.Revoke(unpick.author(), List.of(narrowed), true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"keep, PT0.9S, false", "undo, PT2M, true", "undo, PT3H, false", "keep, PT3H, true"})
+  void whatAPartitionThatWasDownDatesBeforeTheOrderIsAskedAbout(
+      String choice, Duration behind, boolean newCoordinator) {
+    Group shop = cluster.partitionOf("shop", "tea");
+    a.call(Shop.TAKE, new Amount("tea", 6));
+    unpick.advance(Duration.ofHours(5));
+    shop.stop(0);
+    if (newCoordinator) {
+      cluster.coordinator().restart();
+    }
+    Network.Hold silence = cluster.network().hold((_, _) -> true);
+    RepairView repair = unpick.order(ofTheOffice());
+    shop.skew(behind.negated());
+    shop.start();
     ActionId slip = a.call(Shop.TAKE, new Amount("tea", 30)).action();
     silence.release();
     unpick.finish(repair);
@@ -130,32 +160,31 @@ class SelectiveRevocationTest extends Scenario {
     assertThat(unpick.decisions()).extracting(Decision::action).containsExactly(slip);
     Decision asked = unpick.decisions().getFirst();
     unpick.decide(choice.equals("keep") ? asked.keep() : asked.undo());
-
     assertThat(unpick.decisions()).isEmpty();
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(choice.equals("keep") ? 64 : 94);
   }
 
-  /** Nodes give an order no second date for so small a difference. */
-  @Test
-  void aSlipUnderAClockThatIsHalfASecondSlowDoesNotStandUnasked() {
-    unpick.advance(Duration.ofMinutes(5));
-    cluster.partitionOf("shop", "tea").skew(Duration.ofMillis(-500));
+  @ParameterizedTest
+  @CsvSource({"PT0.5S, 0", "PT3H, 0", "PT0.5S, 1", "PT0.5S, 2"})
+  void aPartitionsOwnAnswerTellsASlipFromEarlierWork(Duration behind, int plainOrders) {
+    unpick.advance(Duration.ofHours(5));
+    cluster.partitionOf("shop", "tea").skew(behind.negated());
     unpick.settleAfterEachWrite(false);
     Network.Hold silence = cluster.network().hold((_, _) -> true);
-    var narrowed =
-        new Ruling.Revoke("A", 0, Long.MAX_VALUE).narrowedTo(new Selector("office", null, null));
-    RepairView repair = unpick.order(new Control.Revoke(unpick.author(), List.of(narrowed), true));
+    a.call(Shop.TAKE, new Amount("tea", 6));
+    var all = List.of(new Ruling.Revoke("A", 0, Long.MAX_VALUE));
+    for (int i = 0; i < plainOrders; i++) {
+      RepairView plan = unpick.order(new Control.Revoke(unpick.author(), all, false));
+      a.call(Shop.TAKE, new Amount("tea", 10));
+      unpick.order(new Control.Discard(unpick.author(), plan.id()));
+    }
+    RepairView repair = unpick.order(ofTheOffice());
     a.call(Shop.TAKE, new Amount("tea", 30));
     silence.release();
-
     unpick.finish(repair);
 
-    KnownBug.stillBreaks(
-        () ->
-            assertThat(
-                    Long.valueOf(100).equals(unpick.get(STOCK, "tea"))
-                        || !unpick.decisions().isEmpty())
-                .isTrue());
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(94);
+    assertThat(unpick.decisions()).isEmpty();
   }
 
   @Test

@@ -67,4 +67,12 @@ final class RevokedAgentsAreBlockedTest {
 
     assertThatThrownBy(() -> checker.repairDone(unblocking)).hasMessageContaining("brings back");
   }
+
+  @Test
+  void norAfterAReinstatement() {
+    RepairView revocation = unpick.revoke("bot");
+    checker.repairDone(unpick.reinstate("bot"));
+
+    assertThatThrownBy(() -> checker.repairDone(revocation)).hasMessageContaining("outlives");
+  }
 }

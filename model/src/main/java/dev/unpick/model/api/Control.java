@@ -2,7 +2,9 @@ package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.unpick.model.history.Ruling;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,28 +35,43 @@ public sealed interface Control extends Command {
   /**
    * Blocks principals at once and drafts their repair. {@code apply} publishes it as it goes.
    *
-   * @param earliestMicros no action that is dated before this has slipped in, whatever the
-   *     coordinator's clock says. A retry may give another
-   * @param unsureMicros if clocks differ, the earliest time that one of them may show
+   * @param earliestMicros the time of the fastest clock. A retry may give another
+   * @param cuts the clock values with which partitions have answered since the order was given. So
+   *     may these
    */
   record Revoke(
       Author author,
       List<Ruling.Revoke> revocations,
       boolean apply,
       @Nullable Long earliestMicros,
-      @Nullable Long unsureMicros)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> cuts)
       implements Control {
     public Revoke(Author author, List<Ruling.Revoke> revocations, boolean apply) {
       this(author, revocations, apply, null, null);
     }
 
-    public Revoke notBefore(@Nullable Long micros) {
-      return between(null, micros);
+    public Revoke notBefore(long micros) {
+      return new Revoke(author, revocations, apply, micros, cuts);
     }
 
-    /** Given while the cluster's clocks show times from one to another. */
-    public Revoke between(@Nullable Long slowest, @Nullable Long fastest) {
-      return new Revoke(author, revocations, apply, fastest, slowest);
+    public Revoke after(Map<Integer, Long> answers) {
+      return new Revoke(author, revocations, apply, earliestMicros, answers);
+    }
+
+    /** As its author gave it. */
+    public Revoke undated() {
+      return new Revoke(author, revocations, apply);
+    }
+
+    /**
+     * How long a partition may delay the block. Its answer is of use only to a narrowed revocation,
+     * now or later.
+     */
+    public Duration patience() {
+      boolean narrowed =
+          revocations.stream()
+              .anyMatch(each -> each.only() != null || each.untilMicros() != Long.MAX_VALUE);
+      return Duration.ofMillis(narrowed ? 500 : 100);
     }
 
     /** Its date, if a clock shows this time. */

@@ -118,7 +118,9 @@ public sealed interface Query extends Command {
   /** Answered with {@link ActiveCode}. */
   record ShowCode() implements Query {}
 
-  /** Answered with a {@link Time}. */
+  /**
+   * Answered with a {@link Time}: the clock value that divides its earlier actions from its later.
+   */
   record ShowTime() implements Query {}
 
   /**

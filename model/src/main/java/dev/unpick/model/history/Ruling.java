@@ -32,10 +32,12 @@ public sealed interface Ruling {
    *
    * @param orderedMicros when the principal was ordered blocked. What has slipped in since is
    *     cancelled too. Null if the range covers that anyway
-   * @param priorClocks for the partitions whose clock values had passed that time, how far they had
-   *     got before the order. What is no later has not slipped in, whatever a wrong clock dated it
-   * @param unsureMicros set if clocks differed or were unknown. A request from this time on that is
-   *     neither prior nor cancelled may have slipped in too
+   * @param cuts the clock values with which partitions answered once the order had been given. What
+   *     is later has slipped in, and nothing else has, whatever it is dated
+   * @param priorClocks how far the other partitions had last reported. What is no later has not
+   *     slipped in, whatever a wrong clock dated it
+   * @param unsureMicros set if some did not answer. A request that they had not reported may have
+   *     slipped in too. If one had never reported, that holds from this time on
    * @param only narrows the range, but not what has slipped in
    * @param lastClock set once the principal is unblocked. Nothing later is covered
    */
@@ -44,13 +46,14 @@ public sealed interface Ruling {
       long sinceMicros,
       long untilMicros,
       @Nullable Long orderedMicros,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> cuts,
       @Nullable Map<Integer, Long> priorClocks,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unsureMicros,
       @Nullable Selector only,
       @Nullable Long lastClock)
       implements OnPrincipal {
     public Revoke(String principal, long sinceMicros, long untilMicros) {
-      this(principal, sinceMicros, untilMicros, null, null, null, null, null);
+      this(principal, sinceMicros, untilMicros, null, null, null, null, null, null);
     }
 
     public Revoke narrowedTo(@Nullable Selector selector) {
@@ -59,6 +62,7 @@ public sealed interface Ruling {
           sinceMicros,
           untilMicros,
           orderedMicros,
+          cuts,
           priorClocks,
           unsureMicros,
           selector,
@@ -73,27 +77,36 @@ public sealed interface Ruling {
               sinceMicros,
               untilMicros,
               orderedMicros,
+              cuts,
               priorClocks,
               unsureMicros,
               only,
               clock);
     }
 
-    public Revoke orderedAt(
-        long micros, @Nullable Map<Integer, Long> prior, @Nullable Long unsure) {
-      boolean covered = sinceMicros <= micros && untilMicros == Long.MAX_VALUE && only == null;
+    /** A revocation of all that its principal has ever done needs none of this. */
+    public Revoke orderedAt(long micros, Moment moment) {
+      boolean endless = untilMicros == Long.MAX_VALUE && only == null;
+      Moment noted = endless && sinceMicros <= 0 ? Moment.UNKNOWN : moment;
       return new Revoke(
           principal,
           sinceMicros,
           untilMicros,
-          covered ? null : micros,
-          prior,
-          unsure,
+          endless && sinceMicros <= micros ? null : micros,
+          noted.cuts(),
+          noted.priorClocks(),
+          noted.unsureMicros(),
           only,
           lastClock);
     }
 
-    /** It concerns nothing before this time. */
+    /** It concerns nothing below this clock value. That is never below an action's time. */
+    public long earliestClock(int partition) {
+      Long known = knownClock(partition);
+      return Math.min(earliestMicros(), known == null ? Long.MAX_VALUE : known);
+    }
+
+    /** It concerns nothing before this time, unless a clock was far out. */
     public long earliestMicros() {
       long ordered = Objects.requireNonNullElse(orderedMicros, sinceMicros);
       return Math.min(
@@ -111,13 +124,20 @@ public sealed interface Ruling {
           && request.isBy(principal)
           && (lastClock == null || action.position().clock() <= lastClock)
           && ((spans(time) && (only == null || only.matches(service, action)))
-              || (orderedMicros != null && orderedMicros <= time && !isPrior(action.position())));
+              || hasSlipped(action));
+    }
+
+    private boolean hasSlipped(Action action) {
+      return !isPrior(action.position())
+          && ((orderedMicros != null && orderedMicros <= action.wallMicros())
+              || (cuts != null && cuts.containsKey(action.position().partition())));
     }
 
     /** Whether an action that it does not cover may have come after the order all the same. */
     public boolean mayHaveSlipped(Action action) {
       return unsureMicros != null
-          && unsureMicros <= action.wallMicros()
+          && (unsureMicros <= action.wallMicros()
+              || knownClock(action.position().partition()) != null)
           && action.origin() instanceof Origin.Request request
           && request.isBy(principal)
           && (lastClock == null || action.position().clock() <= lastClock)
@@ -125,9 +145,22 @@ public sealed interface Ruling {
     }
 
     private boolean isPrior(Position position) {
-      return priorClocks != null
-          && position.clock() <= priorClocks.getOrDefault(position.partition(), 0L);
+      Long known = knownClock(position.partition());
+      return known != null && position.clock() <= known;
     }
+
+    private @Nullable Long knownClock(int partition) {
+      Long cut = cuts == null ? null : cuts.get(partition);
+      return cut != null || priorClocks == null ? cut : priorClocks.get(partition);
+    }
+  }
+
+  /** How far each partition had got when an order was given. See {@link Revoke} for the parts. */
+  record Moment(
+      @Nullable Map<Integer, Long> cuts,
+      @Nullable Map<Integer, Long> priorClocks,
+      @Nullable Long unsureMicros) {
+    public static final Moment UNKNOWN = new Moment(null, null, null);
   }
 
   /** Ends every earlier revocation of a principal. */

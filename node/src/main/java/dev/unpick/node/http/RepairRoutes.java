@@ -58,11 +58,7 @@ final class RepairRoutes {
     var command =
         new Control.Revoke(
             exchange.author(order.reason()), revocations, Boolean.TRUE.equals(order.apply()));
-    // The coordinator's node knows each clock only as it was up to a second ago.
-    boolean sparesRecentWork =
-        revocations.stream()
-            .anyMatch(each -> each.only() != null || each.untilMicros() != Long.MAX_VALUE);
-    return one(sparesRecentWork ? command.notBefore(times.afterAll()) : command);
+    return one(command.after(times.ask(command.patience())));
   }
 
   private static Ruling.Revoke ruling(Orders.Target target) {

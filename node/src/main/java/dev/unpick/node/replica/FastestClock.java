@@ -27,9 +27,6 @@ final class FastestClock implements Links.Service {
   /** A reading that was delayed is too low, so the highest of this many counts. */
   private static final int READINGS = 10;
 
-  /** Clocks that differ by no more than this are taken to agree. */
-  private static final long AGREEING_MICROS = 1_000_000;
-
   private final String self;
   private final LongSupplier monotonicMicros;
 
@@ -78,14 +75,14 @@ final class FastestClock implements Links.Service {
     return leads.keySet().stream().mapToLong(this::timeOf).reduce(highestMicros, Math::max);
   }
 
-  /** The commands, with each revocation given the span of the cluster's clocks. */
+  /** The commands, with each revocation dated by the fastest clock. */
   List<Command> date(List<? extends Command> commands) {
     return commands.stream()
         .<Command>map(command -> command instanceof Control.Revoke order ? date(order) : command)
         .toList();
   }
 
-  /** A clock that nobody here has heard may be as far out as that of any node that can link. */
+  /** A clock that nobody here has heard may be as far ahead as that of any node that can link. */
   private synchronized Control.Revoke date(Control.Revoke order) {
     LongSummaryStatistics times =
         leads.keySet().stream().mapToLong(this::timeOf).summaryStatistics();
@@ -93,11 +90,7 @@ final class FastestClock implements Links.Service {
       return order;
     }
     long unknown = leads.keySet().containsAll(members) ? 0 : Timestamps.MAX_SKEW_MICROS;
-    long slowest = Math.min(times.getMin(), times.getMax() - unknown);
-    long fastest = Math.max(times.getMax(), times.getMin() + unknown);
-    return order.between(
-        fastest - slowest > AGREEING_MICROS ? slowest : null,
-        order.dateAt(Math.max(micros(), fastest)));
+    return order.notBefore(Math.max(micros(), times.getMin() + unknown));
   }
 
   private void note(String node, long micros) {

@@ -84,21 +84,17 @@ final class FastestClockTest {
   }
 
   @Test
-  void anOrderSpansTheClocksThatDiffer() {
+  void aSlowClockDoesNotDateAnOrder() {
     coordinator.retain(Set.of("coordinator", "fast"));
     hearFast(-120 * SECOND);
 
-    assertThat(dated().unsureMicros()).isEqualTo(now - 120 * SECOND);
-    hearFast(-SECOND / 2);
-    assertThat(dated().unsureMicros()).isNull();
     assertThat(dated().earliestMicros()).isEqualTo(now);
   }
 
   @Test
-  void aClockThatNobodyHasHeardMayBeTenMinutesOutEitherWay() {
+  void aClockThatNobodyHasHeardMayBeTenMinutesAhead() {
     coordinator.retain(Set.of("coordinator", "fast"));
 
-    assertThat(dated().unsureMicros()).isEqualTo(now - 600 * SECOND);
     assertThat(dated().earliestMicros()).isEqualTo(now + 600 * SECOND);
   }
 }
