@@ -21,7 +21,26 @@ Considered, and dropped before they were written:
 
 - Jumping the term, so that its high bits are the lineage. Terms are 32 bits in MicroRaft, a flapping group could cross the boundary by itself, and two resumes that know nothing of each other would tie.
 - Freezing all survivors first. It is not needed: a survivor that hears of the lineage before its order is superseded, and the order revives it.
-- An identity from the founding. Blank replicas cannot agree on one before they have a log. Two foundings now need a file that has dropped every holder, which `LayoutRecord` refuses where it can see their folders.
+- An identity from the founding. Blank replicas cannot agree on one before they have a log. One that the first node draws by itself would, after a lost disk, supersede the true one. A group is [founded once](#founded-once) instead.
+
+## Founded once
+
+Empty replicas cannot tell a first start from a file that has dropped every holder, so something else has to remember.
+
+- Each node keeps the groups that it has seen commit or lead (`Foundings`), and says so with every `Absent` and every status. Since a founding already needs every node's word, one that remembers is enough.
+- If every node is new, only the secrets folder comes from the old cluster. It names the first nodes (`Founders`). With none of them left, a node takes every group to have run until it has found the coordinator. Holding back only the coordinator was not enough: the partitions would be founded, and be taken for the real ones once the old nodes were back.
+
+The replicas are then `lost`, and a person says whether to start empty. That also ends a silent case: a group whose replicas have all been wiped.
+Not covered: new nodes with new secrets, which are a new cluster, and nodes on this machine that hold no folder of the group, which are not asked.
+
+## Marks have serial numbers
+
+A node that leaves a machine leaves its marks there. A replica can only become current elsewhere with a majority of the others, and can only
+do harm after its return with a majority that includes itself. The two meet, so the others can tell it. An unproven replica draws a higher number than any that they know for it, and
+counts only answers that repeat it. A replica that its mark proves takes no part before a majority has repeated that mark's number.
+The numbers need no disk: whoever loses its mark gets a floor, and the numbers with it.
+
+A limit on a mark's age was dropped. It would halt a majority that restarts late, and miss a quick return.
 
 ## What the simulation found
 
@@ -38,5 +57,6 @@ It must serve in that case, so it serves in this one. A reboot, or a resume on t
 
 - A first start or a new service waits for every node on other hosts. `replica resume --gone` founds a group without one.
 - A replica that restarts asks its members once before it stands: up to a second, if one is silent.
+- It also follows and votes only once a majority has answered it, which takes one round trip. A wiped replica needs to reach a majority itself, and not only the leader.
 - The vote file has format 3. Each node pings its fellows once a second.
 - `group-N.kept-1` folders stay until an operator deletes them.

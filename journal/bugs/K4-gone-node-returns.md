@@ -6,3 +6,5 @@
 - **Fix.** Each resume begins a lineage: see [the design](../moves-resumes-and-disks.md), also for the case that cannot be mended.
 - **Test.** `MoveSimulationTest.nodesThatWereDeclaredGoneTakeNoPartWhenTheyReturn`.
 - **Costs and what failed.** The first simulation of resumes failed 4 of 24 seeds through its own fault: it cut its history below what restarted survivors had applied.
+- **Narrowed since.** A resume is refused while a named node of the same machine holds its data folder, frozen or cut off. `LostCopiesTest.aNodeOfTheSameMachineThatIsOnlyCutOffIsNotGone`.
+- **Still open, and why no fix exists.** Take a, b and c. In one history c dies, and a and b restart. In the other a and b stop, c is resumed alone and is then cut off, and a and b restart. No message, file or mark differs for a and b. The first history must serve, since a majority survives, so the second does. Asking a person does not help: the resume is that question, and was answered wrongly. Refusing every resume of a minority would leave a group whose majority has really burnt halted for good. `MoveSimulationTest.aGoneMajorityThatReachesNoSurvivorElectsNobody` is expected to fail.

@@ -725,6 +725,7 @@ paths:
     post:
       operationId: resume
       summary: Resume a group without replicas that are gone for good
+      description: With nobody in `gone`, it starts a group that is `lost` again, empty.
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/group"

@@ -7,6 +7,7 @@ import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.auth.Credentials;
+import dev.unpick.node.auth.Founders;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
@@ -204,12 +205,13 @@ public final class Node implements AutoCloseable {
         .collect(toMap(NodeSpec::name, node -> new Address(node.host(), node.peerPort())));
   }
 
-  private static Placement placement(Cluster cluster, NodeSpec self) {
+  private static Placement placement(Cluster cluster, NodeSpec self) throws IOException {
     return new Placement(
         cluster.groups().stream().map(GroupSpec::nodeNames).toList(),
         cluster.nodes().stream()
             .filter(node -> node.host().equals(self.host()))
-            .collect(toMap(NodeSpec::name, NodeSpec::data)));
+            .collect(toMap(NodeSpec::name, NodeSpec::data)),
+        Founders.areAllGone(cluster));
   }
 
   /** Takes up new keys, and new nodes and placements. Anything else waits for a restart. */

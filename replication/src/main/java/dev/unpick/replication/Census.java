@@ -2,7 +2,7 @@ package dev.unpick.replication;
 
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +19,9 @@ public final class Census {
           .thenComparing(status -> status.members().contains(status.node()));
 
   private final Map<String, LogStatus> logs = new TreeMap<>();
-  private final Set<String> absent = new HashSet<>();
+
+  /** With whether each knows that the group has run. */
+  private final Map<String, Boolean> absent = new HashMap<>();
 
   public void add(LogStatus status) {
     absent.remove(status.node());
@@ -27,9 +29,9 @@ public final class Census {
   }
 
   /** The node runs, and has no replica of the group. */
-  public void addAbsent(String node) {
+  public void addAbsent(String node, boolean hasRun) {
     logs.remove(node);
-    absent.add(node);
+    absent.put(node, hasRun);
   }
 
   public Collection<LogStatus> logs() {
@@ -37,7 +39,13 @@ public final class Census {
   }
 
   public boolean hasHeard(String node) {
-    return logs.containsKey(node) || absent.contains(node);
+    return logs.containsKey(node) || absent.containsKey(node);
+  }
+
+  /** Whether the group is known to have run, and nobody who was heard has any of its log. */
+  public boolean isMissing() {
+    return logs.values().stream().allMatch(LogStatus::blank)
+        && (absent.containsValue(true) || logs.values().stream().anyMatch(LogStatus::hasRun));
   }
 
   /** Some replica must have been heard. */
@@ -74,14 +82,15 @@ public final class Census {
    * The nodes that have to be heard before the best log so far can be taken for the best of all.
    *
    * <p>Its members are enough while each has a log, since they would know of a move. One that has
-   * none may have retired after a move, so then the nodes of the placement count too. If most have
-   * none, or there is no log at all, the group could be anywhere.
+   * none may have retired after a move, so then the nodes of the placement count too, as they do
+   * for a lone member, whose disk may be from before a move. If most have none, or there is no log
+   * at all, the group could be anywhere.
    */
   public Set<String> witnesses(Whereabouts where, Set<String> gone) {
     LogStatus best = best();
     var nodes = new TreeSet<>(best.members());
     long empty = nodes.stream().filter(this::isEmpty).count();
-    if (best.blank() || empty > 0 || nodes.stream().anyMatch(gone::contains)) {
+    if (best.blank() || empty > 0 || nodes.size() == 1 || nodes.stream().anyMatch(gone::contains)) {
       nodes.addAll(where.placed());
     }
     if (empty > best.members().size() / 2 || (best.blank() && !gone.isEmpty())) {
@@ -123,6 +132,6 @@ public final class Census {
 
   private boolean isEmpty(String node) {
     LogStatus status = logs.get(node);
-    return status == null ? absent.contains(node) : status.blank();
+    return status == null ? absent.containsKey(node) : status.blank();
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param members the voters by its log or, while that is blank, by its cluster file
  * @param changingMembers whether that list has yet to commit
  * @param learner whether its log has it as a newcomer that does not vote yet
+ * @param hasRun whether its node knows that the group has run, here or elsewhere
  * @param waitingFor while its disk is unproven, the nodes that it has not heard from
  */
 public record LogStatus(
@@ -26,6 +27,7 @@ public record LogStatus(
     List<String> members,
     boolean changingMembers,
     boolean learner,
+    boolean hasRun,
     List<String> waitingFor) {
 
   public boolean leads() {

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * What a node can tell of where a group is without asking. Only the group's log says who its
- * members are. Neither method may block.
+ * members are. No method may block.
  */
 public interface Whereabouts {
   /** Where the group should be. If no node holds it yet, these found it. */
@@ -13,5 +13,8 @@ public interface Whereabouts {
   /** Every other node that may hold it. */
   List<String> others();
 
-  record Fixed(List<String> placed, List<String> others) implements Whereabouts {}
+  /** Whether this node knows that the group has run somewhere. It is then not founded again. */
+  boolean hasRun();
+
+  record Fixed(List<String> placed, List<String> others, boolean hasRun) implements Whereabouts {}
 }

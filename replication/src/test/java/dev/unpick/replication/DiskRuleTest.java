@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.unpick.knownbugs.KnownBug;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,12 +29,16 @@ class DiskRuleTest {
     WIPED,
     ROLLED_BACK,
     ROLLED_BACK_AND_REBOOTED,
-    LAST_ENTRY_DAMAGED
+    LAST_ENTRY_DAMAGED,
+    LOG_ZEROED,
+    LOG_DELETED
   }
 
   /** Only the leader and the harmed replica had the entry, so the other two must not elect. */
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(
+      names = {"LOG_ZEROED", "LOG_DELETED"},
+      mode = EnumSource.Mode.EXCLUDE)
   void anAcknowledgedEntrySurvives(Harm harm) throws IOException {
     try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
       group.write("early");
@@ -159,7 +163,7 @@ class DiskRuleTest {
       if (rebooted) {
         group.loseMark("a");
       }
-      Path segment = group.folder("a").resolve("log/00000000000000000001.log1");
+      Path segment = segment(group, "a");
       byte[] damaged = Files.readAllBytes(segment);
 
       for (int attempt = 0; attempt < 2; attempt++) {
@@ -169,17 +173,36 @@ class DiskRuleTest {
     }
   }
 
-  @Test
-  void damageInTheVeryLastEntryIsReportedAfterAReboot() throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"LAST_ENTRY_DAMAGED", "LOG_ZEROED", "LOG_DELETED"})
+  void damageInTheVeryLastEntryIsReportedAfterAReboot(Harm harm) throws IOException {
     try (var group = new TestGroup(root, "a").startAll()) {
       group.write("acknowledged");
       group.kill("a");
-      inflict(Harm.LAST_ENTRY_DAMAGED, group, "a");
+      inflict(harm, group, "a");
       group.loseMark("a");
 
-      Throwable refusal = catchThrowable(() -> group.start("a"));
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> group.start("a")).isInstanceOf(CorruptionException.class);
+      }
+    }
+  }
 
-      KnownBug.stillBreaks(() -> assertThat(refusal).isInstanceOf(CorruptionException.class));
+  @Test
+  void anOperatorCanGiveUpTheDamagedEndOfTheOnlyLog() throws IOException {
+    try (var group = new TestGroup(root, "a").startAll()) {
+      group.write("early", "acknowledged");
+      group.kill("a");
+      inflict(Harm.LAST_ENTRY_DAMAGED, group, "a");
+      String refusal = catchThrowable(() -> group.start("a")).getMessage();
+
+      try (var file = new RandomAccessFile(segment(group, "a").toFile(), "rw")) {
+        file.setLength(Long.parseLong(refusal.replaceFirst(".*at byte (\\d+) .*", "$1")));
+      }
+      Files.delete(group.folder("a").resolve("written"));
+      group.start("a");
+      group.write("late");
+      group.awaitEverywhere("early", "late");
     }
   }
 
@@ -216,6 +239,10 @@ class DiskRuleTest {
     }
   }
 
+  private static Path segment(TestGroup group, String name) {
+    return group.folder(name).resolve("log/00000000000000000001.log1");
+  }
+
   private static void inflict(Harm harm, TestGroup group, String name) throws IOException {
     switch (harm) {
       case WIPED -> group.wipe(name);
@@ -224,8 +251,10 @@ class DiskRuleTest {
         group.rollBack(name);
         group.loseMark(name);
       }
+      case LOG_ZEROED -> Files.write(segment(group, name), new byte[4096]);
+      case LOG_DELETED -> Files.delete(segment(group, name));
       case LAST_ENTRY_DAMAGED -> {
-        Path segment = group.folder(name).resolve("log/00000000000000000001.log1");
+        Path segment = segment(group, name);
         String bytes = Files.readString(segment, StandardCharsets.ISO_8859_1);
         Files.writeString(
             segment, bytes.replace("acknowledged", "acknowledgeD"), StandardCharsets.ISO_8859_1);

@@ -35,9 +35,11 @@ final class TestNode implements LogListener, AutoCloseable {
     entries.addAll(initial);
     links = Links.open(config, InstantSource.system());
     replication =
-        new RaftReplication(links, marks, folder.resolveSibling(name + "-shared-log"), _ -> true);
+        new RaftReplication(
+            links, marks, folder.resolveSibling(name + "-shared-log"), _ -> true, _ -> false);
     try {
-      log = replication.open("test", folder, new Whereabouts.Fixed(members, List.of()), this);
+      log =
+          replication.open("test", folder, new Whereabouts.Fixed(members, List.of(), false), this);
     } catch (IOException e) {
       close();
       throw e;

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -135,13 +136,24 @@ public final class ReplicaCommand {
   static final class Resume extends ForGroups {
     private static final int SECONDS_TO_STEP_DOWN = 5;
 
-    @Option(
-        names = "--gone",
-        required = true,
-        split = ",",
-        paramLabel = "NODE",
-        description = "The nodes that will never come back with their disks.")
-    private List<String> gone = new ArrayList<>();
+    static final class Loss {
+      @Option(
+          names = "--gone",
+          required = true,
+          split = ",",
+          paramLabel = "NODE",
+          description = "The nodes that will never come back with their disks.")
+      private List<String> gone = new ArrayList<>();
+
+      @Option(
+          names = "--start-empty",
+          required = true,
+          description = "Start each group that is lost again, with no data.")
+      private boolean startEmpty;
+    }
+
+    @ArgGroup(multiplicity = "1")
+    private Loss loss = new Loss();
 
     @Mixin private ReasonOption reason = new ReasonOption();
 
@@ -154,12 +166,12 @@ public final class ReplicaCommand {
         Thread.sleep(Duration.ofSeconds(1));
         replicas = Replicas.of(connection, group);
       }
-      return !replicas.isHaltedBy(gone)
+      return !(loss.startEmpty ? replicas.areLost() : replicas.isHaltedBy(loss.gone))
           ? Optional.empty()
           : Optional.of(
               await(
                   Replicas.order(
-                      connection, group, "resume", new Orders.Resume(gone, reason.text()))));
+                      connection, group, "resume", new Orders.Resume(loss.gone, reason.text()))));
     }
   }
 }

@@ -57,6 +57,10 @@ record Replicas(List<ReplicaStatus> replicas) {
         && replicas.stream().map(ReplicaStatus::node).anyMatch(nodes::contains);
   }
 
+  boolean areLost() {
+    return replicas.stream().anyMatch(it -> it.state() == ReplicaStatus.State.LOST);
+  }
+
   static String table(Map<String, Replicas> byGroup) {
     var table = new TextTable("Group", "node", "state", "term", "last entry", "applied", "");
     byGroup.forEach(

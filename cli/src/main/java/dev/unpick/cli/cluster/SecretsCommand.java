@@ -2,6 +2,7 @@ package dev.unpick.cli.cluster;
 
 import dev.unpick.cli.access.ClusterOption;
 import dev.unpick.node.auth.Certificates;
+import dev.unpick.node.auth.Founders;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.terminal.Terminal;
@@ -38,13 +39,14 @@ public final class SecretsCommand {
     protected Secrets run(Terminal terminal) throws IOException {
       Cluster cluster = clusterOption.read();
       KeyRing ring = KeyRing.createIfMissing(cluster.secrets());
+      Founders.noteIfMissing(cluster);
       List<String> issued = cluster.tls() ? Certificates.issue(cluster, renew) : List.of();
       terminal.say("The secrets are in " + cluster.secrets());
       if (cluster.tls()) {
         terminal.say(
             """
             Issued %s. Copy to each machine, keeping their paths:
-              keys.json, peers.secret, tls/authority.pem, and its own nodes' files in tls/nodes
+              keys.json, peers.secret, founders, tls/authority.pem, and its own nodes' files in tls/nodes
             No node needs tls/authority.key. Keep it somewhere safe, for adding nodes.\
             """
                 .formatted(Words.count(issued.size(), "certificate")));

@@ -54,7 +54,11 @@ final class AdminRoutes {
     order.gone().forEach(node -> Envelope.required("a node's name", node));
     String gone = String.join(", ", order.gone());
     Admission.checkLength("gone", gone.length(), MAX_NAMES_CHARS);
-    audit.admit(exchange, order.reason(), "resume", group.name() + " without " + gone);
+    audit.admit(
+        exchange,
+        order.reason(),
+        "resume",
+        group.name() + (gone.isEmpty() ? " empty" : " without " + gone));
     await(groups.resumeWithout(group.number(), Set.copyOf(order.gone())));
     return survey(group);
   }

@@ -52,8 +52,13 @@ final class Admin implements Links.Service {
    * such replica.
    *
    * @param log null unless that is open
+   * @param hasRun whether a node with no such replica knows that the group has run
    */
-  record Result(@Nullable ReplicaStatus status, @Nullable LogStatus log, @Nullable String error) {}
+  record Result(
+      @Nullable ReplicaStatus status,
+      @Nullable LogStatus log,
+      @Nullable String error,
+      boolean hasRun) {}
 
   private final Links links;
   private final Map<Integer, Replica> replicas;
@@ -146,7 +151,9 @@ final class Admin implements Links.Service {
     Census census = survey.census();
     survey.replicas().forEach(status -> checkResumable(status, gone, census));
     List<String> nodes = survey.replicas().stream().map(ReplicaStatus::node).toList();
-    if (census.logs().isEmpty() || nodes.stream().noneMatch(gone::contains)) {
+    if (gone.isEmpty()
+        ? !survey.isLost()
+        : census.logs().isEmpty() || nodes.stream().noneMatch(gone::contains)) {
       throw new IllegalArgumentException("Name some, but not all, of " + nodes);
     }
     var order = new Order(group, null, census.resumption(clock.millis()));
@@ -158,10 +165,14 @@ final class Admin implements Links.Service {
     }
   }
 
-  private static void checkResumable(ReplicaStatus status, Set<String> gone, Census census) {
+  private void checkResumable(ReplicaStatus status, Set<String> gone, Census census) {
     String node = status.node();
     if (gone.contains(node) && status.state() != State.UNREACHABLE) {
       throw new IllegalStateException(node + " is not gone: it answers. Stop it first");
+    }
+    if (gone.contains(node) && locator.get().runsHere(node)) {
+      throw new IllegalStateException(
+          node + " is not gone: its process holds its data folder. Kill it first");
     }
     if (!gone.contains(node) && !census.hasHeard(node)) {
       throw new IllegalStateException(
@@ -193,6 +204,9 @@ final class Admin implements Links.Service {
         wanted.addAll(where.others());
       }
       if (answers.keySet().containsAll(wanted)) {
+        if (survey.census().logs().stream().anyMatch(log -> log.appliedIndex() > 0)) {
+          locator.get().foundings().note(group);
+        }
         return survey;
       }
     }
@@ -217,7 +231,7 @@ final class Admin implements Links.Service {
           if (result.log() != null) {
             census.add(result.log());
           } else if (result.status() == null && result.error() == null) {
-            census.addAbsent(node);
+            census.addAbsent(node, result.hasRun());
           }
         });
     Set<String> expected = new LinkedHashSet<>(where.placed());
@@ -258,7 +272,8 @@ final class Admin implements Links.Service {
     Replica replica = replicas.get(order.group());
     boolean onlyAsks = order.members() == null && order.resumption() == null;
     if (replica == null && onlyAsks && !mayHold.test(order.group())) {
-      return completedFuture(new Result(null, null, null));
+      return completedFuture(
+          new Result(null, null, null, locator.get().foundings().hasRun(order.group())));
     }
     if (replica == null) {
       throw new IllegalStateException(links.self() + " runs no replica of group " + order.group());
@@ -269,12 +284,12 @@ final class Admin implements Links.Service {
             : order.members() != null
                 ? replica.runningOrThrow().log().changeMembers(order.members())
                 : replica.runningOrThrow().log().resume(requireNonNull(order.resumption()));
-    return done.thenApply(_ -> new Result(replica.status(), replica.logStatus(), null));
+    return done.thenApply(_ -> new Result(replica.status(), replica.logStatus(), null, false));
   }
 
   private static Result failure(Throwable error) {
     Throwable cause =
         error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
-    return new Result(null, null, String.valueOf(cause.getMessage()));
+    return new Result(null, null, String.valueOf(cause.getMessage()), false);
   }
 }

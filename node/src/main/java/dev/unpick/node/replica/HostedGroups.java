@@ -1,8 +1,5 @@
 package dev.unpick.node.replica;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Machine;
 import dev.unpick.core.partition.Workers;
@@ -16,7 +13,6 @@ import dev.unpick.node.transport.Courier;
 import dev.unpick.node.transport.Leaders;
 import dev.unpick.node.transport.ReplySink;
 import dev.unpick.node.transport.Router;
-import dev.unpick.replication.disk.Durable;
 import dev.unpick.replication.disk.Mark;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.Detours;
@@ -62,6 +58,7 @@ final class HostedGroups implements Groups {
           2, Thread.ofPlatform().name("replica-upkeep-", 0).daemon().factory());
   private final ReplicaThreads threads = ReplicaThreads.forThisMachine();
   private final FileChannel folderLock;
+  private final Foundings foundings;
   private final Links links;
   private final Leaders leaders;
   private final Router router;
@@ -76,17 +73,19 @@ final class HostedGroups implements Groups {
 
   HostedGroups(GroupsConfig config, Services.Machines machines, InstantSource system)
       throws IOException {
-    locator = new Locator(config.links().peers().keySet(), config.placement());
+    foundings =
+        new Foundings(config.data(), config.placement().replicas().size(), this::lacksFounders);
+    locator = new Locator(config.links().peers().keySet(), config.placement(), foundings);
     var clock = new SteadyClock(system, System::nanoTime);
     Connectors connectors = Connectors.open(config.connectors(), System.getenv(), clock);
-    folderLock = lock(config.data());
+    folderLock = DataLock.take(config.data());
     try {
       links = Links.open(config.links(), clock);
     } catch (IOException | RuntimeException e) {
       folderLock.close();
       throw e;
     }
-    leaders = new Leaders(links.self(), this::placedOn, replicas::get);
+    leaders = new Leaders(links.self(), this::placedOn, replicas::get, foundings::note);
     var detours = new Detours(links);
     router = new Router(detours, leaders, WORKERS);
     var courier = new Courier(detours, leaders);
@@ -99,7 +98,8 @@ final class HostedGroups implements Groups {
                 links,
                 config.marks(),
                 config.data().resolve("shared-log"),
-                name -> mayHold(RunningReplica.groupOf(name))),
+                name -> mayHold(RunningReplica.groupOf(name)),
+                name -> foundings.hasRun(RunningReplica.groupOf(name))),
             machines,
             clock,
             new FastestClock(links.self(), () -> System.nanoTime() / 1000),
@@ -213,7 +213,7 @@ final class HostedGroups implements Groups {
   @Override
   public void reconfigure(Map<String, Address> peers, Placement changed) {
     links.setAddresses(peers);
-    locator = new Locator(Set.copyOf(peers.keySet()), changed);
+    locator = new Locator(Set.copyOf(peers.keySet()), changed, foundings);
     services.fastestClock().retain(peers.keySet());
     startReplicas();
   }
@@ -227,6 +227,7 @@ final class HostedGroups implements Groups {
   public void close() {
     if (closed.compareAndSet(false, true)) {
       upkeep.shutdown();
+      WORKERS.execute(this::noteFoundings);
       awaitAll(
           replicas.entrySet().stream().map(it -> retire(it.getKey(), it.getValue())).toList(),
           StopLimits.HANDOVERS);
@@ -262,6 +263,17 @@ final class HostedGroups implements Groups {
 
   private List<String> placedOn(int group) {
     return locator.placement().nodesOf(group);
+  }
+
+  private boolean lacksFounders() {
+    return locator.placement().lacksFounders();
+  }
+
+  private void noteFoundings() {
+    localStatus().stream()
+        .filter(status -> status.appliedIndex() > 0)
+        .forEach(status -> foundings.note(status.group()));
+    foundings.save();
   }
 
   /** Once the node has started, each folder has its replica. */
@@ -323,6 +335,10 @@ final class HostedGroups implements Groups {
   private void keepUp() {
     tellTime();
     services.diskSpace().measure();
+    noteFoundings();
+    if (foundings.isAdrift()) {
+      var _ = admin.survey(Catalog.COORDINATOR);
+    }
     if (replicas.values().removeIf(Replica::hasLeft) && !closed.get()) {
       startReplicas();
     }
@@ -362,15 +378,5 @@ final class HostedGroups implements Groups {
         .orTimeout(limit.toSeconds(), TimeUnit.SECONDS)
         .handle((_, error) -> error == null)
         .join();
-  }
-
-  private static FileChannel lock(Path data) throws IOException {
-    Durable.createDirectories(data);
-    FileChannel channel = FileChannel.open(data.resolve("replicas.lock"), CREATE, WRITE);
-    if (channel.tryLock() == null) {
-      channel.close();
-      throw new IOException("Another node is using the data folder " + data);
-    }
-    return channel;
   }
 }

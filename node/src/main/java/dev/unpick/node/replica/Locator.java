@@ -10,13 +10,20 @@ import java.util.Set;
  * Where each group may be, by the cluster file. A group can be on any node, since a placement only
  * says where it should go.
  */
-record Locator(Set<String> nodes, Placement placement) {
+record Locator(Set<String> nodes, Placement placement, Foundings foundings) {
   /** It looks at the disk: a neighbour without the group's folder need not be asked, or be up. */
   Whereabouts.Fixed locate(int group) {
     List<String> placed = placement.nodesOf(group);
     return new Whereabouts.Fixed(
         placed,
-        nodes.stream().filter(node -> !placed.contains(node) && mayHold(node, group)).toList());
+        nodes.stream().filter(node -> !placed.contains(node) && mayHold(node, group)).toList(),
+        foundings.hasRun(group));
+  }
+
+  /** Whether the node is of this machine and its process exists, if only frozen or cut off. */
+  boolean runsHere(String node) {
+    Path data = placement.neighbours().get(node);
+    return data != null && DataLock.isHeld(data);
   }
 
   private boolean mayHold(String node, int group) {

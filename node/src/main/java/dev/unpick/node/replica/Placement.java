@@ -11,10 +11,12 @@ import java.util.stream.IntStream;
  *
  * @param replicas by group number; a group's leadership returns to its first node when that is fit
  * @param neighbours the data folders of the nodes that run on this machine
+ * @param lacksFounders whether none of the nodes is left that the cluster began on
  */
-public record Placement(List<List<String>> replicas, Map<String, Path> neighbours) {
+public record Placement(
+    List<List<String>> replicas, Map<String, Path> neighbours, boolean lacksFounders) {
   public Placement(List<List<String>> replicas) {
-    this(replicas, Map.of());
+    this(replicas, Map.of(), false);
   }
 
   public Placement {

@@ -33,6 +33,11 @@ final class Replica implements LocalReplica, Whereabouts {
 
   private static final long SEARCH_GAP_NANOS = Duration.ofSeconds(30).toNanos();
 
+  private static final String LOST =
+      "Its group has run, or its cluster began on other nodes, and no node of the cluster file has"
+          + " its data. Put back those that do. To do without it, run `unpick replica resume"
+          + " --start-empty`";
+
   private interface Move {
     Path make() throws IOException;
   }
@@ -58,6 +63,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile @Nullable String failure;
   private volatile @Nullable String misfit;
   private volatile boolean awaitsFounders;
+  private volatile boolean lost;
   private String lastLogged = "";
   private volatile boolean stopping;
   private volatile boolean stopped;
@@ -109,13 +115,16 @@ final class Replica implements LocalReplica, Whereabouts {
     if (fault != null) {
       return own.failed(fault);
     }
+    if (lost && isBlank(own)) {
+      return own.as(State.LOST, LOST);
+    }
     return awaitsFounders && isBlank(own)
         ? own.as(State.FOUNDING, "Its group is new, and starts once all its nodes have restarted")
         : own;
   }
 
   private static boolean isBlank(ReplicaStatus own) {
-    return own.lastIndex() == 0 && (own.state() == State.UNPROVEN || own.state() == State.FOUNDING);
+    return own.lastIndex() == 0 && own.isUnproven();
   }
 
   @Override
@@ -126,6 +135,11 @@ final class Replica implements LocalReplica, Whereabouts {
   @Override
   public List<String> others() {
     return others;
+  }
+
+  @Override
+  public boolean hasRun() {
+    return locator.get().foundings().hasRun(group);
   }
 
   /** Null unless its log is open. */
@@ -216,6 +230,7 @@ final class Replica implements LocalReplica, Whereabouts {
 
   private void act(@Nullable RunningReplica current, ReplicaStatus own, Survey survey) {
     List<ReplicaStatus> all = survey.replicas();
+    lost = survey.isLost();
     awaitsFounders = survey.awaitsFounders(placed());
     balancer
         .successor(own, placed().getFirst(), all, current != null && current.isPressed())

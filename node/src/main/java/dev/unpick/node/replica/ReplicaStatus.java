@@ -45,7 +45,9 @@ public record ReplicaStatus(
     FAILED,
     UNREACHABLE,
     /** Its group is new, and the cluster files of some of its nodes do not have it yet. */
-    FOUNDING
+    FOUNDING,
+    /** Its group has run, and no node of the cluster file has its log. */
+    LOST
   }
 
   static ReplicaStatus idle(int group, String node, State state, @Nullable String problem) {
@@ -90,9 +92,10 @@ public record ReplicaStatus(
 
   /** Whether its files opened without damage. */
   boolean running() {
-    return healthy()
-        || state == State.CATCHING_UP
-        || state == State.UNPROVEN
-        || state == State.FOUNDING;
+    return healthy() || state == State.CATCHING_UP || isUnproven();
+  }
+
+  boolean isUnproven() {
+    return state == State.UNPROVEN || state == State.FOUNDING || state == State.LOST;
   }
 }

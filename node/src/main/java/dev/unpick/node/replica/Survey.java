@@ -46,9 +46,19 @@ record Survey(List<ReplicaStatus> replicas, Census census) {
 
   /** Whether the group has never run, and some of its nodes have yet to restart to learn of it. */
   boolean awaitsFounders(List<String> placed) {
-    return census.logs().stream().allMatch(LogStatus::blank)
+    return !census.isMissing()
+        && census.logs().stream().allMatch(LogStatus::blank)
         && placed.stream().allMatch(census::hasHeard)
         && !census.logs().stream().map(LogStatus::node).toList().containsAll(placed);
+  }
+
+  /**
+   * Whether the group has run, and every node that could have its log has said that it does not.
+   */
+  boolean isLost() {
+    return census.isMissing()
+        && !census.logs().isEmpty()
+        && replicas.stream().allMatch(status -> census.hasHeard(status.node()));
   }
 
   private boolean isMajority(LogStatus of, String without, Predicate<LogStatus> counts) {

@@ -3,6 +3,7 @@ package dev.unpick.node.transport;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,12 @@ public final class Leaders {
   private final String self;
   private final IntFunction<List<String>> placement;
   private final Replicas replicas;
+  private final IntConsumer hasLed;
   private final Map<Integer, Guess> guesses = new ConcurrentHashMap<>();
 
-  public Leaders(String self, IntFunction<List<String>> placement, Replicas replicas) {
+  public Leaders(
+      String self, IntFunction<List<String>> placement, Replicas replicas, IntConsumer hasLed) {
+    this.hasLed = hasLed;
     this.self = self;
     this.placement = placement;
     this.replicas = replicas;
@@ -39,6 +43,7 @@ public final class Leaders {
 
   /** The node has just acted as the leader. */
   public void confirm(int group, String node) {
+    hasLed.accept(group);
     guesses.put(group, new Guess(node, true, System.nanoTime()));
   }
 

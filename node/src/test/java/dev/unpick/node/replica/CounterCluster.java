@@ -67,7 +67,7 @@ final class CounterCluster implements AutoCloseable {
 
   /** All on one machine, so that no group waits for the word of a node that never starts. */
   Placement place(List<List<String>> replicas) {
-    return new Placement(replicas, NODES.stream().collect(toMap(name -> name, this::data)));
+    return new Placement(replicas, NODES.stream().collect(toMap(name -> name, this::data)), false);
   }
 
   CounterCluster startAll() throws IOException {

@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -157,6 +159,58 @@ class LostCopiesTest {
 
       cluster.node("out").resumeWithout(0, Set.of("f")).join();
       assertThat(cluster.add(0)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aGroupThatHasRunStartsEmptyOnlyOnAnOperatorsWord() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(List.of("a"))).startAll()) {
+      cluster.add(0);
+      await("out has noted it", () -> Files.exists(cluster.data("out").resolve("founded/0")));
+      List.of("a", "out").forEach(cluster::kill);
+      cluster.addresses.keySet().retainAll(List.of("d", "out"));
+      cluster.placement = new Placement(List.of(List.of("d")));
+      cluster.start("out");
+      cluster.start("d");
+
+      await("d says so", () -> cluster.status("d").state() == State.LOST);
+      cluster.node("out").resumeWithout(0, Set.of()).join();
+      assertThat(cluster.add(0)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void nodesThatTheClusterDidNotBeginOnFoundNothingUntilTheyHaveFoundItsCoordinator()
+      throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE))) {
+      cluster.addresses.keySet().retainAll(List.of("d", "e", "out"));
+      cluster.placement = new Placement(List.of(List.of("d"), List.of("e")), Map.of(), true);
+      for (String name : cluster.addresses.keySet()) {
+        cluster.start(name);
+      }
+      await(
+          "they say so",
+          () -> Stream.of("d", "e").allMatch(it -> cluster.status(it).state() == State.LOST));
+
+      cluster.node("out").resumeWithout(0, Set.of()).join();
+      await("the other group is founded", () -> cluster.status("e").healthy());
+    }
+  }
+
+  @Test
+  void aNodeOfTheSameMachineThatIsOnlyCutOffIsNotGone() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      THREE.forEach(cluster::kill);
+      var blocked = new HashMap<>(cluster.addresses);
+      blocked.put("a", cluster.addresses.getOrDefault("f", new Address("127.0.0.1", 0)));
+      blocked.put("c", cluster.addresses.getOrDefault("e", new Address("127.0.0.1", 0)));
+      cluster.start("a", blocked);
+      cluster.start("c", blocked);
+      await("c runs", () -> cluster.status("c").running());
+
+      assertThatThrownBy(() -> cluster.node("c").resumeWithout(0, Set.of("a", "b")).join())
+          .hasMessageContaining("a is not gone: its process holds its data folder");
     }
   }
 

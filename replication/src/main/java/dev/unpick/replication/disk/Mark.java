@@ -1,6 +1,7 @@
 package dev.unpick.replication.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import dev.unpick.replication.Position;
 import java.io.Closeable;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +25,25 @@ import org.jspecify.annotations.Nullable;
  * It outlives the process but not the machine, so it cannot be rolled back with a disk. A disk that
  * holds all that the mark names has lost nothing. A mark exists only for a disk that was proven
  * current, and losing it is always safe.
+ *
+ * <pre>
+ * long version | long term | long voted | long last term | long last index | lines of "serial node"
+ * </pre>
  */
 public final class Mark implements Closeable {
   private static final long VERSION = 1;
   private static final int BYTES = 5 * Long.BYTES;
+  private static final byte[] NO_BYTES = {};
 
-  /** The latest term, whether a vote was cast in it, and the last entry on disk. */
-  public record Promises(long term, boolean voted, Position last) {}
+  /**
+   * The latest term, whether a vote was cast in it, and the last entry on disk.
+   *
+   * @param serials the number of each replica's latest mark, by node
+   */
+  public record Promises(long term, boolean voted, Position last, Map<String, Long> serials) {}
 
   private final @Nullable Path path;
-  private Promises promises = new Promises(0, false, Position.START);
+  private Promises promises = new Promises(0, false, Position.START, Map.of());
   private @Nullable RandomAccessFile file;
   private boolean closed;
 
@@ -115,11 +126,19 @@ public final class Mark implements Closeable {
       return null;
     }
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
-    if (bytes.remaining() != BYTES || bytes.getLong() != VERSION) {
+    if (bytes.remaining() < BYTES || bytes.getLong() != VERSION) {
       return null;
     }
     return new Promises(
-        bytes.getLong(), bytes.getLong() != 0, new Position(bytes.getLong(), bytes.getLong()));
+        bytes.getLong(),
+        bytes.getLong() != 0,
+        new Position(bytes.getLong(), bytes.getLong()),
+        UTF_8
+            .decode(bytes)
+            .toString()
+            .lines()
+            .map(line -> line.split(" ", 2))
+            .collect(toMap(words -> words[1], words -> Long.parseLong(words[0]))));
   }
 
   /** There is no mark until it is armed again. */
@@ -137,18 +156,24 @@ public final class Mark implements Closeable {
   public synchronized void arm() throws IOException {
     if (path != null && file == null && !closed) {
       file = new RandomAccessFile(path.toFile(), "rw");
-      write();
+      write(serialLines());
     }
   }
 
   public synchronized void noteVote(long term, boolean voted) throws IOException {
-    promises = new Promises(term, voted, promises.last());
-    write();
+    promises = new Promises(term, voted, promises.last(), promises.serials());
+    write(NO_BYTES);
   }
 
   public synchronized void noteLast(Position last) throws IOException {
-    promises = new Promises(promises.term(), promises.voted(), last);
-    write();
+    promises = new Promises(promises.term(), promises.voted(), last, promises.serials());
+    write(NO_BYTES);
+  }
+
+  /** Neither the nodes nor their numbers ever shrink, so the file need not be cut. */
+  public synchronized void noteSerials(Map<String, Long> serials) throws IOException {
+    promises = new Promises(promises.term(), promises.voted(), promises.last(), serials);
+    write(serialLines());
   }
 
   @Override
@@ -159,13 +184,19 @@ public final class Mark implements Closeable {
     }
   }
 
-  private void write() throws IOException {
+  private byte[] serialLines() {
+    var lines = new StringBuilder();
+    promises.serials().forEach((node, serial) -> lines.append(serial + " " + node + "\n"));
+    return lines.toString().getBytes(UTF_8);
+  }
+
+  private void write(byte[] rest) throws IOException {
     if (file != null) {
-      ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(VERSION);
+      ByteBuffer bytes = ByteBuffer.allocate(BYTES + rest.length).putLong(VERSION);
       bytes.putLong(promises.term()).putLong(promises.voted() ? 1 : 0);
       bytes.putLong(promises.last().term()).putLong(promises.last().index());
       file.seek(0);
-      file.write(bytes.array());
+      file.write(bytes.put(rest).array());
     }
   }
 }

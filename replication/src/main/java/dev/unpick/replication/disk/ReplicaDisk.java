@@ -11,12 +11,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's {@code vote} and {@code log/}. Each write is synced, and then moves the {@link Mark},
- * before it returns. One thread at a time writes, and any may read.
+ * A replica's {@code vote}, {@code log/} and {@code written}. Each write is synced, and then moves
+ * the {@link Mark}, before it returns. One thread at a time writes, and any may read.
  */
 public final class ReplicaDisk implements Closeable {
   private static final long SEGMENT_BYTES = 8 << 20;
@@ -27,10 +28,12 @@ public final class ReplicaDisk implements Closeable {
 
   private final Mark mark;
   private final VoteFile votes;
+  private final WrittenFile written;
   private final SegmentLog log;
   private final SharedLog shared;
   private final SharedTail tail;
   private boolean provenCurrent;
+  private Map<String, Long> provenSerials = Map.of();
   private long scrubbed;
   private List<Outlined> found = new ArrayList<>();
 
@@ -49,12 +52,18 @@ public final class ReplicaDisk implements Closeable {
     votes = new VoteFile(directory);
     // Replicas append the same bytes, and should not all start a new file for the same entry.
     long segmentBytes = ThreadLocalRandom.current().nextLong(SEGMENT_BYTES * 7 / 8, SEGMENT_BYTES);
-    log =
-        new SegmentLog(
-            directory.resolve("log"),
-            segmentBytes,
-            this::note,
-            rest -> checkTorn(rest, directory, snapshot, promised));
+    written = new WrittenFile(directory);
+    try {
+      log =
+          new SegmentLog(
+              directory.resolve("log"),
+              segmentBytes,
+              this::note,
+              rest -> checkTorn(rest, directory, snapshot, promised));
+    } catch (IOException | RuntimeException e) {
+      written.close();
+      throw e;
+    }
     tail = new SharedTail(shared, log, directory);
     try {
       tail.recover(this::note);
@@ -68,6 +77,15 @@ public final class ReplicaDisk implements Closeable {
   /** Whether the mark showed, at opening, that nothing promised was lost. */
   public boolean provenCurrent() {
     return provenCurrent;
+  }
+
+  /** Those in the mark, if it proved the disk. */
+  public Map<String, Long> provenSerials() {
+    return provenSerials;
+  }
+
+  public void noteSerials(Map<String, Long> serials) throws IOException {
+    mark.noteSerials(serials);
   }
 
   /** The entries after the snapshot, as they were at opening. Ask once. */
@@ -127,6 +145,7 @@ public final class ReplicaDisk implements Closeable {
   public void append(List<byte[]> records, Position last) throws IOException {
     checkEnd(records, last);
     tail.moveToOwnLog(records);
+    written.raiseTo(log.lastIndex());
     mark.noteLast(last);
   }
 
@@ -150,6 +169,7 @@ public final class ReplicaDisk implements Closeable {
   /** Lets the shared log forget this replica's entries so far, and take its next ones. */
   public void tidy() throws IOException {
     tail.moveToOwnLog(List.of());
+    written.raiseTo(log.lastIndex());
     tail.join();
   }
 
@@ -157,6 +177,7 @@ public final class ReplicaDisk implements Closeable {
     tail.leave();
     // The mark goes back first, or a crash in between would look like a lost entry.
     mark.noteLast(last);
+    written.lowerTo(last.index());
     log.dropAfter(last.index());
   }
 
@@ -164,7 +185,7 @@ public final class ReplicaDisk implements Closeable {
   public void restartAfter(Position snapshot) throws IOException {
     tail.leave();
     mark.noteLast(snapshot);
-    log.restartAt(snapshot.index() + 1);
+    restartLogAfter(snapshot);
   }
 
   public void dropBefore(long index) throws IOException {
@@ -175,11 +196,18 @@ public final class ReplicaDisk implements Closeable {
   @Override
   public void close() throws IOException {
     try (mark;
-        log) {
+        log;
+        written) {
       if (!shared.isClosed()) {
         tail.leave();
+        written.raiseTo(log.lastIndex());
       }
     }
+  }
+
+  private void restartLogAfter(Position snapshot) throws IOException {
+    written.lowerTo(snapshot.index());
+    log.restartAt(snapshot.index() + 1);
   }
 
   private void checkEnd(List<byte[]> records, Position last) throws IOException {
@@ -196,11 +224,14 @@ public final class ReplicaDisk implements Closeable {
   private void checkTorn(
       SegmentLog.Remains rest, Path directory, Position snapshot, Mark.@Nullable Promises promised)
       throws IOException {
-    long written = promised == null ? rest.writtenThrough() : promised.last().index();
+    long whole =
+        Math.max(
+            written.index(), promised == null ? rest.writtenThrough() : promised.last().index());
     long firstLost = rest.index() + SharedTail.leftIn(shared, directory, rest.index()).size();
-    if (written >= firstLost && written > snapshot.index()) {
+    if (whole >= firstLost && whole > snapshot.index()) {
       throw new CorruptionException(
-          "Entry " + rest.index() + " in " + rest.file() + " fails its checksum");
+          "Entry %s, at byte %s of %s, fails its checksum"
+              .formatted(rest.index(), rest.offset(), rest.file()));
     }
   }
 
@@ -210,18 +241,27 @@ public final class ReplicaDisk implements Closeable {
           "The log lacks the entries from %s to %s"
               .formatted(snapshot.index() + 1, log.firstIndex() - 1));
     }
+    if (written.index() > Math.max(log.lastIndex(), snapshot.index())) {
+      throw new CorruptionException(
+          "The log ends at entry %s, but %s says that it reached %s"
+              .formatted(log.lastIndex(), written.path(), written.index()));
+    }
     provenCurrent =
         promised != null
             && holdsVote(promised)
             && (promised.last().index() <= snapshot.index() || holds(promised.last()));
-    if (!provenCurrent) {
+    if (promised != null && provenCurrent) {
+      provenSerials = promised.serials();
+      mark.noteSerials(provenSerials);
+    } else {
       // It would not follow what this disk promises from now on.
       mark.erase();
     }
     if (log.firstIndex() <= snapshot.index() && !holds(snapshot)) {
       // A fetched snapshot has overtaken the log.
-      log.restartAt(snapshot.index() + 1);
+      restartLogAfter(snapshot);
     }
+    written.raiseTo(log.lastIndex());
     int kept = Math.toIntExact(log.lastIndex() - snapshot.index());
     found = new ArrayList<>(found.subList(found.size() - kept, found.size()));
     mark.noteVote(vote().term(), !vote().candidate().isEmpty());

@@ -116,7 +116,7 @@ final class Segment implements Closeable {
         }
       }
     }
-    return new SegmentLog.Remains(path, nextIndex(), through);
+    return new SegmentLog.Remains(path, start, nextIndex(), through);
   }
 
   private boolean lacksSector(long start, long end) throws IOException {

@@ -34,7 +34,7 @@ public final class SegmentLog implements Closeable {
    * @param index the entry that they begin with
    * @param writtenThrough the last entry that they show to have been written whole, or zero
    */
-  public record Remains(Path file, long index, long writtenThrough) {}
+  public record Remains(Path file, long offset, long index, long writtenThrough) {}
 
   /** Throws if the bytes must not be cut. Every file then stays as it is. */
   public interface CutCheck {

@@ -16,6 +16,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -90,6 +91,13 @@ final class Consensus {
             : Model.members(
                 snapshot.getGroupMembersView().getMembers(),
                 snapshot.getGroupMembersView().getVotingMembers());
+    // It would make a lone voter whose log names no members the leader at once, past the gate. A
+    // stand-in for a second voter keeps it from that.
+    boolean standsIn =
+        snapshot == null
+            && first.voters().equals(List.of(Model.name(self)))
+            && entries.stream()
+                .noneMatch(entry -> entry.getOperation() instanceof UpdateRaftGroupMembersOp);
     var restored =
         new RestoredRaftState(
             FACTORY
@@ -97,7 +105,7 @@ final class Consensus {
                 .setLocalEndpoint(self)
                 .setVoting(true)
                 .build(),
-            Model.view(0, first),
+            Model.view(0, standsIn ? Members.of(List.of(Model.name(self), "stand.in")) : first),
             FACTORY
                 .createRaftTermPersistentStateBuilder()
                 .setTerm(Math.toIntExact(vote.term()))
@@ -130,6 +138,9 @@ final class Consensus {
                 .build();
     firstIndex = (snapshot == null ? 0 : snapshot.getIndex()) + 1;
     node.start().join();
+    if (standsIn) {
+      state().installGroupMembers(Model.view(0, first));
+    }
     said.clear();
   }
 

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * else from hearing every {@link Census#witnesses witness}. The replica then acts as if its log
  * reached the floor, and is current once it does. Founding a group and a restart of all machines
  * are just the second case.
+ *
+ * <p>A replica whose mark proves its disk needs no floor. It waits only for a majority's word that
+ * the mark is its {@link MarkSerials latest}, and could do nothing without a majority anyway.
  */
 final class DiskGate {
   static final Message UNPROVEN =
@@ -38,10 +42,11 @@ final class DiskGate {
   private List<String> waitingFor = List.of();
   private long lineage;
   private @Nullable Floor floor;
-  private @Nullable Floor confirmed;
+  private @Nullable LogStatus confirmed;
   private boolean current;
   private boolean superseded;
   private boolean greeted;
+  private boolean vouched;
 
   DiskGate(Whereabouts where, long lineage) {
     this.where = where;
@@ -67,32 +72,32 @@ final class DiskGate {
   }
 
   boolean mayFollow() {
-    return current || floor != null;
+    return vouched;
   }
 
   boolean mayStand() {
-    return current && greeted;
+    return current && vouched && greeted;
   }
 
   boolean mayVoteFor(Position candidateLast) {
     Floor known = floor;
-    return current || (known != null && candidateLast.reaches(known.last()));
+    return vouched && (current || (known != null && candidateLast.reaches(known.last())));
   }
 
   void calledBy(String node) {
     callers.add(node);
   }
 
-  /** Notes an answer to a question that was asked after this replica started. */
+  /** Notes an answer that came after this replica started, from one that knows its mark. */
   void heard(LogStatus status, boolean confirmedLeader) {
     heard.add(status);
     if (confirmedLeader && status.lineage() >= lineage) {
-      confirmed = new Floor(status.lineage(), status.term(), status.last());
+      confirmed = status;
     }
   }
 
-  void heardAbsent(String node) {
-    heard.addAbsent(node);
+  void heardAbsent(String node, boolean hasRun) {
+    heard.addAbsent(node, hasRun);
   }
 
   /** A leader may be anywhere, so now and then it is worth asking everybody. */
@@ -111,8 +116,9 @@ final class DiskGate {
 
   /** The floor that the answers so far give, if they are enough. */
   @Nullable Floor findFloor(LogStatus own) {
-    if (confirmed != null) {
-      return confirmed;
+    LogStatus leader = confirmed;
+    if (leader != null && isMajority(leader, log -> !log.node().equals(own.node()))) {
+      return new Floor(leader.lineage(), leader.term(), leader.last());
     }
     heard.add(own);
     LogStatus best = heard.best();
@@ -132,7 +138,19 @@ final class DiskGate {
     if (!waitingFor.isEmpty()) {
       return null;
     }
+    if (heard.isMissing()) {
+      // Only an operator's word founds it again.
+      return null;
+    }
     return new Floor(best.lineage(), heard.latestTerm(), heard.committedAtMost());
+  }
+
+  /** An unproven replica may have forgotten a later mark, so its word does not count. */
+  void checkMark(LogStatus own) {
+    if (current && !vouched) {
+      heard.add(own);
+      vouched = isMajority(heard.best(), log -> log.disk() != Disk.UNPROVEN);
+    }
   }
 
   /** Comes before the floor's term and lineage are saved. */
@@ -144,6 +162,7 @@ final class DiskGate {
   /** To be called once the floor's term is on disk, with no vote left to cast in it. */
   void adopt(Floor found) {
     floor = found;
+    vouched = true;
   }
 
   boolean isReachedBy(Position durableLast) {
@@ -166,11 +185,19 @@ final class DiskGate {
     confirmed = null;
     floor = null;
     current = false;
+    vouched = false;
   }
 
   void supersede() {
-    close();
     superseded = true;
+  }
+
+  private boolean isMajority(LogStatus of, Predicate<LogStatus> counts) {
+    return heard.logs().stream()
+            .filter(log -> of.members().contains(log.node()))
+            .filter(counts)
+            .count()
+        > of.members().size() / 2;
   }
 
   /**

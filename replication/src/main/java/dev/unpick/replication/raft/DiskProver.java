@@ -7,6 +7,7 @@ import dev.unpick.replication.disk.ReplicaDisk;
 import io.microraft.impl.state.RaftState;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class DiskProver {
   private final Elections elections;
   private final WriteQueue writes;
   private final ReplicaDisk disk;
+  private final MarkSerials serials;
   private final Supplier<LogStatus> own;
   private final Set<String> asking = new HashSet<>();
   private DiskGate.@Nullable Floor adopting;
@@ -43,6 +45,7 @@ final class DiskProver {
       Elections elections,
       WriteQueue writes,
       ReplicaDisk disk,
+      MarkSerials serials,
       Supplier<LogStatus> own) {
     this.group = group;
     this.lock = lock;
@@ -51,6 +54,7 @@ final class DiskProver {
     this.elections = elections;
     this.writes = writes;
     this.disk = disk;
+    this.serials = serials;
     this.own = own;
   }
 
@@ -62,6 +66,7 @@ final class DiskProver {
     if (disk.provenCurrent()) {
       disk.trust();
       gate.lift();
+      gate.checkMark(own.get());
       ask(false);
     }
     if (asking.isEmpty()) {
@@ -74,6 +79,8 @@ final class DiskProver {
     ticks++;
     if (gate.disk() == Disk.UNPROVEN && adopting == null) {
       search();
+    } else if (gate.disk() == Disk.CURRENT && !gate.mayFollow()) {
+      ask(ticks % SECOND_TICKS == 0);
     } else if (gate.disk() == Disk.CURRENT || consensus.leader() != null) {
       sightedLeader = null;
     } else if (ticks % SECOND_TICKS == 0) {
@@ -106,13 +113,8 @@ final class DiskProver {
         || (blank && gate.disk() == Disk.UNPROVEN)) {
       return;
     }
-    adopting = null;
-    disk.distrust();
-    consensus.stepDown();
-    consensus.forgetLeader();
-    if (blank) {
-      gate.close();
-    } else {
+    withdraw();
+    if (!blank) {
       LOG.warn("{}: the group was resumed without this replica, which takes no more part", group);
       gate.supersede();
     }
@@ -124,6 +126,14 @@ final class DiskProver {
       gate.close();
     }
     adopt(new DiskGate.Floor(order.lineage(), order.term(), order.last()));
+  }
+
+  private void withdraw() throws IOException {
+    adopting = null;
+    disk.distrust();
+    consensus.stepDown();
+    consensus.forgetLeader();
+    gate.close();
   }
 
   private void search() {
@@ -143,7 +153,7 @@ final class DiskProver {
 
   private void ask(boolean everybody) {
     boolean late = ticks > VOTE_LIFETIME_TICKS;
-    var question = new Message.AskStatus(gate.disk() == Disk.UNPROVEN);
+    var question = new Message.AskStatus(gate.disk() == Disk.UNPROVEN, serials.all());
     for (String node : gate.whomToAsk(own.get(), everybody)) {
       if (asking.add(node)) {
         lock.request(node, question, answer -> answered(node, answer, late));
@@ -159,17 +169,35 @@ final class DiskProver {
     if (node.equals(sightedLeader)) {
       sightedLeader = null;
     }
-    if (answer instanceof Message.Status(LogStatus theirs, boolean confirmed)) {
+    if (answer
+        instanceof Message.Status(LogStatus theirs, boolean confirmed, Map<String, Long> known)) {
       noteLineage(theirs.lineage());
+      if (!knowsThisMark(known)) {
+        return;
+      }
       // With five members, a candidate could still win on a vote that this replica has forgotten,
       // after a majority has confirmed the old leader. So wait until any such election is over.
       gate.heard(theirs, confirmed && (late || theirs.members().size() <= 3));
+      gate.checkMark(own.get());
       if (theirs.leads() && theirs.lineage() >= gate.lineage()) {
         sightedLeader = node;
       }
-    } else if (answer instanceof Message.Absent) {
-      gate.heardAbsent(node);
+    } else if (answer instanceof Message.Absent(boolean hasRun)) {
+      gate.heardAbsent(node, hasRun);
     }
+  }
+
+  private boolean knowsThisMark(Map<String, Long> known) throws IOException {
+    serials.learn(known);
+    int order = serials.compareWithOwn(known);
+    if (order > 0) {
+      if (gate.disk() == Disk.CURRENT) {
+        LOG.warn("{}: this replica has run elsewhere since, so its disk may be old", group);
+      }
+      withdraw();
+      serials.renewAbove(known);
+    }
+    return order == 0;
   }
 
   /** Moves on to the floor's term and spends its vote, in case it once cast it and forgot. */

@@ -3,6 +3,7 @@ package dev.unpick.replication.raft;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
 import java.util.List;
+import java.util.Map;
 
 /** What replicas say to each other. Each request has one response, or a {@link Refusal}. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -32,7 +33,7 @@ sealed interface Message {
   record Superseded(long lineage) implements Message {}
 
   /** Answers any request. The node has no replica of the group, running or not. */
-  record Absent() implements Message {}
+  record Absent(boolean hasRun) implements Message {}
 
   /** A trial is a pre-vote, which changes nothing. */
   record AskVote(long term, boolean trial, Position last) implements Message {}
@@ -45,10 +46,14 @@ sealed interface Message {
   /** From a former leader, which could not remove itself. */
   record ChangeMembers(List<String> wanted) implements Message {}
 
-  /** Asks about a replica, and maybe that it have its leadership confirmed first. */
-  record AskStatus(boolean confirm) implements Message {}
+  /**
+   * Asks about a replica, and maybe that it have its leadership confirmed first. The question and
+   * its answer exchange {@link MarkSerials}.
+   */
+  record AskStatus(boolean confirm, Map<String, Long> serials) implements Message {}
 
-  record Status(LogStatus status, boolean confirmedLeader) implements Message {}
+  record Status(LogStatus status, boolean confirmedLeader, Map<String, Long> serials)
+      implements Message {}
 
   record ReadFile(long snapshot, String name, long offset) implements Message {}
 

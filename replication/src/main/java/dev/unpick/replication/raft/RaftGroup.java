@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -44,6 +45,7 @@ final class RaftGroup implements ReplicatedLog {
   private static final Message GONE = new Message.Refusal(STOPPED);
 
   private final String name;
+  private final Whereabouts where;
   private final Host host;
   private final LogListener listener;
   private final DiskGate gate;
@@ -59,6 +61,7 @@ final class RaftGroup implements ReplicatedLog {
   private final Handover handover;
   private final Membership membership;
   private final Snapshotter snapshotter;
+  private final MarkSerials serials;
   private final DiskProver prover;
   private @Nullable Followers followers;
 
@@ -72,6 +75,7 @@ final class RaftGroup implements ReplicatedLog {
   RaftGroup(String name, Path directory, Whereabouts where, LogListener listener, Host host)
       throws IOException {
     this.name = name;
+    this.where = where;
     this.host = host;
     this.listener = listener;
     Members first = Members.of(where.placed());
@@ -96,7 +100,10 @@ final class RaftGroup implements ReplicatedLog {
     snapshotter =
         new Snapshotter(
             name, host, lock, consensus, writes, applier, found.snapshots(), fetch, listener);
-    prover = new DiskProver(name, lock, gate, consensus, elections, writes, disk, this::describe);
+    serials = new MarkSerials(host, disk);
+    prover =
+        new DiskProver(
+            name, lock, gate, consensus, elections, writes, disk, serials, this::describe);
     try {
       consensus.start(
           found.vote(host.self()),
@@ -159,7 +166,7 @@ final class RaftGroup implements ReplicatedLog {
           switch (request) {
             case Message.Append append -> whenDurable(response, append(peer, append));
             case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
-            case Message.AskStatus(boolean confirm) -> answerStatus(confirm, response);
+            case Message.AskStatus ask -> answerStatus(ask, response);
             case Message.ReadFile read -> snapshotter.serve(read, response::complete);
             case Message.ChangeMembers(List<String> wanted) ->
                 lock.then(
@@ -233,6 +240,7 @@ final class RaftGroup implements ReplicatedLog {
         seen.members(),
         seen.changingMembers(),
         seen.learner(),
+        where.hasRun(),
         seen.waitingFor());
   }
 
@@ -375,11 +383,14 @@ final class RaftGroup implements ReplicatedLog {
     writes.whenDurable(() -> lock.then(() -> response.complete(answer)));
   }
 
-  private void answerStatus(boolean confirm, Promises.Owed<Message> response) {
+  private void answerStatus(Message.AskStatus ask, Promises.Owed<Message> response)
+      throws IOException {
+    serials.learn(ask.serials());
+    Map<String, Long> known = serials.all();
     LogStatus now = describe();
     var confirmed = new CompletableFuture<Boolean>();
-    var _ = confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes)));
-    if (confirm && followers != null) {
+    var _ = confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes, known)));
+    if (ask.confirm() && followers != null) {
       followers.confirm(confirmed);
     } else {
       lock.then(() -> confirmed.complete(false));
@@ -506,6 +517,7 @@ final class RaftGroup implements ReplicatedLog {
         consensus.members().voters(),
         consensus.isChangingMembers(),
         consensus.members().learners().contains(host.self()),
+        where.hasRun(),
         gate.waitingFor());
   }
 

@@ -37,6 +37,7 @@ public final class RaftReplication implements Replication {
   private final Links links;
   private final @Nullable Path marks;
   private final Predicate<String> mayHold;
+  private final Predicate<String> hasRun;
   private final GroupCommit groupCommit;
   private final Host host = new ThisProcess();
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
@@ -49,9 +50,15 @@ public final class RaftReplication implements Replication {
    *     each restart has to be treated as a disk that may have been rolled back.
    * @param sharedLog a directory that stays and moves with the replicas' folders
    * @param mayHold whether this node may have files of a group that is not open. It must not block.
+   * @param hasRun {@link Whereabouts#hasRun} of a group that is not open
    */
   public RaftReplication(
-      Links links, @Nullable Path marks, Path sharedLog, Predicate<String> mayHold) {
+      Links links,
+      @Nullable Path marks,
+      Path sharedLog,
+      Predicate<String> mayHold,
+      Predicate<String> hasRun) {
+    this.hasRun = hasRun;
     this.mayHold = mayHold;
     groupCommit = new GroupCommit(new SharedLog(sharedLog), WORKERS);
     this.links = links;
@@ -107,7 +114,7 @@ public final class RaftReplication implements Replication {
     Consumer<Message> answer = response -> respond.accept(Wire.encode("", response));
     RaftGroup group = groups.get(request.group());
     if (group == null && !mayHold.test(request.group())) {
-      answer.accept(new Message.Absent());
+      answer.accept(new Message.Absent(hasRun.test(request.group())));
     } else if (group == null) {
       answer.accept(new Message.Refusal("No replica of " + request.group() + " is running there"));
     } else {

@@ -23,7 +23,9 @@ import dev.unpick.replication.raft.Message.Vote;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -34,6 +36,7 @@ final class Wire {
 
   private static final int MAX_TEXT_CHARS = 255;
   private static final int TEXT_BYTES = 2 + 3 * MAX_TEXT_CHARS;
+  private static final int SERIAL_BYTES = TEXT_BYTES + Long.BYTES;
 
   /** A response has no group. */
   record Addressed(String group, Message message) {}
@@ -55,7 +58,7 @@ final class Wire {
       case InLineage(long lineage, Message request) ->
           write(out.put((byte) 13).putLong(lineage), request);
       case Superseded(long lineage) -> out.put((byte) 14).putLong(lineage);
-      case Absent() -> out.put((byte) 15);
+      case Absent(boolean hasRun) -> flag(out.put((byte) 15), hasRun);
       case Append append -> {
         position(out.put((byte) 0).putLong(append.term()), append.previous());
         flag(out.putLong(append.commitIndex()), append.offersSnapshot())
@@ -70,9 +73,10 @@ final class Wire {
           position(flag(out.put((byte) 2).putLong(term), trial), last);
       case Vote(long term, boolean granted) -> flag(out.put((byte) 3).putLong(term), granted);
       case TakeOver(long term, Position last) -> position(out.put((byte) 4).putLong(term), last);
-      case AskStatus(boolean confirm) -> flag(out.put((byte) 5), confirm);
-      case Status(LogStatus status, boolean confirmed) ->
-          flag(status(out.put((byte) 6), status), confirmed);
+      case AskStatus(boolean confirm, Map<String, Long> serials) ->
+          serials(flag(out.put((byte) 5), confirm), serials);
+      case Status(LogStatus status, boolean confirmed, Map<String, Long> serials) ->
+          serials(flag(status(out.put((byte) 6), status), confirmed), serials);
       case ReadFile(long snapshot, String name, long offset) ->
           text(out.put((byte) 7).putLong(snapshot), name).putLong(offset);
       case Chunk(byte[] bytes) -> out.put((byte) 8).putInt(bytes.length).put(bytes);
@@ -96,8 +100,8 @@ final class Wire {
       case 2 -> new AskVote(in.getLong(), flag(in), position(in));
       case 3 -> new Vote(in.getLong(), flag(in));
       case 4 -> new TakeOver(in.getLong(), position(in));
-      case 5 -> new AskStatus(flag(in));
-      case 6 -> new Status(status(in), flag(in));
+      case 5 -> new AskStatus(flag(in), serials(in));
+      case 6 -> new Status(status(in), flag(in), serials(in));
       case 7 -> new ReadFile(in.getLong(), text(in), in.getLong());
       case 8 -> new Chunk(bytes(in, in.getInt()));
       case 9 -> new CheckSnapshot();
@@ -106,7 +110,7 @@ final class Wire {
       case 12 -> new ChangeMembers(names(in));
       case 13 -> new InLineage(in.getLong(), read(in));
       case 14 -> new Superseded(in.getLong());
-      case 15 -> new Absent();
+      case 15 -> new Absent(flag(in));
       default -> throw new IllegalArgumentException("No message has the tag " + tag);
     };
   }
@@ -122,8 +126,10 @@ final class Wire {
       }
       case InLineage(_, Message request) -> 1 + Long.BYTES + varyingBytes(request);
       case Chunk chunk -> chunk.bytes().length;
-      case Status(LogStatus status, _) ->
-          TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size());
+      case AskStatus ask -> SERIAL_BYTES * ask.serials().size();
+      case Status(LogStatus status, _, Map<String, Long> serials) ->
+          TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size())
+              + SERIAL_BYTES * serials.size();
       case ChangeMembers change -> TEXT_BYTES * change.wanted().size();
       case ReadFile _, Refusal _ -> TEXT_BYTES;
       default -> 0;
@@ -135,9 +141,8 @@ final class Wire {
         text(out, status.node()).putLong(status.lineage()).putLong(status.term()),
         Objects.requireNonNullElse(status.leader(), ""));
     text(position(out, status.last()).putLong(status.appliedIndex()), status.disk().name());
-    return names(
-        flag(flag(names(out, status.members()), status.changingMembers()), status.learner()),
-        status.waitingFor());
+    flag(names(out, status.members()), status.changingMembers());
+    return names(flag(flag(out, status.learner()), status.hasRun()), status.waitingFor());
   }
 
   private static LogStatus status(ByteBuffer in) {
@@ -154,6 +159,7 @@ final class Wire {
         in.getLong(),
         LogStatus.Disk.valueOf(text(in)),
         names(in),
+        flag(in),
         flag(in),
         flag(in),
         names(in));
@@ -175,6 +181,19 @@ final class Wire {
 
   private static List<String> names(ByteBuffer in) {
     return Stream.generate(() -> text(in)).limit(in.get()).toList();
+  }
+
+  private static void serials(ByteBuffer out, Map<String, Long> serials) {
+    out.putInt(serials.size());
+    serials.forEach((node, serial) -> text(out, node).putLong(serial));
+  }
+
+  private static Map<String, Long> serials(ByteBuffer in) {
+    Map<String, Long> serials = new HashMap<>();
+    for (int left = in.getInt(); left > 0; left--) {
+      serials.put(text(in), in.getLong());
+    }
+    return serials;
   }
 
   private static ByteBuffer position(ByteBuffer out, Position position) {

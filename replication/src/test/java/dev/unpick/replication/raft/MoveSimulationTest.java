@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -148,6 +149,16 @@ class MoveSimulationTest {
   }
 
   @Test
+  void aWipedReplicaThatAMoveIsToLeaveAloneFoundsNothing() throws IOException {
+    found(1);
+    wipe("a");
+    start("a", "a");
+    finishMove();
+    write(1);
+    assertThat(leader().state).hasSize(2);
+  }
+
+  @Test
   void newcomersDoNotVouchForAWipedMember() throws IOException {
     found(1);
     cluster.kill("c");
@@ -197,6 +208,22 @@ class MoveSimulationTest {
     wipe("b");
     Files.move(root.resolve("old"), cluster.folder("b"));
     start("b", "bde");
+    finishMove();
+  }
+
+  @Test
+  void aDiskFromWhenItsReplicaWasTheOnlyOneDoesNotLeadAlone() throws IOException {
+    found(1, "a");
+    FileUtils.copyDirectory(cluster.folder("a").toFile(), root.resolve("old").toFile());
+    start("bc", "abc");
+    finishMove();
+    write(2);
+    wipe("a");
+    Files.move(root.resolve("old"), cluster.folder("a"));
+
+    start("a", "abc");
+    network.runFor(3000);
+    write(1);
     finishMove();
   }
 
@@ -273,41 +300,63 @@ class MoveSimulationTest {
     KnownBug.stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
   }
 
-  @Test
-  void aFileThatHasDroppedEveryHolderFoundsNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"d", "g"})
+  void aFileThatHasDroppedEveryHolderFoundsNothing(String knowing) throws IOException {
     found(1);
     cluster.nodes.removeAll(names("abc"));
+    cluster.nodes.add("g");
+    network.knowThatItHasRun.add(knowing);
     names("abc").forEach(cluster::kill);
-    cluster.forgetTerms();
 
     start("def", "def");
     network.runFor(5000);
+    assertThat(cluster.leaders()).isEmpty();
 
-    KnownBug.stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
+    names("def").forEach(cluster::kill);
+    cluster.nodes.addAll(names("abc"));
+    start("abcdef", "def");
+    finishMove();
   }
 
-  @Test
-  void aFolderOnAMachineThatTheNodeHadLeftIsUnproven() throws IOException {
-    found(1);
+  /** Only the leader and b, on its other machine, had the last entries. */
+  @ParameterizedTest
+  @CsvSource({"abc, false", "abc, true", "abcde, false", "abcde, true"})
+  void aFolderOnAMachineThatTheNodeHadLeftIsUnproven(String nodes, boolean othersReboot)
+      throws IOException {
+    found(1, nodes);
     cluster.kill("b");
     Path left = Files.createDirectory(root.resolve("left"));
     List<String> machine = List.of("b", "marks-b");
     for (String name : machine) {
       Files.move(root.resolve(name), left.resolve(name));
     }
-    start("b", "abc");
-    write(3);
+    start("b", nodes);
     finishMove();
-    names("abc").forEach(cluster::kill);
+    String lagging = nodes.substring(1 + nodes.length() / 2);
+    if (othersReboot) {
+      for (String name : names(lagging)) {
+        cluster.cutPower(name);
+        cluster.start(name, placed);
+        finishMove();
+      }
+    }
+    names(lagging).forEach(cluster::kill);
+    write(3);
+    List.copyOf(cluster.replicas.keySet()).forEach(cluster::kill);
     for (String name : machine) {
       FileUtils.deleteDirectory(root.resolve(name).toFile());
       Files.move(left.resolve(name), root.resolve(name));
     }
 
-    start("b", "abc");
-    network.runFor(100);
+    start("b", nodes);
+    network.runFor(2000);
+    start(lagging, nodes);
+    network.runFor(5000);
 
-    KnownBug.stillBreaks(() -> assertThat(status("b").disk()).isEqualTo(Disk.UNPROVEN));
+    assertThat(cluster.leaders()).isEmpty();
+    assertThat(status("b").disk()).isEqualTo(Disk.UNPROVEN);
+    finishMove();
   }
 
   @Test
@@ -342,10 +391,14 @@ class MoveSimulationTest {
 
   /** On a, b and c, with one entry that all of them have. */
   private void found(long seed) throws IOException {
+    found(seed, "abc");
+  }
+
+  private void found(long seed, String nodes) throws IOException {
     cluster = new SimulatedCluster(root, seed, 10_000);
     cluster.nodes.addAll(names(NODES));
     network = cluster.network;
-    start("abc", "abc");
+    start(nodes, nodes);
     write(1);
     finishMove();
   }

@@ -83,7 +83,9 @@ final class SimulatedCluster implements AutoCloseable {
             "test",
             folder(name),
             new Whereabouts.Fixed(
-                firstMembers, nodes.stream().filter(it -> !firstMembers.contains(it)).toList()),
+                firstMembers,
+                nodes.stream().filter(it -> !firstMembers.contains(it)).toList(),
+                network.knowThatItHasRun.contains(name)),
             replica,
             network.host(name, marks(name), logWindow, replica.sharedLog));
     replicas.put(name, replica);

@@ -32,6 +32,8 @@ final class SimulatedNetwork {
 
   final Map<String, LargeAppends> largeAppends = new HashMap<>();
 
+  final Set<String> knowThatItHasRun = new HashSet<>();
+
   boolean sharesSyncs;
   int lossPercent;
   int delayMillis = 2;
@@ -193,7 +195,10 @@ final class SimulatedNetwork {
       return;
     }
     if (group == null) {
-      respond.accept(started.contains(to) ? new Message.Refusal("down") : new Message.Absent());
+      respond.accept(
+          started.contains(to)
+              ? new Message.Refusal("down")
+              : new Message.Absent(knowThatItHasRun.contains(to)));
     } else {
       group.handle(from, copy(limited(request, to)), respond);
     }

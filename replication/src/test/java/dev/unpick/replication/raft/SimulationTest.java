@@ -119,11 +119,11 @@ class SimulationTest {
   void aVoteThatWasGrantedOutlivesACrash() throws IOException {
     try (var _ = begin(1, 3)) {
       placed.forEach(cluster::kill);
-      cluster.start("a", placed);
+      startAndHaveMarkConfirmed("a");
       network.diskMillis.put("a", 300);
       assertThat(askForVote("a", "b", new Position(9, 9))).isEqualTo(new Message.Vote(10, true));
       cluster.kill("a");
-      cluster.start("a", placed);
+      startAndHaveMarkConfirmed("a");
 
       assertThat(askForVote("a", "c", new Position(9, 9))).isEqualTo(new Message.Vote(10, false));
     }
@@ -136,8 +136,8 @@ class SimulationTest {
       cluster.runUntil("there is a leader", () -> cluster.leaders().size() == 1);
       cluster.runUntil("it has written", cluster.leaders().getFirst().write()::isDone);
       List.of("a", "c").forEach(cluster::kill);
-      cluster.start("b", placed);
-      askForVote("b", "c", new Position(0, -1));
+      startAndHaveMarkConfirmed("b");
+      assertThat(askForVote("b", "c", new Position(0, -1))).isEqualTo(new Message.Vote(10, false));
       cluster.start("a", placed);
 
       cluster.runUntil("one leads", () -> !cluster.leaders().isEmpty());
@@ -158,6 +158,14 @@ class SimulationTest {
       assertThat(blank.leaders()).isEmpty();
       assertThat(blank.replicas.get("d").log.status().waitingFor()).containsExactly("a");
     }
+  }
+
+  /** Leaves it running alone, before any election. */
+  private void startAndHaveMarkConfirmed(String name) throws IOException {
+    cluster.start("c", placed);
+    cluster.start(name, placed);
+    network.runFor(2L * network.delayMillis);
+    cluster.kill("c");
   }
 
   /** In term 10. Returns at the moment of the answer. */
