@@ -34,8 +34,7 @@ Two handlers that agree on an action's recorded reads, and differ on its repaire
 So for an action from before those jars, no test of today's code can find such an edit, and old jars that an operator brought could not be matched to their time.
 
 What is left is to ask about every such action that a repair runs again. Any change to any jar or setting moved that fingerprint, so this would hit users who never edited a version, as 0.3.0's manual told them not to.
-A night with 750 decisions ran 79,000 actions again, and a chain would take one order for each link. The person asked would know no more than the manual says. We did not build it.
-The gap closes by itself once that history has expired.
+A night with 750 decisions ran 79,000 actions again, and a chain would take one order for each link. We first left it at that, and then built it, since a silent wrong value is worse: see [K15](bugs/K15-edited-handler-on-old-history.md).
 
 ## Measured
 

@@ -1,13 +1,21 @@
-# `why` misses a deleted row, and a repair skips a serial number
+# `why` missed a deleted row, and a repair can skip a serial number
 
-**Open.** No fix was tried.
+- **Found by:** A known issue, which an outside check by a model saw once.
+- **How it showed:** A bot deletes a guest, and a handler counts the guests. `why` on the count did not name the bot.
+- **Cause:** A scan led only to the rows that it found.
+- **Fix:** It also leads to the deleted keys in its range, which are kept for replays anyway. The simulator's check of `why` shared the gap, and now takes every key in the range that was ever written.
+- **Test:** `WhatRepairsLeaveTest.whyLeadsFromAScanToWhoDeletedARow`.
 
-**Found.** A known issue, which an outside check by a model saw once.
+## The gap in serial numbers
 
-**How it shows.** A bot deletes a guest, and a handler counts the guests. `why` on the count does not name the bot.
-And after a repair that issued no ticket, the first ticket has the number 2.
+A draft that has one input right and another still wrong can take a number, which is not handed back when a later draft needs none. That stays. Serial numbers are promised to be unique and
+to survive a replay, and no repair can keep them dense: an undone invoice's number has been seen, and is never issued again.
 
-**Cause.** A scan leads only to the rows that it found. A draft that has one input right and another still wrong can take a number, which is not
-handed back when a later draft needs none.
+| Option | Why not |
+|---|---|
+| Hand the number to the next live action | It would issue 2 after 7, and rows that are keyed by serial would sort wrongly |
+| Hand it back only if it is the last one issued | Any live action in between leaves the gap all the same |
+| Issue a number only once the frontier has reached its action | One round of all partitions for each such action |
 
-**Tests.** `WhatRepairsLeaveTest.whyLeadsFromAScanToWhoDeletedARow` and `anAppliedRepairLeavesNoGapInSerialNumbers`, which are expected to fail.
+A plan only previews numbers, so a repair that is applied once its plan is complete takes none for a passing draft.
+`WhatRepairsLeaveTest.aRepairThatIsPlannedFirstLeavesNoGapInSerialNumbers` holds that, in place of the test that demanded it of every repair.

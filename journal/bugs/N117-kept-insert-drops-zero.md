@@ -5,4 +5,4 @@
 - **Cause:** A counter of 0 is stored as absent, like a field that the insert left out.
 - **Fix:** An insert notes the cells that it emptied (`Write.emptied`).
 - **Test:** `MissingQuestionsTest.aKeptInsertKeepsTheZeroThatItGaveACounter`.
-- **Also:** Inserts that earlier releases recorded have no such note.
+- **Also:** Inserts that earlier releases recorded have no such note, so it is [worked out from their input](N40-add-to-a-restored-counter.md) (`StoredInsertsTest`).

@@ -11,6 +11,11 @@ hashes, so the two runs began with different rows.
 every order gives the same partial reads, a sound handler can still be barred now and then. Comparing with the attempt that finishes would be exact, but the
 data may have changed by then.
 
-**Test.** `UnorderedReadsTest`.
+Rows now also hash by their keys, so a set of them has one order, and the check is exact for it.
+
+**Still open.** A handler can order its reads by the identity hashes of its own objects. If its first order is rare, and 200 more runs agree, it looks just like a cache: at worst
+0.2% of such attempts, when the rare order has a chance of 1 in 200. Waiting for the attempt that finishes does not settle it, since that has another time and other random values.
+
+**Test.** `UnorderedReadsTest`. `norIsOneWhoseFirstOrderIsRare` is expected to fail.
 
 **Cost.** A few more partial runs of such a handler for each look-up that it waits for.

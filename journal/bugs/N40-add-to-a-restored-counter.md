@@ -10,5 +10,5 @@ rejected: a clerk who recreates a row with its old stock would then double it.
 
 **Test.** `RepairsEndTest.anAddToARowThatComesBackStaysAnAdd`, and the one after it for the set.
 
-**Cost, and what is left.** A record that an earlier release wrote does not tell the two apart, so there the counter is still set. The
-action is asked about either way.
+**Old history.** A record that an earlier release wrote does not tell the two apart, but its code does. When such an insert meets a restored row, the action is run on
+its recorded reads, and today's notes are taken if it makes the same writes again (`StoredInsertsTest`). If its code is missing, the counter is set, and the action is asked about as before.

@@ -15,6 +15,8 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
 import dev.unpick.node.auth.Role;
 import dev.unpick.sdk.Service;
@@ -119,6 +121,21 @@ final class StoredCluster implements AutoCloseable {
 
   void awaitSettled(long repair) {
     await("repair " + repair, () -> operator.show(repair).join().settled());
+  }
+
+  /** Answers that no handler was edited, for as long as a plan asks. */
+  void vouchForCode(long plan) {
+    awaitPlanned(plan);
+    for (DecisionGroup group :
+        client.inspect().decisionGroups(new DecisionFilter(plan, null, null))) {
+      if (group.id().startsWith("code-unkept:")) {
+        client
+            .inspect()
+            .decide(DecisionOrder.ofGroup("run", "Never edited", group.id()).onPlan(plan));
+        vouchForCode(plan);
+        return;
+      }
+    }
   }
 
   void awaitLabel(String order, String label) {

@@ -89,7 +89,7 @@ class StoredDataTest {
 
   private static void readsRepairsAndDecisions(StoredCluster cluster, List<String> laterRepairs) {
     Inspector inspector = cluster.client.inspect();
-    cluster.awaitPlanned(OPEN_PLAN);
+    cluster.vouchForCode(OPEN_PLAN);
     var repairs = new ArrayList<>(laterRepairs);
     repairs.addAll(
         List.of(
@@ -138,7 +138,9 @@ class StoredDataTest {
     var undo = DecisionOrder.of("undo", "Not dear", List.of(cluster.decisions().getFirst().id()));
     cluster.awaitSettled(requireNonNull(inspector.decide(undo).repair()));
 
-    cluster.awaitSettled(cluster.revoke("jam-bot", true));
+    long jam = cluster.revoke("jam-bot", false);
+    cluster.vouchForCode(jam);
+    cluster.applyAndSettle(cluster.operator.show(jam).join());
     cluster.awaitLabel("o4", "o4-110");
 
     assertThat(StoredFolder.rows(inspector)).isEqualTo(stored.expected("repaired-rows"));

@@ -2,12 +2,18 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.Decided;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -20,6 +26,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +113,20 @@ final class EditedHandlerTest {
         .containsExactly(Doubt.Cause.HANDLER_MISSING);
   }
 
+  /** No edit has shown, so only the operator's word is needed. */
+  private void assertRepairedOnceVouchedFor(long amount) {
+    assertThat(unpick.decisions()).isNotEmpty();
+    while (!unpick.decisions().isEmpty()) {
+      assertThat(unpick.decisions())
+          .allMatch(each -> each.doubt().cause() == Doubt.Cause.CODE_UNKEPT);
+      Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
+      DecisionGroup group = operator.decisionGroups(DecisionFilter.OPEN).getFirst();
+      Decided decided = operator.decide(DecisionOrder.ofGroup("run", "Never edited", group.id()));
+      unpick.finish(unpick.order(new Control.Show(Objects.requireNonNull(decided.repair()))));
+    }
+    assertRepairedTo(amount);
+  }
+
   private void assertRepairedTo(long amount) {
     assertThat(unpick.decisions()).isEmpty();
     assertThat(unpick.get(total, "17")).isEqualTo(amount);
@@ -132,7 +153,7 @@ final class EditedHandlerTest {
   void theNewEndOfAPrefixScanIsNoEdit() {
     repairAfterAPrefixScan(this::plain);
 
-    assertRepairedTo(400);
+    assertRepairedOnceVouchedFor(400);
   }
 
   /** The first handler passes the bounds that 0.3.0 made of a prefix. */
@@ -205,7 +226,7 @@ final class EditedHandlerTest {
           save(context, in, cost(context, in) + (in.product().equals("beer") ? extra : 0));
         });
 
-    assertRepairedTo(400);
+    assertRepairedOnceVouchedFor(400);
   }
 
   @Test
@@ -227,7 +248,7 @@ final class EditedHandlerTest {
           plain(context, in);
         });
 
-    assertRepairedTo(400);
+    assertRepairedOnceVouchedFor(400);
     assertThat(unpick.get(owed, "ann")).isEqualTo(400);
   }
 
@@ -237,7 +258,7 @@ final class EditedHandlerTest {
 
     repairWith(this::withFee);
 
-    assertRepairedTo(450);
+    assertRepairedOnceVouchedFor(450);
   }
 
   @Test
@@ -271,7 +292,7 @@ final class EditedHandlerTest {
 
     unpick.revoke("pricer");
 
-    assertRepairedTo(400);
+    assertRepairedOnceVouchedFor(400);
   }
 
   @Test
@@ -283,7 +304,7 @@ final class EditedHandlerTest {
     unpick.reinstate("pricer");
     unpick.revoke("pricer");
 
-    assertRepairedTo(400);
+    assertRepairedOnceVouchedFor(400);
   }
 
   @Test
@@ -291,6 +312,18 @@ final class EditedHandlerTest {
     repairWith(
         (context, in) -> save(context, in, cost(context, in) + (cost(context, in) > 100 ? 5 : 0)));
 
-    KnownBug.stillBreaks(() -> assertThat(unpick.get(total, "17")).isIn(1L, 400L));
+    assertThat(unpick.get(total, "17")).isEqualTo(1);
+    assertThat(unpick.decisions()).hasSize(1);
+  }
+
+  @Test
+  void aPatchToTheSameVersionVouchesForAllItsActions_alsoInLaterRepairs() {
+    repairWith(this::plain);
+
+    unpick.patch(place, 1, 1);
+
+    assertRepairedTo(400);
+    unpick.reinstate("pricer");
+    assertRepairedTo(1);
   }
 }

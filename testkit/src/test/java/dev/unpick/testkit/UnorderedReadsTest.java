@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.exec.Watched;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -13,10 +14,14 @@ import dev.unpick.sdk.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** A handler may read its rows in another order each time, as it does from a HashSet of them. */
+/**
+ * A handler may read its rows in another order each time, as it does from a HashSet of its own
+ * objects.
+ */
 final class UnorderedReadsTest {
   record Tab(String key) {}
 
@@ -29,12 +34,17 @@ final class UnorderedReadsTest {
 
   /** Like the code of a jar that calls System.nanoTime(). */
   private final class Sum implements Handler.Body<Tab>, Watched {
-    private boolean reversed;
+    private final IntPredicate reverses;
+    private int runs;
+
+    Sum(IntPredicate reverses) {
+      this.reverses = reverses;
+    }
 
     @Override
     public @Nullable Object run(Context context, Tab in) {
       List<Row> rows = context.scan(line, in.key() + "/", 10);
-      reversed = !reversed;
+      boolean reversed = reverses.test(runs++);
       long sum = 0;
       for (Row row : reversed ? rows.reversed() : rows) {
         sum += row.get(count) * context.lookUp(menu, "tea").get(price);
@@ -59,22 +69,41 @@ final class UnorderedReadsTest {
     }
   }
 
-  @Test
-  void aSumOverRowsInAnyOrderIsNotTakenForACache() {
+  private Actor withTwoLines(Handler.Body<Tab> body) {
     var unpick =
         TestCluster.of(
             Service.named("menu").tables(menu).build(),
-            Service.named("till")
-                .tables(line)
-                .handler(Handler.answering(total, 1, new Sum()))
-                .build());
+            Service.named("till").tables(line).handler(Handler.answering(total, 1, body)).build());
     Actor ann = unpick.as("ann");
     ann.insert(menu, "tea", Map.of("price", 7));
     ann.insert(line, "t/1", Map.of("count", 1));
     ann.insert(line, "t/2", Map.of("count", 2));
+    return ann;
+  }
+
+  @Test
+  void aSumOverRowsInAnyOrderIsNotTakenForACache() {
+    Actor ann = withTwoLines(new Sum(run -> run % 2 == 0));
 
     assertThat(ann.call(total, new Tab("t")).answer()).isEqualTo("21");
 
     assertThat(bars).isEmpty();
+  }
+
+  @Test
+  void norIsOneWhoseFirstOrderIsRare() {
+    Actor ann = withTwoLines(new Sum(run -> run % 1000 == 0));
+
+    assertThat(ann.call(total, new Tab("t")).answer()).isEqualTo("21");
+
+    KnownBug.stillBreaks(() -> assertThat(bars).isEmpty());
+  }
+
+  @Test
+  void rowsHaveTheSameHashesInEachRun() {
+    Actor ann = withTwoLines((context, in) -> context.scan(line, in.key() + "/", 10).hashCode());
+
+    assertThat(ann.call(total, new Tab("t")).answer())
+        .isEqualTo(ann.call(total, new Tab("t")).answer());
   }
 }

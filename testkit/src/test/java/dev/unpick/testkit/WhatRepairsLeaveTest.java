@@ -107,16 +107,21 @@ final class WhatRepairsLeaveTest {
     ann.insert(listing, "a", Map.of("share", 0));
   }
 
+  /** Its client was told no, and has booked again. The record is the same if it has given up. */
   @Test
-  void aRequestRejectedOnAWrongValueIsCarriedOut() {
+  void aRequestRejectedOnAWrongValueIsReported_andNotCarriedOutASecondTime() {
     unpick.as("bot").set(seats, "a", 0L);
     assertThatThrownBy(() -> ann.call(book, PAIR)).hasMessageContaining("Sold out");
+    ann.insert(show, "b", Map.of("seats", 10));
+    ann.call(book, new Party("b", 2));
 
     unpick.revoke("bot");
 
-    assertThat(unpick.get(seats, "a")).isEqualTo(10);
-    Long billed = unpick.get(bill, "a");
-    KnownBug.stillBreaks(() -> assertThat(billed).isEqualTo(2));
+    assertThat(unpick.get(bill, "a")).isNull();
+    assertThat(unpick.revised().values())
+        .filteredOn(action -> action.standing().wouldSucceed())
+        .extracting(action -> action.action().run().input())
+        .containsExactly(Json.write(PAIR));
   }
 
   @Test
@@ -154,26 +159,25 @@ final class WhatRepairsLeaveTest {
             .map(Sources.Principal::name)
             .toList();
 
-    assertThat(behind).contains("ann", "bob");
-    KnownBug.stillBreaks(() -> assertThat(behind).contains("bot"));
+    assertThat(behind).containsExactly("ann", "bob", "bot", "cat");
   }
 
-  /** The offer's replay learns of the right seats before it learns of the right share. */
+  /**
+   * In the plan, the offer's replay learns of the right seats before it learns of the right share.
+   */
   @Test
-  void anAppliedRepairLeavesNoGapInSerialNumbers() {
+  void aRepairThatIsPlannedFirstLeavesNoGapInSerialNumbers() {
     unpick.as("bot").set(seats, "a", 0L);
     unpick.as("bot").set(quota, "a", 5L);
     passTheQuotaAround(3);
     ann.call(offer, PAIR);
 
-    unpick.revoke("bot");
+    unpick.apply(unpick.plan("bot"));
 
     assertThat(unpick.get(ticket, "a")).isNull();
     ann.set(share, "a", 5L);
     ann.call(offer, PAIR);
-    Long first = unpick.get(ticket, "a");
-    assertThat(first).isNotNull();
-    KnownBug.stillBreaks(() -> assertThat(first).isEqualTo(1));
+    assertThat(unpick.get(ticket, "a")).isEqualTo(1);
   }
 
   /** The seats are soon redrafted, and the quota's long history keeps the repair going. */

@@ -194,7 +194,9 @@ public final class DecisionCommand {
     }
   }
 
-  @Command(name = "run", description = "Let chains of calls that are too deep run on.")
+  @Command(
+      name = "run",
+      description = "Run actions that failed, are too deep, or whose code was not kept.")
   static final class Run extends Deciding {
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {

@@ -145,10 +145,9 @@ public final class Code {
       return edit(action, input);
     }
 
-    for (Patches.Entry entry : patchesOf(action, decided).reversed()) {
-      if (entry.endedBy() == 0 && decided <= entry.patch().lastClock()) {
-        return mended(entry.patch(), input);
-      }
+    Ruling.Patch patch = patchInForce(action, decided);
+    if (patch != null) {
+      return mended(patch, input);
     }
     boolean later = decided != 0;
     List<Activation> since = releases.from(later ? decided : action.codeClock());
@@ -190,6 +189,23 @@ public final class Code {
       }
     }
     return program;
+  }
+
+  private Ruling.@Nullable Patch patchInForce(Action action, long decided) {
+    for (Patches.Entry entry : patchesOf(action, decided).reversed()) {
+      if (entry.endedBy() == 0 && decided <= entry.patch().lastClock()) {
+        return entry.patch();
+      }
+    }
+    return null;
+  }
+
+  /** Whether a later release replays an action, only because its own was never kept. */
+  public boolean needsStandIn(Action action) {
+    return action.version() != 0
+        && !action.handler().equals(Action.EDIT)
+        && !releases.from(action.codeClock()).getFirst().namesItsCode()
+        && patchInForce(action, 0) == null;
   }
 
   /** Tables only grow, so any release that has what an edit names does the same with it. */

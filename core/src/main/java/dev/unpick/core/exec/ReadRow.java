@@ -11,6 +11,7 @@ import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.RowView;
 import dev.unpick.sdk.Table;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A row's handle, which records each cell that is read through it, once. */
 abstract sealed class ReadRow implements RowView permits OwnRow, LookedUpRow {
@@ -42,6 +43,19 @@ abstract sealed class ReadRow implements RowView permits OwnRow, LookedUpRow {
       execution.read(seen[cell].textBytes());
     }
     return seen[cell];
+  }
+
+  /**
+   * A run has one handle for each row. This gives a hashed set of them the same order each time.
+   */
+  @Override
+  public final int hashCode() {
+    return 31 * row.table() + row.key().hashCode();
+  }
+
+  @Override
+  public final boolean equals(@Nullable Object other) {
+    return this == other;
   }
 
   final Cells readValues() {

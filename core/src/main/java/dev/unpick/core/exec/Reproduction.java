@@ -7,8 +7,10 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,28 @@ public final class Reproduction {
       case REJECTED -> recorded.isDone() && !source.hasBorrowed();
       case FAILED, CANCELLED -> false;
     };
+  }
+
+  /**
+   * A run's writes as today's engine records them, or as they are if the program does not make the
+   * same ones again. Up to value format 2, an insert did not note what it only added to, or
+   * emptied.
+   */
+  public static List<Write> annotated(
+      Executor executor, Action action, Program program, Run recorded, Source others) {
+    try {
+      Run again =
+          executor.run(action, recorded.input(), program, new RecordedSource(recorded, others));
+      return again.isDone() && haveSameResults(recorded, again)
+          ? recorded.writes().stream()
+              .map(
+                  write ->
+                      Objects.requireNonNull(again.write(write.row())).withBefore(write.before()))
+              .toList()
+          : recorded.writes();
+    } catch (RecordedSource.Unknown _) {
+      return recorded.writes();
+    }
   }
 
   /** The earliest run that shows what the handler does. A later one may be of the edited code. */

@@ -63,6 +63,15 @@ public final class Rows {
     return graves.scan(from, null, limit).stream().map(grave -> Keys.row(grave.key())).toList();
   }
 
+  /** The first keys with {@code from <= key < to} that were rows once, and may be again. */
+  public List<RowRef> graves(int table, String from, String to, int limit) {
+    return graves
+        .scan(Keys.of(new RowRef(table, from)), Keys.of(new RowRef(table, to)), limit)
+        .stream()
+        .map(grave -> Keys.row(grave.key()))
+        .toList();
+  }
+
   void forget(RowRef grave) {
     graves.put(grave, null);
   }

@@ -18,6 +18,7 @@ public enum DecisionCause {
   TOO_DEEP("Ends a chain of calls that a replay made too deep"),
   CALL_FAILED("Is a call whose handler failed, so it has had no effect"),
   MAYBE_SLIPPED("May have been made after its principal was revoked"),
+  CODE_UNKEPT("Ran with code that was not kept, and may have been edited since"),
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
   COMPENSATION_THREW("Went out wrong, and the service failed to make the compensation"),
@@ -64,6 +65,11 @@ public enum DecisionCause {
           "run",
           "It runs again at its own time, with the code that is active now, and what depends on it"
               + " is repaired. This cannot be taken back.");
+  private static final Option RUN_AS_LOADED =
+      new Option(
+          "run",
+          "That version has not been edited since. It runs again at its own time, and what depends"
+              + " on it is repaired. This cannot be taken back.");
   private static final Option KEEP_UNRUN =
       new Option("keep", "The chain stays as it is, and this call is not run now.");
   private static final Option HAPPENED =
@@ -121,6 +127,7 @@ public enum DecisionCause {
       case HANDLER_MISSING -> List.of(KEEP, UNDO);
       case MAYBE_SLIPPED -> List.of(KEEP_AS_EARLIER, UNDO);
       case ROW_INCOMPLETE -> List.of(KEEP_AS_RESTORED);
+      case CODE_UNKEPT -> List.of(RUN_AS_LOADED, KEEP, UNDO, REPLACE);
       case TOO_DEEP -> List.of(RUN, KEEP_UNRUN, UNDO);
       case ROW_MISSING -> List.of(KEEP_WITHOUT_ROW, UNDO);
       case NO_COMPENSATION, KIND_MISSING -> List.of(HAPPENED, LEAVE);

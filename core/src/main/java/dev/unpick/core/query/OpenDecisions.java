@@ -125,7 +125,9 @@ final class OpenDecisions {
   private Query.Open toRun(Touch touch, Replacements replacements, ObjectNode patch) {
     replacements.check(touch, patch);
     Query.Open open = brief(touch);
-    boolean onActiveCode = patch.isEmpty() && doubt(touch).cause() != Doubt.Cause.TOO_DEEP;
+    Doubt.Cause cause = doubt(touch).cause();
+    boolean onActiveCode =
+        patch.isEmpty() && cause != Doubt.Cause.TOO_DEEP && cause != Doubt.Cause.CODE_UNKEPT;
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
     return new Query.Open(
         open.id(), open.clock(), codeClock, open.onlyAskedBy(), open.askedBy(), open.group());

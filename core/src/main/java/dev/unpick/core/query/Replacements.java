@@ -35,7 +35,7 @@ final class Replacements {
       if (DecisionCause.of(OpenDecisions.doubt(touch).cause()).options().stream()
           .noneMatch(option -> option.choice().equals("run"))) {
         throw new IllegalArgumentException(
-            "run is only for an action that fails or a call that is too deep, and %s is neither"
+            "run is not among the choices for %s"
                 .formatted(new ActionId(parts.id(), action.position())));
       }
       requireOpenToDecider(action);

@@ -105,6 +105,11 @@ final class Writers {
     reads.guards().forEach(guard -> own.merge(guard.row(), Cells.bit(guard.cell()), union));
     for (Reads.Scan scan : reads.scans()) {
       scan.keys().forEach(key -> own.merge(new RowRef(scan.table(), key), Cells.EXISTENCE, union));
+      // It rests on the rows that it missed too, since somebody had deleted them.
+      List<RowRef> graves =
+          evidence.parts.rows().graves(scan.table(), scan.from(), scan.to(), MOST_LEADS + 1);
+      evidence.budget.spend(1 + graves.size() / 8);
+      graves.forEach(row -> own.merge(row, Cells.EXISTENCE, union));
     }
     own.forEach(
         (row, cells) ->

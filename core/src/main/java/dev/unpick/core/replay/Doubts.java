@@ -44,7 +44,7 @@ final class Doubts {
     var writes = new ArrayList<Write>();
     var existence = new ArrayList<Reads.Local>();
     var ranges = new ArrayList<Reads.Guard>();
-    for (Write write : last.writes()) {
+    for (Write write : KeptWrites.of(last, hearing)) {
       Cells cells = Cells.EMPTY;
       if (KeptWrites.dependsOnExistence(write)) {
         cells = Cells.of(source.cell(write.row(), 0));

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.exec.Reproduction;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.history.Add;
 import dev.unpick.model.Cells;
@@ -14,6 +15,24 @@ import org.jspecify.annotations.Nullable;
 /** What the recorded writes of an action under a doubt do, where their rows have come or gone. */
 public final class KeptWrites {
   private KeptWrites() {}
+
+  /** The writes of a run. An insert that may lack its notes gets them if its row has come back. */
+  static List<Write> of(Run run, Hearing hearing) {
+    for (Write write : run.writes()) {
+      if (write.isWholeRow()
+          && write.addMask() == 0
+          && dependsOnExistence(write)
+          && hearing.source.cell(write.row(), 0).equals(Value.Flag.TRUE)) {
+        return Reproduction.annotated(
+            hearing.setting.executor(),
+            hearing.action,
+            hearing.load(run.input()),
+            run,
+            hearing.source);
+      }
+    }
+    return run.writes();
+  }
 
   /** An insert that knowingly replaced a row does the same whatever is there, as does a delete. */
   static boolean dependsOnExistence(Write write) {

@@ -115,6 +115,17 @@ final class Rerun {
       }
     }
 
+    if (wouldGuess(program, plain, input)) {
+      return doubts.keepingLastRun(
+          Doubt.Cause.CODE_UNKEPT,
+          ("Release 0.3.0 ran it with other jars, and kept no copy. Version %1$d of %2$s still"
+               + " reproduces its record, but an edit could show only now. If there was none, run"
+               + " it, or answer for all its actions with a patch from %1$d to %1$d")
+              .formatted(action.version(), action.handler()),
+          input,
+          Reads.NONE);
+    }
+
     Run run = execute(program, input, source);
     if (program.isReadOnly()
         && action.origin() instanceof Origin.Request
@@ -163,6 +174,17 @@ final class Rerun {
     }
     return hearing.revision(
         source.place(run).withReads(input, run.reads().citing(citations)), null, false);
+  }
+
+  /** Whether code that only stands in for its own would meet other values, on nobody's word. */
+  private boolean wouldGuess(Program program, Run last, String input) {
+    return setting.code().needsStandIn(action)
+        && !program.isReadOnly()
+        && !ruled.isReplaced()
+        && ruled.run() == null
+        && (last.isCancelled()
+            || !last.input().equals(input)
+            || source.firstChange(last.reads()) != null);
   }
 
   /** Its published run was made under today's patches and verdict, though its offer may differ. */

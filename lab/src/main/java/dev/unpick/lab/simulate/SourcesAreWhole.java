@@ -92,8 +92,14 @@ final class SourcesAreWhole implements Checker {
     reads.rows().forEach(read -> addWriters(right, id, read.row(), read.mask()));
     reads.guards().forEach(guard -> addWriters(right, id, guard.row(), Cells.bit(guard.cell())));
     for (Reads.Scan scan : reads.scans()) {
-      scan.keys()
-          .forEach(key -> addWriters(right, id, new RowRef(scan.table(), key), Cells.EXISTENCE));
+      histories.get(id.partition() - 1).headMap(id.position()).values().stream()
+          .flatMap(earlier -> earlier.current().writes().stream())
+          .map(Write::row)
+          .filter(row -> row.table() == scan.table())
+          .filter(
+              row -> row.key().compareTo(scan.from()) >= 0 && row.key().compareTo(scan.to()) < 0)
+          .distinct()
+          .forEach(row -> addWriters(right, id, row, Cells.EXISTENCE));
     }
     for (Reads.Remote read : reads.remotes()) {
       if (read.row().table() == RowRef.ANSWERS) {

@@ -46,7 +46,11 @@ public record Doubt(
     /** It is a call that fails and has never succeeded. No client has been told of that. */
     CALL_FAILED,
     /** It may have come after the order to revoke its principal. Its replay's results count. */
-    MAYBE_SLIPPED
+    MAYBE_SLIPPED,
+    /**
+     * Its code was never kept, and nothing can prove that the version which is loaded is the same.
+     */
+    CODE_UNKEPT
   }
 
   public Doubt onceKept() {
