@@ -1,5 +1,6 @@
 package dev.unpick.node;
 
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
@@ -10,11 +11,14 @@ import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's log: one JSON object a line, so that no client's text can forge an entry. */
 final class Logs {
+  private static final int WAITING_LINES = 4096;
+
   private Logs() {}
 
   /** {@code UNPICK_LOG} sets the level. Libraries stay at warnings unless it is debug. */
@@ -30,8 +34,16 @@ final class Logs {
     appender.setContext(context);
     appender.setEncoder(encoder);
     appender.start();
+    // The output may be on a disk that hangs, or a pipe that nobody reads. Lines are then dropped.
+    var queue = new AsyncAppender();
+    queue.setContext(context);
+    queue.setName("log");
+    queue.setQueueSize(WAITING_LINES);
+    queue.setNeverBlock(true);
+    queue.addAppender(appender);
+    queue.start();
     Level level = Level.toLevel(System.getenv("UNPICK_LOG"), Level.INFO);
-    context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
+    context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queue);
     context
         .getLogger(Logger.ROOT_LOGGER_NAME)
         .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.WARN : Level.INFO);
@@ -42,6 +54,19 @@ final class Logs {
     context
         .getLogger("io.microraft")
         .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
+  }
+
+  /** Gives the waiting lines a second to be written. */
+  static void end() {
+    var stopping =
+        Thread.ofPlatform()
+            .daemon()
+            .start(((LoggerContext) LoggerFactory.getILoggerFactory())::stop);
+    try {
+      stopping.join(Duration.ofSeconds(1));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private static final class JsonLines extends LayoutBase<ILoggingEvent> {

@@ -44,6 +44,7 @@ public final class NodeMain {
       node.startDrill(Fuel::refill);
       stopOnExit(node::close, StopLimits.EXIT);
     } catch (IOException | IllegalArgumentException e) {
+      Logs.end();
       System.err.println(e.getMessage());
       System.exit(MISTAKE);
     }
@@ -58,6 +59,7 @@ public final class NodeMain {
         () -> {
           Alarm.endProcessIn((int) limit.toSeconds());
           stop(closing, limit.minusSeconds(1));
+          Logs.end();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(hook));
   }
@@ -82,6 +84,7 @@ public final class NodeMain {
       Alarm.endProcessIn(HALT_SECONDS);
       LoggerFactory.getLogger(NodeMain.class)
           .error("Stopping, since the thread {} failed", thread.getName(), failure);
+      Logs.end();
     } catch (OutOfMemoryError _) {
       System.out.write(LAST_WORDS, 0, LAST_WORDS.length);
       System.out.flush();

@@ -1,5 +1,6 @@
 package dev.unpick.replication;
 
+import dev.unpick.replication.disk.SharedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -15,6 +16,11 @@ public interface Replication extends AutoCloseable {
    */
   ReplicatedLog open(String group, Path directory, Whereabouts where, LogListener listener)
       throws IOException;
+
+  /**
+   * Call it while every replica of this node is open. See {@link SharedLog#discardIfUnreadable}.
+   */
+  void tidy() throws IOException;
 
   /** Closes the logs that are still open. */
   @Override

@@ -2,6 +2,8 @@ package dev.unpick.storage;
 
 import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.storage.file.SummedNames;
+import dev.unpick.storage.values.RocksTables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +21,17 @@ public record Checkpoint(Path directory, long logIndex, long lastBatch, List<Fil
   public record File(String name, long bytes, int crc32c) {
     static File of(Path path) {
       return new File(Folders.name(path), Folders.size(path), Folders.crc32c(path));
+    }
+
+    /** Syncs a working file, and checks that it is still what was written. */
+    static File ofNew(Path path) {
+      Folders.sync(path);
+      File file = of(path);
+      SummedNames.check(path, file.crc32c);
+      if (file.name.endsWith(".sst")) {
+        RocksTables.verify(path);
+      }
+      return file;
     }
 
     void checkSize(Path directory) {

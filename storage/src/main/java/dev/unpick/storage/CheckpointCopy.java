@@ -96,10 +96,6 @@ public final class CheckpointCopy {
 
   private Checkpoint.File describe(String name) {
     Checkpoint.File known = described.get(name);
-    if (known != null) {
-      return known;
-    }
-    Folders.sync(target.resolve(name));
-    return Checkpoint.File.of(target.resolve(name));
+    return known == null ? Checkpoint.File.ofNew(target.resolve(name)) : known;
   }
 }

@@ -65,11 +65,7 @@ final class CheckpointFiles {
   }
 
   private static Checkpoint.File describe(Path path, Checkpoint.@Nullable File earlier) {
-    if (earlier != null) {
-      return earlier;
-    }
-    Folders.sync(path);
-    return Checkpoint.File.of(path);
+    return earlier == null ? Checkpoint.File.ofNew(path) : earlier;
   }
 
   private void remember(List<Checkpoint.File> files) {

@@ -53,6 +53,7 @@ public final class DiskStore implements Store, AutoCloseable {
   private volatile long lastBatch;
   private boolean closed;
   private volatile long checkpointIndex;
+  private volatile long checkpointExpiry;
   private volatile @Nullable Checkpoint latestCheckpoint;
 
   private DiskStore(StoreFolder folder, Path workspace, StoreOptions options, boolean readOnly) {
@@ -69,6 +70,7 @@ public final class DiskStore implements Store, AutoCloseable {
     }
     lastBatch = manifest.lastBatch();
     checkpointIndex = manifest.logIndex();
+    checkpointExpiry = manifest.history().firstExpiry();
     values = new Values(valuesFolder, options.values(), readOnly, background, gate);
     history = new History(historyFolder, manifest.history(), options.history(), background, gate);
   }
@@ -134,6 +136,11 @@ public final class DiskStore implements Store, AutoCloseable {
     return checkpointIndex;
   }
 
+  /** Whether the latest checkpoint holds on to a file of expired history, until the next. */
+  public boolean holdsExpiredFiles() {
+    return checkpointExpiry < history.expireBefore();
+  }
+
   /** Null if there is none, or once the store is closed. Any thread may ask. */
   public @Nullable Checkpoint latestCheckpoint() {
     return latestCheckpoint;
@@ -168,6 +175,7 @@ public final class DiskStore implements Store, AutoCloseable {
               Checkpoint committed = Checkpoint.read(folder.commit(staging));
               latestCheckpoint = committed;
               checkpointIndex = logIndex;
+              checkpointExpiry = state.firstExpiry();
               folder.deleteOlderCheckpoints();
               return committed;
             });

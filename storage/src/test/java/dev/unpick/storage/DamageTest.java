@@ -7,12 +7,14 @@ import dev.unpick.model.store.MemoryStore;
 import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +83,32 @@ class DamageTest {
     }
     assertThat(noticed).isPositive();
     readEverything();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".records", ".index", ".sst"})
+  void noCheckpointVouchesForAFileThatRottedBeforeIt(String kind, @TempDir Path fresh)
+      throws IOException {
+    try (var store = DiskStore.open(fresh, RandomWork.SMALL)) {
+      work.play(store, BATCHES);
+      store.settle();
+      List<Path> working;
+      try (Stream<Path> files = Files.walk(fresh)) {
+        working = files.filter(file -> file.toString().endsWith(kind)).toList();
+      }
+      assertThat(working).isNotEmpty();
+      for (Path file : working) {
+        try (var bytes = new RandomAccessFile(file.toFile(), "rw")) {
+          int first = bytes.read();
+          bytes.seek(0);
+          bytes.write(first ^ 1);
+        }
+      }
+
+      assertThatThrownBy(() -> store.checkpoint(BATCHES).join())
+          .hasCauseInstanceOf(CorruptStoreException.class);
+      assertThat(store.latestCheckpoint()).isNull();
+    }
   }
 
   @Test

@@ -95,6 +95,10 @@ public record GroupsConfig(
     return LayoutRecord.replicaFolder(data, group);
   }
 
+  static Path sharedLogFolder(Path data) {
+    return data.resolve("shared-log");
+  }
+
   static Path logFolder(Path data, int group) {
     return replicaFolder(data, group).resolve("raft");
   }

@@ -97,7 +97,7 @@ final class HostedGroups implements Groups {
             new RaftReplication(
                 links,
                 config.marks(),
-                config.data().resolve("shared-log"),
+                GroupsConfig.sharedLogFolder(config.data()),
                 name -> mayHold(RunningReplica.groupOf(name)),
                 name -> foundings.hasRun(RunningReplica.groupOf(name))),
             machines,
@@ -269,6 +269,16 @@ final class HostedGroups implements Groups {
     return locator.placement().lacksFounders();
   }
 
+  private void tidySharedLog() {
+    try {
+      if (replicas.values().stream().allMatch(replica -> replica.logStatus() != null)) {
+        services.replication().tidy();
+      }
+    } catch (IOException e) {
+      LOG.warn("The shared log cannot be started afresh", e);
+    }
+  }
+
   private void noteFoundings() {
     localStatus().stream()
         .filter(status -> status.appliedIndex() > 0)
@@ -343,6 +353,7 @@ final class HostedGroups implements Groups {
       startReplicas();
     }
     replicas.values().forEach(Replica::keepUp);
+    tidySharedLog();
     services
         .reach()
         .keepUp(localStatus().stream().flatMap(status -> status.members().stream()).toList());

@@ -9,11 +9,11 @@ import dev.unpick.node.transport.LocalReplica;
 import dev.unpick.node.transport.ReplySink;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Whereabouts;
+import dev.unpick.replication.disk.ReplicaDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -70,6 +70,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile boolean removed;
   private volatile boolean superseded;
   private volatile List<String> others = List.of();
+  private @Nullable Path unreadable;
   private long searchNotBeforeNanos = System.nanoTime();
 
   Replica(int group, Services services, Supplier<Locator> locator, ReplicaThreads.Slot slot) {
@@ -282,6 +283,7 @@ final class Replica implements LocalReplica, Whereabouts {
           replica.open(this);
           checkTables(replica);
           superseded = false;
+          unreadable = null;
           running = replica;
           failure = null;
           slot.run(() -> stopped || superseded ? ReplicaThreads.DONE : replica.turn());
@@ -325,20 +327,45 @@ final class Replica implements LocalReplica, Whereabouts {
       while (!stopped && !rebuildIfSpare()) {
         pause();
       }
-    } else if (!(Harm.isDeviceError(error) && hasBadSector() && rebuildIfSpare())) {
+    } else if (!(Harm.isDeviceError(error) && getsPastBadSector())) {
       pause();
     }
   }
 
   /** The error alone does not say whether a read failed, and whether it would again. */
-  private boolean hasBadSector() {
-    if (System.nanoTime() - searchNotBeforeNanos < 0) {
+  private boolean getsPastBadSector() {
+    Path shared = GroupsConfig.sharedLogFolder(services.config().data());
+    if (System.nanoTime() - searchNotBeforeNanos >= 0) {
+      unreadable =
+          ReplicaFolder.findUnreadable(folder.path())
+              .or(() -> ReplicaFolder.findUnreadable(shared))
+              .orElse(null);
+      searchNotBeforeNanos = System.nanoTime() + SEARCH_GAP_NANOS;
+      if (unreadable != null) {
+        LOG.error("group-{}: {} cannot be read", group, unreadable);
+      }
+    }
+    Path file = unreadable;
+    if (file == null) {
       return false;
     }
-    Optional<Path> unreadable = folder.findUnreadable();
-    unreadable.ifPresent(file -> LOG.error("group-{}: {} cannot be read", group, file));
-    searchNotBeforeNanos = System.nanoTime() + SEARCH_GAP_NANOS;
-    return unreadable.isPresent();
+    failure = "Its disk cannot read " + file;
+    boolean mended = file.startsWith(shared) ? forgoSharedEntriesIfSpare() : rebuildIfSpare();
+    unreadable = mended ? null : file;
+    return mended;
+  }
+
+  /** Its own files are whole, and lack at most the last seconds. */
+  private boolean forgoSharedEntriesIfSpare() {
+    try {
+      if (services.survey().apply(group).join().hasLogsWithout(services.self())) {
+        ReplicaDisk.forgoSharedEntries(GroupsConfig.logFolder(services.config().data(), group));
+        return true;
+      }
+    } catch (IOException e) {
+      LOG.warn("group-{}: it cannot let go of the shared log", group, e);
+    }
+    return false;
   }
 
   /**

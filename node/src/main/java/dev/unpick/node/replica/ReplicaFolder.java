@@ -36,9 +36,9 @@ record ReplicaFolder(Path path) {
     }
   }
 
-  /** Reads every byte, to find a bad sector. The replica must be closed. */
-  Optional<Path> findUnreadable() {
-    try (Stream<Path> files = Files.walk(path)) {
+  /** Reads every byte in a folder, to find a bad sector. */
+  static Optional<Path> findUnreadable(Path folder) {
+    try (Stream<Path> files = Files.walk(folder)) {
       return files.filter(Files::isRegularFile).filter(ReplicaFolder::isUnreadable).findFirst();
     } catch (IOException | RuntimeException _) {
       return Optional.empty();

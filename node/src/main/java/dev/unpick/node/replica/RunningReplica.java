@@ -312,7 +312,8 @@ final class RunningReplica implements AutoCloseable {
   }
 
   private void snapshotIfDue() {
-    if (bytesSinceSnapshot >= snapshotBytes && System.nanoTime() - snapshotNotBeforeNanos >= 0) {
+    if ((bytesSinceSnapshot >= snapshotBytes || store.get().holdsExpiredFiles())
+        && System.nanoTime() - snapshotNotBeforeNanos >= 0) {
       snapshotNotBeforeNanos = System.nanoTime() + SNAPSHOT_RETRY_NANOS;
       var _ = log().snapshot();
     }
@@ -320,7 +321,17 @@ final class RunningReplica implements AutoCloseable {
 
   private CompletableFuture<Map<String, String>> save(Path directory) {
     bytesSinceSnapshot = 0;
-    return store.save(appliedIndex, directory);
+    return store.save(appliedIndex, directory).whenComplete((_, error) -> reopenIfRotten(error));
+  }
+
+  /** The last snapshot and the log have all that a working file had, so this is not damage. */
+  private void reopenIfRotten(@Nullable Throwable error) {
+    if (error != null && Harm.isDamage(error)) {
+      post(
+          () -> {
+            throw new IllegalStateException("A working file has rotted: " + error.getMessage());
+          });
+    }
   }
 
   private CompletableFuture<Checkpoint> load(Checkpoint checkpoint) {

@@ -33,6 +33,7 @@ final class CounterMachine implements Machine {
   private long count;
   private long lastBatch;
   private long nextBatch;
+  private long expireBefore;
   private boolean read;
 
   CounterMachine(Store store, long term, Runnable onHold) {
@@ -72,6 +73,10 @@ final class CounterMachine implements Machine {
   private void obey(String verb, String input, long now) {
     switch (verb) {
       case "add" -> add(input);
+      case "expire" -> {
+        expireBefore = count + 1;
+        add(input);
+      }
       case "read" -> read = true;
       case "hold" -> onHold.run();
       case "tell" -> outputs.add(new Output.Send(Integer.parseInt(input), new byte[] {1}));
@@ -130,7 +135,9 @@ final class CounterMachine implements Machine {
       return null;
     }
     var put = new Batch.Put(0, KEY, Codec.NUMBER.encode(count));
-    var batch = new Batch(nextBatch++, lastBatch, List.of(put), List.of(), List.copyOf(records), 0);
+    var batch =
+        new Batch(
+            nextBatch++, lastBatch, List.of(put), List.of(), List.copyOf(records), expireBefore);
     lastBatch = batch.id();
     records.clear();
     return batch;

@@ -10,6 +10,7 @@ import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.StoreOptions;
 import dev.unpick.storage.file.Folders;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
@@ -191,6 +192,46 @@ class RecoveryTest {
       }
       assertThat(cluster.add(0)).isEqualTo(count + 1);
     }
+  }
+
+  @Test
+  void aFileThatRotsBeforeItsSnapshotIsMadeAgainFromTheLog() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(List.of("a")))) {
+      cluster.snapshotBytes = 4 << 20;
+      cluster.startAll().addNoise(2);
+      await("it has sealed some", () -> !segmentsIn(cluster.data("a")).isEmpty());
+      Path rotten = segmentsIn(cluster.data("a")).getFirst();
+      flipFirstByte(rotten);
+
+      cluster.addNoise(3);
+      await("it has a snapshot", () -> cluster.add(0) > 0 && !cluster.snapshotFiles("a").isEmpty());
+      assertThat(cluster.snapshotFiles("a")).doesNotContainKey(rotten.getFileName().toString());
+    }
+  }
+
+  @Test
+  void expiredHistoryFreesItsDiskUnderLightTraffic() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(List.of("a")))) {
+      cluster.snapshotBytes = 1 << 30;
+      cluster.startAll().addNoise(2);
+      cluster.stop("a");
+      cluster.start("a");
+      cluster.leader(0);
+      List<Path> old = segmentsIn(cluster.data("a"));
+      assertThat(old).isNotEmpty();
+
+      cluster.run(0, "expire", "");
+      await("they are gone", () -> cluster.add(0) > 0 && old.stream().noneMatch(Files::exists));
+    }
+  }
+
+  /** Those that are finished. Folders come and go meanwhile. */
+  private static List<Path> segmentsIn(Path folder) {
+    return folder.getFileName().toString().matches(".*_.*\\.records")
+        ? List.of(folder)
+        : Stream.of(Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]))
+            .flatMap(file -> segmentsIn(file.toPath()).stream())
+            .toList();
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,11 @@ public final class ReplicaDisk implements Closeable {
       close();
       throw e;
     }
+  }
+
+  /** Makes a closed replica do without what it left in the shared log. It is then rolled back. */
+  public static void forgoSharedEntries(Path directory) throws IOException {
+    Files.deleteIfExists(directory.resolve(SharedTail.TOKEN_FILE));
   }
 
   /** Whether the mark showed, at opening, that nothing promised was lost. */

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,7 @@ public final class SharedLog implements Closeable {
   private long bytesSinceTrim;
   private int stuckSegments;
   private int refusalsLeft;
+  private volatile boolean unreadable;
   private volatile boolean closed;
 
   /** Touches no file until one is needed. */
@@ -92,6 +95,26 @@ public final class SharedLog implements Closeable {
       refusalsLeft = REFUSALS_BEFORE_RETRY;
       closeFiles();
       return false;
+    }
+  }
+
+  /**
+   * Starts afresh if what an earlier process left cannot be opened. No replica may still need it.
+   */
+  public void discardIfUnreadable() throws IOException {
+    if (unreadable) {
+      synchronized (this) {
+        if (unreadable && !closed && Files.isDirectory(directory)) {
+          LOG.warn("Deleting {}, which cannot be opened and is no longer needed", directory);
+          try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.toList()) {
+              Files.delete(file);
+            }
+          }
+          unreadable = false;
+          refusalsLeft = 0;
+        }
+      }
     }
   }
 
@@ -180,6 +203,7 @@ public final class SharedLog implements Closeable {
     }
     if (log == null) {
       List<Owner> found = new ArrayList<>();
+      unreadable = !indexed;
       log =
           new SegmentLog(
               directory,
@@ -190,6 +214,7 @@ public final class SharedLog implements Closeable {
         hold(found.get(Math.toIntExact(found.size() - 1 - (log.lastIndex() - at))), at);
       }
       indexed = true;
+      unreadable = false;
       bytesSinceTrim = segmentBytes;
     }
     return log;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * to the folder, entries that follow on from its log and have its token are that log's own.
  */
 final class SharedTail {
-  private static final String TOKEN_FILE = "shared-log-token";
+  static final String TOKEN_FILE = "shared-log-token";
   private static final int MAX_BYTES = 1 << 20;
 
   /** More costs more to write twice than to sync by itself. */

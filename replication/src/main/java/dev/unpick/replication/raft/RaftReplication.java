@@ -95,6 +95,11 @@ public final class RaftReplication implements Replication {
   }
 
   @Override
+  public void tidy() throws IOException {
+    groupCommit.log().discardIfUnreadable();
+  }
+
+  @Override
   public void close() {
     closed = true;
     groups.values().forEach(RaftGroup::close);

@@ -247,6 +247,10 @@ public final class History implements AutoCloseable {
     return archive.linkInto(checkpoint, recordCount, lastClock, expireBefore);
   }
 
+  public long expireBefore() {
+    return expireBefore;
+  }
+
   /** Waits until everything is in files, and those are merged. */
   public void settle() {
     freeze();

@@ -29,6 +29,11 @@ public record HistoryState(
     return Stream.concat(segments.stream(), runs.stream()).map(Part::name).toList();
   }
 
+  /** The last clock of the oldest segment, which is deleted once that has expired. */
+  public long firstExpiry() {
+    return segments.isEmpty() ? Long.MAX_VALUE : segments.getFirst().lastClock();
+  }
+
   private static List<Part> readParts(Decoder in) {
     var parts = new ArrayList<Part>();
     for (int left = in.count(); left > 0; left--) {

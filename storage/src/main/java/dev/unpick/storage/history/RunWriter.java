@@ -5,6 +5,7 @@ import dev.unpick.storage.file.Folders;
 import dev.unpick.storage.file.FrameWriter;
 import dev.unpick.storage.file.Frames;
 import dev.unpick.storage.file.Hashing;
+import dev.unpick.storage.file.SummedNames;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 
@@ -40,13 +41,13 @@ final class RunWriter {
   /** Writes the postings at or above {@code expireBefore}. The terms are walked more than once. */
   static Part write(
       Path folder, Supplier<TermCursor> terms, long firstClock, long lastClock, long expireBefore) {
-    String name = Folders.uniqueName(".index");
+    Path draft = folder.resolve(Folders.uniqueName(".index"));
     RunLayout layout = estimate(terms.get(), firstClock, expireBefore);
     while (true) {
-      try (var file = new FrameWriter(folder.resolve(name))) {
+      try (var file = new FrameWriter(draft)) {
         long bytes = new RunWriter(file, layout).fill(terms.get(), firstClock, expireBefore);
         if (bytes > 0) {
-          return new Part(name, bytes, firstClock, lastClock, 0);
+          return new Part(SummedNames.seal(draft), bytes, firstClock, lastClock, 0);
         }
       }
       layout = new RunLayout(layout.homePages() * 5 / 4 + 1, layout.filterWords());

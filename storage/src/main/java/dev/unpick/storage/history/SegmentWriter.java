@@ -4,6 +4,7 @@ import dev.unpick.storage.file.Encoder;
 import dev.unpick.storage.file.Folders;
 import dev.unpick.storage.file.FrameWriter;
 import dev.unpick.storage.file.Frames;
+import dev.unpick.storage.file.SummedNames;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter implements AutoCloseable {
   private static final long ANY_MASK = 1;
 
-  private final String name = Folders.uniqueName(".records");
+  private final Path draft;
   private final FrameWriter file;
   private final FrameWriter.Region frames;
   private @Nullable Blocks blocks;
@@ -30,7 +31,8 @@ final class SegmentWriter implements AutoCloseable {
   private record Blocks(long firstClock, NodeCodec codec, TreeWriter tree) {}
 
   SegmentWriter(Path folder) {
-    file = new FrameWriter(folder.resolve(name));
+    draft = folder.resolve(Folders.uniqueName(".records"));
+    file = new FrameWriter(draft);
     frames = file.regionAt(0);
   }
 
@@ -49,7 +51,7 @@ final class SegmentWriter implements AutoCloseable {
     all.codec().write(footer);
     footer.sized(dictionary);
     long bytes = file.finish(frames, footer, Frames.Kind.SEGMENT);
-    return new Part(name, bytes, all.firstClock(), lastClock, family);
+    return new Part(SummedNames.seal(draft), bytes, all.firstClock(), lastClock, family);
   }
 
   @Override
