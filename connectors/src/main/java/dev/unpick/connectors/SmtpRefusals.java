@@ -22,12 +22,15 @@ final class SmtpRefusals {
   private static final Pattern MESSAGE_STATUS =
       Pattern.compile("1\\.[1-46]|2\\.\\d+|3\\.4|6\\.\\d+");
 
+  /** The server itself, the network or the protocol, whatever words follow. */
+  private static final Pattern SYSTEM_STATUS = Pattern.compile("3\\.[0-35]|[45]\\.\\d+");
+
   /** A recipient's address can hold any word. */
   private static final Pattern ADDRESS = Pattern.compile("\\S*@\\S*");
 
   private static final Pattern SENDER_WORDS =
       Pattern.compile(
-          "(?i)\\b(sender|helo|ehlo|client|relay(ing)?|auth(enticat\\w+)?|log(ged)? ?in)\\b");
+          "(?i)\\b(send(er|ing)|daily|helo|ehlo|client|relay(ing)?|auth(enticat\\w+)?|log(ged)? ?in)\\b");
 
   private static final Pattern MAIL_WORDS =
       Pattern.compile(
@@ -51,6 +54,7 @@ final class SmtpRefusals {
     String words = ADDRESS.matcher(reply).replaceAll("");
     return !LOG_IN_FIRST.contains(code)
         && !SENDER_STATUS.matcher(detail).matches()
+        && !SYSTEM_STATUS.matcher(detail).matches()
         && !SENDER_WORDS.matcher(words).find()
         && (MESSAGE_STATUS.matcher(detail).matches() || MAIL_WORDS.matcher(words).find());
   }

@@ -187,6 +187,8 @@ class SmtpConnectorTest {
     "RCPT, 550 Sender verify failed, NOT_SENT",
     "RCPT, 550 relay not permitted, NOT_SENT",
     "DATA, 554 5.7.1 <shop@example.com>: Sender address rejected: Access denied, NOT_SENT",
+    "., 550 5.4.5 User limit exceeded, NOT_SENT",
+    "DATA, 550 Daily user sending quota exceeded, NOT_SENT",
     "., 550 5.1.7 Bad return path, NOT_SENT",
     "., 554 5.7.1 Message rejected as spam, REFUSED",
     "RCPT, 553 that domain is not in my list of allowed rcpthosts (#5.7.1), NOT_SENT",
