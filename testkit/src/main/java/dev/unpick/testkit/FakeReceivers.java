@@ -1,5 +1,10 @@
 package dev.unpick.testkit;
 
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.Catalog;
+import java.util.Objects;
+import java.util.stream.Stream;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
@@ -19,11 +24,13 @@ import java.util.stream.Collectors;
  * kind declares, so a needless resend shows.
  */
 public final class FakeReceivers implements Receiver {
+  private record Key(Attempt.Target receiver, String key) {}
+
   private record Seen(long atMicros, Outcome outcome) {}
 
   private final MemoryCluster cluster;
   private final List<Attempt> log = new ArrayList<>();
-  private final Map<String, Seen> byKey = new HashMap<>();
+  private final Map<Key, Seen> byKey = new HashMap<>();
   private final Map<String, Function<Attempt, Outcome>> behaviours = new HashMap<>();
 
   FakeReceivers(MemoryCluster cluster) {
@@ -38,7 +45,8 @@ public final class FakeReceivers implements Receiver {
   @Override
   public Outcome attempt(Attempt attempt) {
     long now = cluster.timeline().now();
-    Seen seen = byKey.get(attempt.key());
+    var key = new Key(attempt.target(), attempt.key());
+    Seen seen = byKey.get(key);
     if (attempt.verb() == Attempt.Verb.LOOK_UP) {
       return seen == null ? Outcome.notFound() : seen.outcome;
     }
@@ -48,16 +56,27 @@ public final class FakeReceivers implements Receiver {
     }
     Outcome outcome = behaviours.getOrDefault(attempt.kind(), _ -> Outcome.done("")).apply(attempt);
     if (outcome.kind() == Outcome.Kind.DONE) {
-      byKey.put(attempt.key(), new Seen(now, outcome));
+      byKey.put(key, new Seen(now, outcome));
       log.add(attempt);
     }
     return outcome;
   }
 
   private boolean isRemembered(Attempt attempt, Duration age) {
-    EffectKind<?> kind =
-        cluster.catalog().ofPartition(attempt.effect().action().partition()).effect(attempt.kind());
-    return kind != null && age.compareTo(kind.deduplication()) < 0;
+    int partition = attempt.effect().action().partition();
+    return Stream.concat(Stream.of(cluster.catalog()), Stream.of(partition).flatMap(this::releases))
+        .map(release -> release.ofPartition(partition).effect(attempt.kind()))
+        .filter(Objects::nonNull)
+        .limit(1)
+        .anyMatch(kind -> age.compareTo(kind.deduplication()) < 0);
+  }
+
+  /** Newest first. A receiver keeps its word after a kind has left the jar. */
+  private Stream<Catalog> releases(int partition) {
+    byte[] stored = cluster.group(partition).store().get(Spaces.META, new byte[] {Releases.TAG});
+    return Releases.CODEC.decode(Objects.requireNonNull(stored)).activations().reversed().stream()
+        .map(cluster.catalog()::copyOf)
+        .filter(Objects::nonNull);
   }
 
   /** Every send and void that was acted on, oldest first. */

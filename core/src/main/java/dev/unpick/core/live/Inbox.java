@@ -292,6 +292,13 @@ public final class Inbox {
                     delivery.handler(),
                     input,
                     delivery.origin() instanceof Origin.Called ? delivery.key() : null);
+    if (program instanceof Program.Broken
+        && correction == null
+        && delivery.origin() instanceof Origin.Result result
+        && outbox.resultInput(result) instanceof String recut) {
+      input = recut;
+      program = parts.code().forCall(delivery.handler(), recut, null);
+    }
     if (program != null && awaitsCode(delivery, program, now)) {
       worker.freshThrough = -1;
       lackingCode.add(worker);

@@ -187,11 +187,12 @@ final class Kinds {
 
   /** The handler that the answer to what an entry holds was promised to, if any. */
   @Nullable Endpoint<?> resultOfHeld(Entry entry) {
-    if (entry.held == null) {
-      return null;
-    }
-    Declared sent = asSent(entry, entry.held);
-    return resultOf(sent != null ? sent : toSend(entry.position(), entry.held));
+    return entry.held == null ? null : resultOf(asSent(entry, entry.held));
+  }
+
+  /** Whether this node has no copy of the release under which what an entry holds has left. */
+  boolean lacksReleaseOfHeld(Entry entry) {
+    return entry.held != null && asSent(entry, entry.held) == null;
   }
 
   @Nullable Endpoint<?> resultOfWanted(Entry entry) {
@@ -223,12 +224,12 @@ final class Kinds {
   }
 
   /**
-   * Throws an {@link IllegalArgumentException} if no version of a posting's handler that has been
-   * active since its action takes it.
+   * Throws an {@link IllegalArgumentException} if no version of a posting's handler has ever taken
+   * its compensation.
    */
-  void requireTaker(Position action, EffectKind<?> kind, String payload) {
+  void requireTaker(EffectKind<?> kind, String payload) {
     if (kind.route() instanceof EffectKind.Inside<?>(var endpoint)
-        && since(action).reversed().stream()
+        && releases.get().activations().reversed().stream()
             .map(catalog::copyOf)
             .filter(Objects::nonNull)
             .noneMatch(

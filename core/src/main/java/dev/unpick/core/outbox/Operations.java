@@ -66,7 +66,6 @@ final class Operations {
                   compose(
                       release,
                       kind,
-                      entry,
                       new Operation(Step.REVERSE, number, subject, null),
                       () -> reversal.opposite().apply(read(kind, subject)));
               case Compensation.Correction<P> correction ->
@@ -131,7 +130,6 @@ final class Operations {
     return compose(
         release,
         kind,
-        carrier,
         operation,
         () -> correction.compose().apply(group.stream().map(each -> change(kind, each)).toList()));
   }
@@ -148,7 +146,7 @@ final class Operations {
 
   /** Runs the service's own code, which may throw or loop without harming anything else. */
   private <P extends Record> Operation compose(
-      Catalog release, EffectKind<P> kind, Entry entry, Operation operation, Supplier<P> code) {
+      Catalog release, EffectKind<P> kind, Operation operation, Supplier<P> code) {
     try {
       settings.beforeHandler().run();
       String payload =
@@ -156,7 +154,7 @@ final class Operations {
       if (payload.length() > Limits.OUTPUT_CHARS) {
         throw new IllegalArgumentException("It is over " + Limits.OUTPUT_CHARS + " characters");
       }
-      kinds.requireTaker(entry.position(), kind, payload);
+      kinds.requireTaker(kind, payload);
       operation.composed = payload;
     } catch (OutOfMemoryError e) {
       throw e;

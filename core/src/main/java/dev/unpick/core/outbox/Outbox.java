@@ -84,6 +84,7 @@ public final class Outbox {
   private final Lanes lanes;
   private final Register<Long> releasedEpoch;
   private final Register<List<Long>> awaitingResults;
+  private final Results results;
   private final Reconciler reconciler;
   private final Dispatcher dispatcher;
   private final Questions questions;
@@ -113,7 +114,7 @@ public final class Outbox {
                 (out, ids) -> out.list(ids, Encoder::number), in -> in.list(Decoder::number)),
             List.of());
     rounds = new Rounds(staging, partition);
-    var results = new Results(kinds, host);
+    results = new Results(kinds, host);
     var writeOffs = new WriteOffs(settings.cluster(), book, listings);
     reconciler =
         new Reconciler(
@@ -285,6 +286,15 @@ public final class Outbox {
     return compensation == null || compensation instanceof Compensation.None
         ? new Tally.Outside(0, 0, 0, 1)
         : new Tally.Outside(0, 0, 1, 0);
+  }
+
+  /**
+   * The input of a result that {@link Host#runResult} asked for, as the code that has become active
+   * since takes it. Null if its answer is no longer the effect's.
+   */
+  public @Nullable String resultInput(Origin.Result origin) {
+    Entry entry = book.find(id(origin.action(), origin.effect()));
+    return entry == null ? null : results.inputNow(entry);
   }
 
   /** The handler that {@link Host#runResult} asked for has run, with whatever outcome. */

@@ -219,6 +219,9 @@ final class Reconciler {
     if (mayWait && holdsItsResult(entry)) {
       return Stage.WITHHELD;
     }
+    if (operation == null && !entry.left && entry.isRight() && results.awaitsCode(entry)) {
+      return Stage.PARKED;
+    }
     if (operation == null && entry.isRight()) {
       // A person's word against sending outlasts the repairs that need nothing sent.
       entry.question = entry.question == Cause.LEFT_BEFORE ? entry.question : null;
@@ -347,7 +350,11 @@ final class Reconciler {
     if (!awaited && !results.keepsAnswer(entry)) {
       entry.answer = "";
     }
-    entry.implied = stage == Stage.SETTLED && entry.listings.isEmpty() && entry.decisions.isEmpty();
+    entry.implied =
+        stage == Stage.SETTLED
+            && entry.listings.isEmpty()
+            && entry.decisions.isEmpty()
+            && !Results.isYetToRun(entry);
     book.save(entry);
   }
 }

@@ -323,7 +323,9 @@ final class Resolver {
       reconciler.complete(entry, answer, now);
       return;
     }
-    if (entry.held == null) {
+    if (entry.isRight()) {
+      entry.answer = ""; // Only its result was open.
+    } else if (entry.held == null) {
       Kinds.Declared declared = kinds.of(entry);
       if (declared != null) {
         kinds.stamp(entry, declared);

@@ -43,9 +43,34 @@ final class Results {
             : entry.result.operation() != (entry.held == null ? Entry.NONE : entry.heldOperation));
   }
 
-  /** Whether an entry keeps the receiver's answer, for the result of a twin that may take over. */
+  /** Whether an entry keeps the receiver's answer: for its result, or for a twin's that may take over. */
   boolean keepsAnswer(Entry entry) {
-    return !entry.listings.isEmpty() && kinds.resultOfHeld(entry) != null;
+    return (!entry.listings.isEmpty() && kinds.resultOfHeld(entry) != null)
+        || isYetToRun(entry)
+        || awaitsCode(entry);
+  }
+
+  static boolean isYetToRun(Entry entry) {
+    return entry.held != null
+        && entry.result != null
+        && entry.result.position() == null
+        && entry.result.operation() == entry.heldOperation;
+  }
+
+  /** Whether only a release that this node lacks can say who is to take an answer. */
+  boolean awaitsCode(Entry entry) {
+    return !entry.answer.isEmpty()
+        && entry.linkedTo == null
+        && (entry.result == null || entry.result.operation() != entry.heldOperation)
+        && kinds.lacksReleaseOfHeld(entry);
+  }
+
+  /** The input of a result that is yet to run, for the code that is active by now. Or else null. */
+  @Nullable String inputNow(Entry entry) {
+    Endpoint<?> handler = isYetToRun(entry) ? kinds.resultOfHeld(entry) : null;
+    return handler == null
+        ? null
+        : input(kinds.asTakenAt(Position.END, handler), entry, Objects.requireNonNull(entry.held));
   }
 
   /** The answer to what an entry holds. Of a live effect's, only the child's input is left. */

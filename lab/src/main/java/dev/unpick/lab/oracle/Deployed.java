@@ -1,5 +1,6 @@
 package dev.unpick.lab.oracle;
 
+import java.util.stream.Stream;
 import dev.unpick.lab.oracle.Oracle.Presence;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
@@ -156,6 +157,11 @@ final class Deployed {
     if (action.version() == version || action.handler().equals(Action.EDIT)) {
       return true;
     }
+    if (action.isPosting() && active.namesItsCode()) {
+      Activation release = releaseOfPosting(partition, active, action);
+      Handler<?> taker = taker(partition, release, action.handler(), action.run().input());
+      return taker != null && taker.version() == action.version();
+    }
     if (!active.namesItsCode() || action.origin() instanceof Origin.Request) {
       return !active.namesItsCode();
     }
@@ -171,6 +177,9 @@ final class Deployed {
     }
     int partition = subject.partition();
     Activation own = at(partition, clock == 0 ? action.codeClock() : clock);
+    if (clock == 0 && action.isPosting() && own.namesItsCode()) {
+      own = releaseOfPosting(partition, own, action);
+    }
     int version = clock == 0 ? action.version() : own.versionOf(action.handler());
     Handler<?> handler = service(partition, own).handler(action.handler(), version);
     List<Activation> all = activations.get(partition - 1);
@@ -189,6 +198,24 @@ final class Deployed {
       }
     }
     return new Choice(handler, handler == null ? Presence.MISSING : presence);
+  }
+
+  /** Whether a release that has this very handler declares a kind of effect. */
+  boolean declares(Subject subject, @Nullable Handler<?> handler, String kind) {
+    int partition = subject.partition();
+    return Stream.concat(
+            Stream.of(catalog.ofPartition(partition)),
+            activations.get(partition - 1).reversed().stream().map(it -> service(partition, it)))
+        .anyMatch(it -> it.effect(kind) != null && it.service().handlers().contains(handler));
+  }
+
+  /** The last release so far that had a version for a posting's input. */
+  private Activation releaseOfPosting(int partition, Activation active, Action posting) {
+    List<Activation> all = activations.get(partition - 1);
+    return all.subList(0, all.indexOf(active) + 1).reversed().stream()
+        .filter(it -> taker(partition, it, posting.handler(), posting.run().input()) != null)
+        .findFirst()
+        .orElse(active);
   }
 
   private static boolean isOnlyVersion(List<Activation> all, Handler<?> handler) {

@@ -1,5 +1,6 @@
 package dev.unpick.lab.oracle;
 
+import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
@@ -51,6 +52,7 @@ final class Execution implements Context {
   private final Action action;
   private final Deployment service;
   private final boolean byNumber;
+  private final Predicate<String> declaresKind;
   private final Map<RowRef, ReplayRow> rows = new LinkedHashMap<>();
   private final Map<LookedUp, ReplayRow> lookUps = new LinkedHashMap<>();
   private final List<Reads.Scan> scans = new ArrayList<>();
@@ -60,7 +62,8 @@ final class Execution implements Context {
   private int operations;
   private long readBytes;
 
-  Execution(World world, Subject subject, boolean byNumber) {
+  Execution(World world, Subject subject, boolean byNumber, Predicate<String> declaresKind) {
+    this.declaresKind = declaresKind;
     this.byNumber = byNumber;
     this.world = world;
     this.subject = subject;
@@ -327,7 +330,7 @@ final class Execution implements Context {
   public <P extends Record> void effect(
       String name, EffectKind<P> kind, String reference, P payload) {
     count();
-    require(service.effect(kind.name()) != null, "an undeclared kind of effect");
+    require(declaresKind.test(kind.name()), "an undeclared kind of effect");
     var effect = new Run.Effect(name, kind.name(), reference, Json.write(payload));
     require(effects.putIfAbsent(name, effect) == null, "two effects with one name");
   }

@@ -439,7 +439,8 @@ final class Judge {
     boolean byNumber =
         patches(subject).inForce() == null
             && deployed.goesByNumber(subject, orders(subject).codeClock());
-    return new Execution(world, subject, byNumber)
-        .run(code(subject, input).handler(), input, standing);
+    Handler<?> handler = code(subject, input).handler();
+    return new Execution(world, subject, byNumber, kind -> deployed.declares(subject, handler, kind))
+        .run(handler, input, standing);
   }
 }

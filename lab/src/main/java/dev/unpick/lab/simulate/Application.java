@@ -1,8 +1,7 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.lab.simulate.Blueprint.Booked;
+import java.util.function.Function;
 import dev.unpick.lab.simulate.Blueprint.Job;
-import dev.unpick.lab.simulate.Blueprint.Note;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.sdk.Context;
@@ -27,8 +26,10 @@ final class Application {
       Stream.of(0, 1, 2).map(fingerprint -> new Catalog().withFingerprint(fingerprint)).toList();
   private final Catalog everything;
   private final int keys;
+  private final boolean changesKinds;
 
   Application(Dice dice, Set<Feature> features) {
+    changesKinds = features.contains(Feature.CHANGING_KINDS);
     keys = dice.oneOf(1, 2, 3, 3, 5, 8);
     for (int i = dice.between(1, 4); i > 0; i--) {
       blueprints.add(new Blueprint("s" + blueprints.size(), dice.between(2, 4), dice));
@@ -41,33 +42,39 @@ final class Application {
         releases.get(release).add(versions.get(release), partitions);
       }
     }
-    everything =
-        new Catalog()
-            .withFingerprint(1)
-            .withKeptCode(
-                release ->
-                    releases.get((int) release).services().stream()
-                        .map(Deployment::service)
-                        .toList());
+    everything = withCopies(1);
     releases.get(1).services().forEach(each -> everything.add(each.service(), each.partitions()));
   }
 
+  private Catalog withCopies(long fingerprint) {
+    return new Catalog()
+        .withFingerprint(fingerprint)
+        .withKeptCode(
+            release ->
+                releases.get((int) release).services().stream().map(Deployment::service).toList());
+  }
+
   private List<Service> generate(Blueprint own, Scripts scripts, Dice dice, Set<Feature> features) {
-    List<List<Handler<?>>> jobs = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    List<List<Function<Dialect, Handler<?>>>> jobs =
+        List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (Endpoint<Job> job : own.jobs) {
-      IntFunction<Handler<Job>> write =
+      IntFunction<Function<Dialect, Handler<?>>> write =
           version -> {
-            Handler<Job> handler = Handler.answering(job, version, scripts.next());
-            return features.contains(Feature.FACTS) && dice.percent(25) ? handler.fact() : handler;
+            Function<Dialect, Handler.Body<Job>> body = scripts.next();
+            boolean isFact = features.contains(Feature.FACTS) && dice.percent(25);
+            return dialect -> {
+              Handler<Job> handler = Handler.answering(job, version, body.apply(dialect));
+              return isFact ? handler.fact() : handler;
+            };
           };
       boolean deployed = features.contains(Feature.DEPLOYMENTS);
-      Handler<Job> first = write.apply(1);
+      var first = write.apply(1);
       if (!deployed || dice.percent(85)) {
         jobs.get(0).add(first);
       }
       jobs.get(1).add(first);
       if (deployed && dice.percent(50)) {
-        Handler<Job> second = write.apply(2);
+        var second = write.apply(2);
         jobs.get(1).add(second);
         jobs.get(2).add(second);
       } else {
@@ -75,27 +82,32 @@ final class Application {
       }
     }
     boolean independent = dice.percent(50);
-    return jobs.stream().map(handlers -> service(own, handlers, independent)).toList();
+    var versions = new ArrayList<Service>();
+    for (var handlers : jobs) {
+      Dialect dialect =
+          changesKinds ? Dialect.drawn(own, versions.size(), dice) : Dialect.usual(own);
+      versions.add(service(own, handlers, dialect, independent));
+    }
+    return versions;
   }
 
-  private Service service(Blueprint own, List<Handler<?>> jobs, boolean independent) {
+  private Service service(
+      Blueprint own, List<Function<Dialect, Handler<?>>> jobs, Dialect dialect, boolean independent) {
     Service.Builder service = Service.named(own.name).tables(own.item.table(), own.line.table());
-    jobs.forEach(service::handler);
-    own.kinds.forEach(service::effect);
+    jobs.forEach(job -> service.handler(job.apply(dialect)));
     if (independent) {
       service.independent(own.item.plain().getFirst(), own.item.plain().getLast());
     }
     Blueprint next = blueprints.get((blueprints.indexOf(own) + 1) % blueprints.size());
-    return service
+    service
         .handler(Handler.of(own.seed, 1, (context, job) -> seed(own, context, job)))
         .handler(Handler.of(own.retry, 1, (context, job) -> retry(own, next.retry, context, job)))
         .handler(Handler.of(own.churn, 1, (context, job) -> churn(own, next.churn, context, job)))
         .handler(
             Handler.answering(own.query, 1, (context, job) -> query(own, next, context, job))
-                .readOnly())
-        .handler(Handler.of(own.booked, 1, (context, in) -> booked(own, context, in)).internal())
-        .handler(Handler.of(own.post, 1, (context, in) -> post(own, context, in)).internal())
-        .build();
+                .readOnly());
+    dialect.declareIn(service);
+    return service.build();
   }
 
   private static void seed(Blueprint own, Context context, Job job) {
@@ -134,21 +146,6 @@ final class Application {
     return value + context.lookUp(next.item.table(), job.key()).get(next.item.counter());
   }
 
-  private static void booked(Blueprint own, Context context, Booked result) {
-    Row item = context.row(own.item.table(), result.key());
-    if (item.exists()) {
-      item.set(own.item.plain().getLast(), (long) result.tracking());
-    }
-  }
-
-  /** A ledger's entry: a row of its own, which no script touches. */
-  private static void post(Blueprint own, Context context, Note note) {
-    context
-        .row(own.item.table(), note.key() + "/" + context.id("entry"))
-        .insert()
-        .add(own.item.counter(), note.amount());
-  }
-
   List<Blueprint> blueprints() {
     return blueprints;
   }
@@ -164,5 +161,23 @@ final class Application {
   /** With every handler, and with copies of all releases that no fault can take away. */
   Catalog catalog() {
     return everything;
+  }
+
+  boolean changesKinds() {
+    return changesKinds;
+  }
+
+  /** Like {@link #catalog}, with kinds that read what any release sends. */
+  Catalog asHeard() {
+    if (!changesKinds) {
+      return everything;
+    }
+    Catalog heard = withCopies(releases.size());
+    for (Blueprint own : blueprints) {
+      Service.Builder service = Service.named(own.name);
+      Dialect.heard(own).declareIn(service);
+      heard.add(service.build(), everything.serviceOrThrow(own.name).partitions());
+    }
+    return heard;
   }
 }

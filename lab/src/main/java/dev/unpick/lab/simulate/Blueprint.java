@@ -1,5 +1,7 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -86,5 +88,20 @@ final class Blueprint {
 
   static String lineKey(String key, int number) {
     return key + "/" + number;
+  }
+
+  void book(Context context, String key, int tracking) {
+    Row row = context.row(item.table(), key);
+    if (row.exists()) {
+      row.set(item.plain().getLast(), (long) tracking);
+    }
+  }
+
+  /** A ledger's entry: a row of its own, which no script touches. */
+  void enter(Context context, Note note) {
+    context
+        .row(item.table(), note.key() + "/" + context.id("entry"))
+        .insert()
+        .add(item.counter(), note.amount());
   }
 }

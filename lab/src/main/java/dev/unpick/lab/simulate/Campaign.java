@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import java.util.ArrayList;
 import dev.unpick.lab.simulate.Simulation.Coverage;
 import dev.unpick.terminal.TerminalCommand;
 import java.io.PrintWriter;
@@ -73,10 +74,16 @@ final class Campaign {
 
   private void play(long seed) {
     Coverage coverage = Coverage.NONE;
-    for (Set<Feature> features : Simulation.runsOf(seed)) {
+    var runs = new ArrayList<>(Simulation.runsOf(seed));
+    if (runs.size() == 1) {
+      Feature.withChangingKinds(seed, runs.getFirst()).ifPresent(runs::add);
+    }
+    for (Set<Feature> features : runs) {
       try {
         coverage = coverage.plus(new Simulation(seed, features).run());
-        WorkIsLinear.checkSome(seed, features);
+        if (!features.contains(Feature.CHANGING_KINDS)) {
+          WorkIsLinear.checkSome(seed, features);
+        }
       } catch (Violation e) {
         failed(seed, features, e.checker(), String.valueOf(e.getMessage()));
         return;

@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
@@ -16,12 +17,20 @@ import java.util.function.Consumer;
  * <p>It must come after the checker that runs the oracle.
  */
 final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
+  private final Catalog heard;
+  private final Checker changes;
   private final MemoryCluster cluster;
   private final Replicas replicas;
   private final Repairs repairs;
   private final OutsideAudit audit = new OutsideAudit();
 
-  EffectsHappenOnce(MemoryCluster cluster, Replicas replicas, Repairs repairs) {
+  EffectsHappenOnce(
+      Application application, MemoryCluster cluster, Replicas replicas, Repairs repairs, Rollout rollout) {
+    heard = application.asHeard();
+    changes =
+        application.changesKinds()
+            ? new EffectsOutliveDeployments(application, cluster, replicas, rollout)
+            : new Checker() {};
     this.cluster = cluster;
     this.replicas = replicas;
     this.repairs = repairs;
@@ -47,6 +56,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
 
   @Override
   public void ended() {
+    changes.ended();
     OutsideAudit.Report report = audit();
     require(report.isClean(), () -> report.examples().getFirst() + "\n  " + report + repairs);
   }
@@ -54,6 +64,6 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private OutsideAudit.Report audit() {
     List<Received> received =
         cluster.receivers().log().stream().map(attempt -> Received.of(attempt, 0)).toList();
-    return audit.check(cluster.catalog(), replicas.stores(), repairs.views(), received);
+    return audit.check(heard, replicas.stores(), repairs.views(), received);
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import java.util.Optional;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -60,7 +61,9 @@ enum Feature {
   /** The order of a handler's calls to one key depends on what it has read. */
   REORDERED_CALLS(25),
   /** Two sets of partitions take turns to be down, for long enough that they exchange parcels. */
-  TURNS(15);
+  TURNS(15),
+  /** Deployments also change kinds, payloads, connectors and result handlers. See {@link Dialect}. */
+  CHANGING_KINDS(0);
 
   private final int percent;
 
@@ -87,5 +90,12 @@ enum Feature {
       drawn.remove(TURNS);
     }
     return drawn;
+  }
+
+  /** For some seeds, the features of one more run, in which deployments change kinds. */
+  static Optional<Set<Feature>> withChangingKinds(long seed, Set<Feature> drawn) {
+    Set<Feature> more = EnumSet.of(CHANGING_KINDS, DEPLOYMENTS, EFFECTS, FLAKY_RECEIVERS);
+    more.addAll(drawn);
+    return new Dice(seed, "kinds").percent(30) ? Optional.of(more) : Optional.empty();
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.sdk.EffectKind;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
@@ -31,9 +32,16 @@ final class FlakyReceivers implements Receiver {
     this.dice = dice;
     this.receivers = real;
     troublePercent = features.contains(Feature.FLAKY_RECEIVERS) ? 20 : 0;
-    real.behave(
-        application.blueprints().getFirst().kinds.getFirst(),
-        _ -> Outcome.done(Json.write(Map.of("tracking", dice.below(Blueprint.VALUES)))));
+    for (EffectKind<?> kind : Dialect.heard(application.blueprints().getFirst()).kinds()) {
+      if (kind.name().startsWith(Dialect.BOOKING)) {
+        real.behave(kind, this::book);
+      }
+    }
+  }
+
+  private Outcome book(Attempt attempt) {
+    int tracking = dice.below(Blueprint.VALUES);
+    return Outcome.done(Json.write(new Dialect.Seated("", tracking, attempt.key(), "aisle")));
   }
 
   void heal() {

@@ -31,6 +31,7 @@ final class Rollout implements Checker {
   private final MemoryCluster cluster;
   private final List<List<Catalog>> replicas = new ArrayList<>();
   private final Set<Everywhere> completed = new HashSet<>();
+  private final int rollbackPercent;
   private boolean underway;
   private long lostAt = NEVER;
   private long foundAt = NEVER;
@@ -39,6 +40,7 @@ final class Rollout implements Checker {
     this.dice = dice;
     this.cluster = cluster;
     releases = application.releases();
+    rollbackPercent = application.changesKinds() ? 60 : 25;
     for (Group group : cluster.partitions()) {
       replicas.add(new ArrayList<>(Collections.nCopies(REPLICAS, releases.getFirst())));
       completed.add(new Everywhere(group.number(), releases.getFirst().fingerprint()));
@@ -48,7 +50,7 @@ final class Rollout implements Checker {
   void start(long withinMicros) {
     underway = true;
     var order = new ArrayList<>(releases.subList(1, releases.size()));
-    if (dice.percent(25)) {
+    if (dice.percent(rollbackPercent)) {
       order.add(releases.get(releases.size() - 2));
     }
     deploy(order, withinMicros / 6);

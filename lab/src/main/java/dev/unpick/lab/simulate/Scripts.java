@@ -5,7 +5,6 @@ import dev.unpick.lab.simulate.Blueprint.Note;
 import dev.unpick.lab.simulate.Blueprint.Shape;
 import dev.unpick.model.Limits;
 import dev.unpick.sdk.Context;
-import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -37,9 +36,11 @@ final class Scripts {
   private static final class Frame {
     private final Context context;
     private final Job job;
+    private final Dialect dialect;
     private int number;
 
-    private Frame(Context context, Job job) {
+    private Frame(Context context, Job job, Dialect dialect) {
+      this.dialect = dialect;
       this.context = context;
       this.job = job;
       this.number = job.value();
@@ -83,6 +84,7 @@ final class Scripts {
     offer(Feature.DELETES, List.of(this::delete));
     offer(Feature.SERIALS, List.of(this::derive));
     offer(Feature.EFFECTS, List.of(this::effect, this::effect));
+    offer(Feature.CHANGING_KINDS, List.of(this::effect, this::effect, this::effect, this::effect));
     offer(Feature.REJECTIONS, List.of(() -> refuse(() -> new Rejection("generated"))));
     offer(Feature.FAILURES, List.of(() -> refuse(() -> new ArithmeticException("generated"))));
     offer(Feature.RETRY_LOOPS, List.of(this::startRetrying));
@@ -95,11 +97,12 @@ final class Scripts {
     }
   }
 
-  Handler.Body<Job> next() {
+  /** One script, for each release that has it. */
+  Function<Dialect, Handler.Body<Job>> next() {
     Step script = block(dice.between(2, 6));
     boolean answers = dice.percent(60);
-    return (context, job) -> {
-      var frame = new Frame(context, job);
+    return dialect -> (context, job) -> {
+      var frame = new Frame(context, job, dialect);
       script.accept(frame);
       return answers ? Integer.valueOf(frame.number) : null;
     };
@@ -281,14 +284,14 @@ final class Scripts {
   }
 
   private Step effect() {
-    EffectKind<Note> kind = dice.pick(own.kinds);
+    int kind = own.kinds.indexOf(dice.pick(own.kinds));
     Function<Frame, Integer> reference = choice(3);
     String name = name();
     return frame -> {
       int number = reference.apply(frame);
       // The first reference's payloads do not name their keys, so they have twins under others.
       String key = number == 0 ? Blueprint.key(0) : frame.job.key();
-      frame.context.effect(name, kind, "r" + number, new Note(key, frame.number + 1));
+      frame.dialect.send(kind, frame.context, name, "r" + number, new Note(key, frame.number + 1));
     };
   }
 

@@ -88,7 +88,7 @@ final class Simulation {
     lateService = new LateService(new Dice(seed, "late service"), cluster);
     repairs = new Repairs(cluster);
     replicas = new Replicas(application.catalog());
-    var effects = new EffectsHappenOnce(cluster, replicas, repairs);
+    var effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout);
     replay =
         new StateEqualsSerialReplay(application.catalog(), replicas, repairs, rollout, effects);
     var inspector = cluster.inspector(Viewer.operator("operator"));

@@ -70,7 +70,7 @@ public sealed interface Command
   /**
    * What the receiver of an {@code into} effect is told about it.
    *
-   * @param clock of the action that requested it
+   * @param clock the versions that have been active since this clock value may take it
    * @param amends the keys of the postings that it takes back
    */
   record Posting(long clock, List<String> amends) {}
