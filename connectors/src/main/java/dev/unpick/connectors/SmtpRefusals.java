@@ -30,7 +30,8 @@ final class SmtpRefusals {
 
   private static final Pattern SENDER_WORDS =
       Pattern.compile(
-          "(?i)\\b(send(er|ing)|daily|helo|ehlo|client|relay(ing)?|auth(enticat\\w+)?|log(ged)? ?in)\\b");
+          "(?i)\\b(send(er|ing)|daily|helo|ehlo|client|relay(ing)?|auth(enticat\\w+)?|log(ged)?"
+              + " ?in)\\b");
 
   private static final Pattern MAIL_WORDS =
       Pattern.compile(

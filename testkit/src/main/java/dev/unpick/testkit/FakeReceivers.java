@@ -1,13 +1,11 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.store.Spaces;
-import dev.unpick.model.history.Releases;
 import dev.unpick.model.Catalog;
-import java.util.Objects;
-import java.util.stream.Stream;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.EffectKind;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -15,9 +13,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Receivers that accept everything and write it down. Each deduplicates for exactly as long as its

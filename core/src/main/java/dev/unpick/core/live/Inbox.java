@@ -294,10 +294,9 @@ public final class Inbox {
                     delivery.origin() instanceof Origin.Called ? delivery.key() : null);
     if (program instanceof Program.Broken
         && correction == null
-        && delivery.origin() instanceof Origin.Result result
-        && outbox.resultInput(result) instanceof String recut) {
-      input = recut;
-      program = parts.code().forCall(delivery.handler(), recut, null);
+        && delivery.origin() instanceof Origin.Result result) {
+      input = Objects.requireNonNullElse(outbox.resultInput(result), input);
+      program = parts.code().forCall(delivery.handler(), input, null);
     }
     if (program != null && awaitsCode(delivery, program, now)) {
       worker.freshThrough = -1;

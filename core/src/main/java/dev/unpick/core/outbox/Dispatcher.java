@@ -34,6 +34,7 @@ final class Dispatcher {
   private final Reconciler reconciler;
   private final Operations operations;
   private final WriteOffs writeOffs;
+  private final Offshoots offshoots;
   private final SteadyClock clock;
   private final Outbox.Host host;
 
@@ -43,6 +44,7 @@ final class Dispatcher {
   private @Nullable EffectId heldCursor;
   private long heldPausedMicros;
   private long codePolledMicros;
+  private long behindPolledMicros;
   private @Nullable Activation active;
   private final Map<Stage, Sweep> sweeps = new EnumMap<>(Stage.class);
 
@@ -53,6 +55,7 @@ final class Dispatcher {
       Kinds kinds,
       Reconciler reconciler,
       WriteOffs writeOffs,
+      Offshoots offshoots,
       SteadyClock clock,
       Outbox.Host host) {
     this.clock = clock;
@@ -62,10 +65,12 @@ final class Dispatcher {
     this.kinds = kinds;
     this.reconciler = reconciler;
     this.writeOffs = writeOffs;
+    this.offshoots = offshoots;
     this.operations = new Operations(settings, book, kinds, reconciler, host);
     this.host = host;
     for (Stage stage :
-        List.of(Stage.GATHERING, Stage.AWAITING_TWINS, Stage.WITHHELD, Stage.PARKED)) {
+        List.of(
+            Stage.GATHERING, Stage.AWAITING_TWINS, Stage.WITHHELD, Stage.PARKED, Stage.BEHIND)) {
       sweeps.put(stage, new Sweep(book, stage));
     }
     for (int lane = 0; lane < lanes.count(); lane++) {
@@ -77,6 +82,10 @@ final class Dispatcher {
 
   void pump(long now) {
     watchCode(now);
+    if (Math.abs(now - behindPolledMicros) >= HELD_PAUSE_MICROS && !isWaking(Stage.BEHIND)) {
+      behindPolledMicros = now;
+      wake(Stage.BEHIND);
+    }
     growth.drained();
     sweeps.values().forEach(sweep -> sweep.advance(MAX_PER_PUMP, id -> reconsider(id, now)));
     growth.drained();
@@ -163,6 +172,10 @@ final class Dispatcher {
 
   private boolean reconsider(EffectId id, long now) {
     Entry entry = take(id);
+    if (entry.stage == Stage.BEHIND) {
+      offshoots.catchUp(entry, now);
+      return !growth.isFull();
+    }
     if (entry.stage == Stage.WITHHELD
         && !reconciler.isWithheld(entry)
         && hasBecomeLate(entry, now)) {
@@ -223,7 +236,7 @@ final class Dispatcher {
     // What may have arrived is not held: it has to be settled while its key is still known.
     if (operation == null || !operation.mayHaveArrived()) {
       entry.holder = host.holder(entry.position(), 0);
-      if (entry.holder != 0 || reconciler.isWithheld(entry)) {
+      if (entry.holder != 0 || reconciler.isWithheld(entry) || reconciler.family.isBehind(entry)) {
         return false;
       }
     }

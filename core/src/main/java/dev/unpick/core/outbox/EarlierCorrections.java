@@ -63,7 +63,7 @@ final class EarlierCorrections {
 
   /** Whether an earlier release made a listing's compensation, and that was a correction. */
   boolean isOne(Entry.Listing listing) {
-    if (listing.takenBack() == null || !listing.sharedCorrection().equals(UNRECORDED)) {
+    if (listing.takenBack() == null || !listing.compensation().equals(UNRECORDED)) {
       return false;
     }
     EffectKind<?> kind = kinds.latest(listing.takenBack().kind());

@@ -26,8 +26,8 @@ final class Entry {
    * @param takenBackOperation the operation that had sent that
    * @param takenBackRelease its {@link Entry#release}
    * @param takenBackAnswer what the receiver had answered to it, if a result took that
-   * @param sharedCorrection the key of that compensation, if other effects shared it; or else
-   *     empty, or {@link EarlierCorrections#UNRECORDED}
+   * @param compensation the key of that compensation, which other effects may share. Earlier
+   *     formats have it empty, or {@link EarlierCorrections#UNRECORDED}
    */
   record Listing(
       long repair,
@@ -38,7 +38,7 @@ final class Entry {
       int takenBackOperation,
       @Nullable Long takenBackRelease,
       String takenBackAnswer,
-      String sharedCorrection) {
+      String compensation) {
     boolean isOpen() {
       return status == Status.PENDING || status == Status.AWAITING_DECISION;
     }
@@ -53,7 +53,7 @@ final class Entry {
           takenBackOperation,
           takenBackRelease,
           takenBackAnswer,
-          sharedCorrection);
+          compensation);
     }
 
     boolean mayBeCompensated() {
@@ -144,6 +144,10 @@ final class Entry {
   long holder;
   long epoch;
   List<Listing> listings = List.of();
+
+  /** The corrections of its whole {@link Family}, oldest first, if it is the origin. */
+  List<Told> told = List.of();
+
   List<EffectView.Decision> decisions = List.of();
 
   // Where the book has filed it, so that the book can take it out again.
@@ -271,7 +275,7 @@ final class Entry {
    */
   void compensated(
       Run.@Nullable Effect now,
-      String sharedCorrection,
+      String compensation,
       String heldAnswer,
       Predicate<Listing> credited) {
     Run.Effect sent = Objects.requireNonNull(held);
@@ -280,8 +284,7 @@ final class Entry {
             .map(
                 one ->
                     credited.test(one)
-                        ? one.compensating(
-                            sent, heldOperation, release, heldAnswer, sharedCorrection)
+                        ? one.compensating(sent, heldOperation, release, heldAnswer, compensation)
                         : one)
             .toList();
     held = now;

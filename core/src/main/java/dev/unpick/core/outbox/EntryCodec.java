@@ -29,7 +29,10 @@ final class EntryCodec {
 
   private static final int FORMAT = 4;
 
-  /** It lacks when an effect was new, and what an operation's receiver has promised and said. */
+  /**
+   * It lacks when an effect was new, its corrections, and what an operation's receiver has promised
+   * and said.
+   */
   private static final int THIRD_FORMAT = 3;
 
   /** It lacks the release that an effect left under, and what came of people's words. */
@@ -84,6 +87,11 @@ final class EntryCodec {
     out.number(entry.movedBy).number(entry.slowFor).list(entry.spares, Encoder::text);
     out.flag(entry.operation != null && entry.operation.mayResend);
     out.number(entry.newAsOfMicros);
+    out.list(
+        entry.told,
+        (o, told) ->
+            effect(effect(o.text(told.message()).text(told.key()), told.before()), told.after())
+                .flag(told.failed()));
     if (entry.operation != null) {
       out.number(entry.operation.keyLifetimeMicros).number(entry.operation.failuresSincePending);
     }
@@ -145,6 +153,11 @@ final class EntryCodec {
     }
     if (format > THIRD_FORMAT) {
       entry.newAsOfMicros = in.number();
+      entry.told =
+          in.list(
+              i ->
+                  new Told(
+                      i.text(), i.text(), Objects.requireNonNull(effect(i)), effect(i), i.flag()));
       if (entry.operation != null) {
         entry.operation.keyLifetimeMicros = in.number();
         entry.operation.failuresSincePending = in.count();
@@ -189,7 +202,7 @@ final class EntryCodec {
     out.number(listing.takenBackOperation());
     out.optional(listing.takenBackRelease(), Encoder::fixed)
         .text(listing.takenBackAnswer())
-        .text(listing.sharedCorrection());
+        .text(listing.compensation());
   }
 
   private Entry.Listing listing(Decoder in, int format) {

@@ -49,7 +49,8 @@ final class Handovers {
     // What a person is asked about goes only to a twin that keeps it, not to one that takes it
     // back.
     if ((!byPayload && entry.linkedTo != null && entry.question != null)
-        || entry.question == Cause.MAYBE_FAILED) {
+        || entry.question == Cause.MAYBE_FAILED
+        || reconciler.family.isOneMessage(reconciler.family.originOf(entry), entry)) {
       return null;
     }
     Run.Effect had = had(entry, byPayload);

@@ -217,6 +217,13 @@ final class Kinds {
         .orElse(promised);
   }
 
+  /** The highest version of a handler in the active release, if it has any. */
+  @Nullable Endpoint<?> activeVersionOf(String handler) {
+    Catalog release = catalog.copyOf(active());
+    Handler<?> latest = release == null ? null : release.ofPartition(partition).latest(handler);
+    return latest == null ? null : latest.endpoint();
+  }
+
   private static List<String> members(Endpoint<?> endpoint) {
     return Arrays.stream(endpoint.input().getRecordComponents())
         .map(RecordComponent::getName)

@@ -1,10 +1,8 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries for what a receiver has of an effect besides what the effect's own entry says: what a
@@ -22,8 +20,20 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
     String foreignKey = failed.inherited.get(number);
     linked.received(
         sent, foreignKey == null ? number : linked.inherit(foreignKey), listing.takenBackAnswer());
-    linked.wanted = isOneMessage(failed, linked) ? failed.wanted : null;
-    linked.wanted = reconciler.isCorrected(linked) ? linked.corrected() : null;
+    Entry origin = family().originOf(failed);
+    boolean isOne = family().isOneMessage(origin, linked);
+    linked.wanted = isOne ? origin.wanted : null;
+    linked.wanted = linked.corrected();
+    origin.told = origin.told.stream().map(it -> it.failedIf(listing.compensation())).toList();
+    book.save(origin);
+    Run.Effect believed = beliefOf(origin, linked);
+    if (believed != null && !believed.equals(linked.wanted)) {
+      linked.held = believed;
+    }
+    if (isOne && believed != null && (origin.operation != null || !origin.isRight())) {
+      origin.held = believed;
+      reconciler.reconcile(origin, now);
+    }
     linked.question = question;
     listings.open(linked, listing.repair(), sent);
     reconciler.reconcile(linked, now);
@@ -31,8 +41,9 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
 
   /** A repair has changed an effect, and has to start from all that its receiver has. */
   void reopen(Entry origin, long repair, long now) {
-    for (Entry offshoot : of(origin)) {
-      if (offshoot.held == null || offshoot.isRight()) {
+    book.save(origin);
+    for (Entry offshoot : family().offshootsOf(origin)) {
+      if (offshoot.held == null || (offshoot.isRight() && offshoot.operation == null)) {
         continue;
       }
       if (reconciler.isCorrected(offshoot) && !origin.spares.contains(offshoot.id.name())) {
@@ -47,52 +58,62 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
         reconciler.reconcile(offshoot, now);
       }
     }
+    if (origin.held != null && !family().isBehind(origin)) {
+      origin.held = Objects.requireNonNullElse(beliefOf(origin, origin), origin.held);
+    }
+  }
+
+  /** Lets an entry go on that was behind another of its family, if it can by now. */
+  void catchUp(Entry behind, long now) {
+    Entry origin = family().originOf(behind);
+    if (!origin.isRight()) {
+      for (Entry offshoot : family().offshootsOf(origin)) {
+        if (family().isOneMessage(origin, offshoot) && takeOver(origin, offshoot, now)) {
+          reconciler.reconcile(origin, now);
+        }
+      }
+    }
+    if (behind.stage == Stage.BEHIND && !family().isBehind(behind)) {
+      reconciler.reconcile(behind, now);
+    }
+  }
+
+  private void followCorrection(Entry origin, Entry offshoot, long now) {
+    boolean isOne = family().isOneMessage(origin, offshoot);
+    boolean isWithdrawn =
+        origin.held == null && origin.operation == null && offshoot.wanted == null;
+    if (!((isOne || isWithdrawn) && takeOver(origin, offshoot, now)) && isOne) {
+      offshoot.wanted = origin.wanted;
+      offshoot.wanted = offshoot.corrected();
+      reconciler.reconcile(offshoot, now);
+    }
   }
 
   /** A recipient believes one thing, so the origin takes over what the failed correction missed. */
-  private void followCorrection(Entry origin, Entry offshoot, long now) {
-    Entry carrier = reconciler.carrierOf(offshoot);
-    boolean isOne = isOneMessage(origin, offshoot);
-    if (origin.operation == null
-        && offshoot.question != Cause.MAYBE_FAILED
-        && !carrier.isUnderWay()
-        && (isOne || origin.held == null)
-        && Objects.equals(origin.held, offshoot.wanted)) {
-      reconciler.abandon(carrier, now);
-      origin.held = offshoot.held;
-      origin.release = offshoot.release;
-      String key = offshoot.inherited.get(offshoot.heldOperation);
-      origin.heldOperation = key == null ? offshoot.heldOperation : origin.inherit(key);
-      if (offshoot.left && origin.question == null) {
-        origin.question = Cause.LEFT_BEFORE;
-      }
-      offshoot.held = null;
-      offshoot.wanted = null;
-      offshoot.moved = "What was sent has passed to " + origin.id;
-    } else if (isOne) {
-      offshoot.wanted = origin.wanted;
-      offshoot.wanted = offshoot.corrected();
+  private boolean takeOver(Entry origin, Entry offshoot, long now) {
+    if (!family().mayHandOver(offshoot) || reconciler.carrierOf(origin).isUnderWay()) {
+      return false;
     }
-    offshoot.left &= offshoot.held != null;
-    reconciler.reconcile(offshoot, now);
+    if (origin.operation != null) {
+      reconciler.abandon(reconciler.carrierOf(origin), now);
+    }
+    origin.held = beliefOf(origin, offshoot);
+    origin.release = offshoot.release;
+    String key = offshoot.inherited.get(offshoot.heldOperation);
+    origin.heldOperation = key == null ? offshoot.heldOperation : origin.inherit(key);
+    if (offshoot.left && origin.question == null) {
+      origin.question = Cause.LEFT_BEFORE;
+    }
+    book.save(origin);
+    reconciler.giveUp(offshoot, "What was sent has passed to " + origin.id, now);
+    return true;
   }
 
-  /** Otherwise the origin has withdrawn that message, and what it has sent since is another. */
-  private boolean isOneMessage(Entry origin, Entry offshoot) {
-    return origin.held != null && reconciler.heldKey(origin).equals(reconciler.heldKey(offshoot));
+  private Run.@Nullable Effect beliefOf(Entry origin, Entry offshoot) {
+    return Told.belief(origin.told, reconciler.heldKey(offshoot), offshoot.held);
   }
 
-  private List<Entry> of(Entry origin) {
-    var ids = new ArrayList<EffectId>();
-    if (!origin.decisions.isEmpty()) {
-      origin.listings.forEach(listing -> ids.add(origin.linkedId(listing.repair())));
-    }
-    origin.spares.forEach(name -> ids.add(new EffectId(origin.id.action(), name)));
-    var all = new ArrayList<Entry>();
-    for (Entry offshoot : book.retained(ids)) {
-      all.add(offshoot);
-      all.addAll(of(offshoot));
-    }
-    return all;
+  private Family family() {
+    return reconciler.family;
   }
 }

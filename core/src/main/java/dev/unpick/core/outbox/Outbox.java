@@ -134,9 +134,10 @@ public final class Outbox {
         new Netting(
             service, kinds, book, listings, rounds, mailboxes, new Matcher(staging), handovers);
     clock = new SteadyClock(staging);
-    dispatcher = new Dispatcher(settings, book, lanes, kinds, reconciler, writeOffs, clock, host);
-    questions = new Questions(book, reconciler, kinds);
     offshoots = new Offshoots(book, listings, reconciler);
+    dispatcher =
+        new Dispatcher(settings, book, lanes, kinds, reconciler, writeOffs, offshoots, clock, host);
+    questions = new Questions(book, reconciler, kinds);
     earlierCorrections = new EarlierCorrections(staging, book, kinds);
     resolver =
         new Resolver(

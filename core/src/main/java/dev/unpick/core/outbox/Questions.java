@@ -117,6 +117,7 @@ final class Questions {
                 case GATHERING -> "Waiting for the repair's follow-ups";
                 case AWAITING_TWINS -> "Waiting to see whether it has only moved to another action";
                 case WITHHELD -> "Withheld until its repair is approved";
+                case BEHIND -> "Waiting for another correction of the same message";
                 case IN_FLIGHT -> "On its way";
                 case DELAYED -> "To be tried again";
                 default -> entry.left ? "A person left it as it is" : "Queued";

@@ -2,6 +2,7 @@ package dev.unpick.core.outbox;
 
 import dev.unpick.core.state.Register;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.List;
@@ -31,6 +32,8 @@ final class Reconciler {
   private final Register<Long> releasedEpoch;
   private final Register<List<Long>> awaitingResults;
 
+  final Family family;
+
   /** The repairs whose effects start nothing new. */
   List<Long> withheld = List.of();
 
@@ -55,6 +58,7 @@ final class Reconciler {
     this.results = results;
     this.writeOffs = writeOffs;
     this.releasedEpoch = releasedEpoch;
+    family = new Family(book, this);
   }
 
   /** The entry whose operation acts for this one: itself, unless it shares a correction. */
@@ -140,19 +144,22 @@ final class Reconciler {
     land(carrier);
     List<Entry> group = groupOf(carrier);
     int number = Objects.requireNonNull(carrier.operation).number;
-    String shared = group.size() > 1 ? carrier.key(cluster, number) : "";
-    if (!shared.isEmpty()) {
-      book.corrected(group, shared);
+    String key = carrier.key(cluster, number);
+    if (group.size() > 1) {
+      book.corrected(group, key);
     }
     for (Entry member : group) {
       Operation operation = Objects.requireNonNull(member.operation);
+      if (operation.step == Operation.Step.CORRECT) {
+        noteCorrection(member, key, operation.target, now);
+      }
       listings.learn(
           member,
           () -> {
             if (operation.step == Operation.Step.SEND) {
               member.received(operation.subject, operation.number, answer);
             } else {
-              member.compensated(operation.target, shared, answerOf(member), creditedBy(member));
+              member.compensated(operation.target, key, answerOf(member), creditedBy(member));
             }
           });
       member.operation = null;
@@ -160,6 +167,32 @@ final class Reconciler {
       member.left &= !member.isRight();
       place(member, List.of(member), now);
     }
+  }
+
+  /** What an entry holds is about to be corrected. That makes up for those that failed before. */
+  void noteCorrection(Entry entry, String key, Run.@Nullable Effect after, long now) {
+    Entry origin = family.originOf(entry);
+    var told = new Told(heldKey(entry), key, Objects.requireNonNull(entry.held), after, false);
+    origin.told = Entry.plus(origin.told, told);
+    book.save(origin);
+    for (Entry other : family.offshootsOf(origin)) {
+      boolean isShare = other.operation != null && carrierOf(other).id.equals(carrierOf(entry).id);
+      if (!isShare && family.isOneMessage(entry, other) && family.isIdle(other)) {
+        giveUp(other, "A later correction has made up for it", now);
+      }
+    }
+  }
+
+  /** Ends an offshoot whose work is another's. */
+  void giveUp(Entry offshoot, String note, long now) {
+    if (offshoot.operation != null) {
+      abandon(carrierOf(offshoot), now);
+    }
+    offshoot.held = null;
+    offshoot.wanted = null;
+    offshoot.left = false;
+    offshoot.moved = note;
+    reconcile(offshoot, now);
   }
 
   /** The only attempt of a carrier that was in doubt has not been carried out so far. */
@@ -233,6 +266,9 @@ final class Reconciler {
     if (causeOf(entry) != null) {
       return Stage.PARKED;
     }
+    if (mayWait && family.isBehind(entry)) {
+      return Stage.BEHIND;
+    }
     if (mayWait && isWithheld(entry)) {
       return Stage.WITHHELD;
     }
@@ -263,7 +299,10 @@ final class Reconciler {
 
   /** Whether an effect that needs a correction may be part of one now. */
   boolean mayBeCorrected(Entry entry) {
-    return !isGathering(entry) && !rounds.isOpen(entry.epoch) && !isWithheld(entry);
+    return !isGathering(entry)
+        && !rounds.isOpen(entry.epoch)
+        && !isWithheld(entry)
+        && !family.isBehind(entry);
   }
 
   private boolean isGathering(Entry entry) {
@@ -330,6 +369,7 @@ final class Reconciler {
     boolean unanswered =
         moving
             && stage != Stage.WITHHELD
+            && stage != Stage.BEHIND
             && !entry.listings.isEmpty()
             && (operation == null || !operation.pending);
     boolean awaited = false;

@@ -215,7 +215,7 @@ final class Resolver {
       throw conflict(entry, "has had this failure reported already");
     }
     plan.failures.put(entry.id, new Failure(listing, Cause.FAILED_LATER));
-    String shared = listing.sharedCorrection();
+    String shared = listing.compensation();
     if (earlierCorrections.isOne(listing)) {
       for (Entry member : earlierCorrections.mayHaveShared(listing)) {
         questions.mayHaveFailed(member).stream()
@@ -228,7 +228,7 @@ final class Resolver {
     }
     for (Entry member : shared.isEmpty() ? List.<Entry>of() : book.correctedBy(shared)) {
       questions.mayHaveFailed(member).stream()
-          .filter(it -> it.sharedCorrection().equals(shared))
+          .filter(it -> it.compensation().equals(shared))
           .forEach(it -> plan.failures.put(member.id, new Failure(it, Cause.FAILED_LATER)));
     }
   }
@@ -236,6 +236,7 @@ final class Resolver {
   /** One compensation may count for several repairs. */
   private static boolean isOne(Entry.Listing one, Entry.Listing other) {
     return one.takenBackOperation() == other.takenBackOperation()
+        && one.compensation().equals(other.compensation())
         && Objects.equals(one.takenBack(), other.takenBack());
   }
 
@@ -332,11 +333,13 @@ final class Resolver {
       }
       entry.received(entry.subject(), entry.operations++, answer);
     } else {
+      String key = entry.id.name() + " by hand " + entry.decisions.size();
+      boolean isCorrected = reconciler.isCorrected(entry);
+      if (isCorrected) {
+        reconciler.noteCorrection(entry, key, entry.corrected(), now);
+      }
       entry.compensated(
-          reconciler.isCorrected(entry) ? entry.corrected() : null,
-          "",
-          reconciler.answerOf(entry),
-          _ -> true);
+          isCorrected ? entry.corrected() : null, key, reconciler.answerOf(entry), _ -> true);
       entry.question = entry.question == Cause.LATE ? Cause.LATE : null;
     }
     reconciler.reconcile(entry, now);

@@ -43,7 +43,10 @@ final class Results {
             : entry.result.operation() != (entry.held == null ? Entry.NONE : entry.heldOperation));
   }
 
-  /** Whether an entry keeps the receiver's answer: for its result, or for a twin's that may take over. */
+  /**
+   * Whether an entry keeps the receiver's answer: for its result, or for a twin's that may take
+   * over.
+   */
   boolean keepsAnswer(Entry entry) {
     return (!entry.listings.isEmpty() && kinds.resultOfHeld(entry) != null)
         || isYetToRun(entry)
@@ -67,10 +70,11 @@ final class Results {
 
   /** The input of a result that is yet to run, for the code that is active by now. Or else null. */
   @Nullable String inputNow(Entry entry) {
-    Endpoint<?> handler = isYetToRun(entry) ? kinds.resultOfHeld(entry) : null;
-    return handler == null
-        ? null
-        : input(kinds.asTakenAt(Position.END, handler), entry, Objects.requireNonNull(entry.held));
+    if (!isYetToRun(entry)) {
+      return null;
+    }
+    Endpoint<?> handler = kinds.activeVersionOf(Objects.requireNonNull(entry.result).handler());
+    return handler == null ? null : input(handler, entry, Objects.requireNonNull(entry.held));
   }
 
   /** The answer to what an entry holds. Of a live effect's, only the child's input is left. */

@@ -31,7 +31,9 @@ enum Stage {
    */
   AWAITING_TWINS,
   /** An operator, who has stopped its repair or not yet approved so many effects. */
-  WITHHELD;
+  WITHHELD,
+  /** Another of its {@link Family}, which stands for the same message. */
+  BEHIND;
 
   /** The queues of a lane, in the order in which they are served. */
   static final List<Stage> TURNS = List.of(READY, RETRYING, READY_FOR_REPAIR, FAILING);

@@ -1,6 +1,5 @@
 package dev.unpick.lab.oracle;
 
-import java.util.stream.Stream;
 import dev.unpick.lab.oracle.Oracle.Presence;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rule for which code an action runs: that of the release which was active at its position. */

@@ -440,7 +440,8 @@ final class Judge {
         patches(subject).inForce() == null
             && deployed.goesByNumber(subject, orders(subject).codeClock());
     Handler<?> handler = code(subject, input).handler();
-    return new Execution(world, subject, byNumber, kind -> deployed.declares(subject, handler, kind))
+    return new Execution(
+            world, subject, byNumber, kind -> deployed.declares(subject, handler, kind))
         .run(handler, input, standing);
   }
 }

@@ -1,6 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import java.util.function.Function;
 import dev.unpick.lab.simulate.Blueprint.Job;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -13,6 +12,7 @@ import dev.unpick.sdk.Service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -92,7 +92,10 @@ final class Application {
   }
 
   private Service service(
-      Blueprint own, List<Function<Dialect, Handler<?>>> jobs, Dialect dialect, boolean independent) {
+      Blueprint own,
+      List<Function<Dialect, Handler<?>>> jobs,
+      Dialect dialect,
+      boolean independent) {
     Service.Builder service = Service.named(own.name).tables(own.item.table(), own.line.table());
     jobs.forEach(job -> service.handler(job.apply(dialect)));
     if (independent) {

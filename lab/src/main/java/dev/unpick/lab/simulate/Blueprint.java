@@ -1,10 +1,10 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.unpick.lab.simulate;
 
-import java.util.ArrayList;
 import dev.unpick.lab.simulate.Simulation.Coverage;
 import dev.unpick.terminal.TerminalCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

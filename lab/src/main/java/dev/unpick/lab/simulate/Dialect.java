@@ -47,7 +47,8 @@ final class Dialect {
   private record Form<P extends Record>(
       Class<P> type, BiFunction<Note, String, P> of, Function<P, Heard> heard) {
     P make(Heard heard) {
-      return of.apply(new Note(heard.key, heard.amount), heard.currency == null ? "" : heard.currency);
+      return of.apply(
+          new Note(heard.key, heard.amount), heard.currency == null ? "" : heard.currency);
     }
   }
 
@@ -59,7 +60,10 @@ final class Dialect {
           (note, currency) -> new Priced(note.key(), note.amount(), currency),
           it -> new Heard(it.key, it.amount, it.currency));
   private static final Form<Heard> HEARD =
-      new Form<>(Heard.class, (note, currency) -> new Heard(note.key(), note.amount(), currency), it -> it);
+      new Form<>(
+          Heard.class,
+          (note, currency) -> new Heard(note.key(), note.amount(), currency),
+          it -> it);
 
   private record Sender<P extends Record>(EffectKind<P> kind, Form<P> form) {
     void send(Context context, String name, String reference, Note note) {
@@ -112,7 +116,8 @@ final class Dialect {
     OUTSIDE.stream()
         .flatMap(kind -> Stream.of(kind, kind + RENAMED))
         .forEach(name -> dialect.senders.add(outside("any", name, HEARD, null)));
-    dialect.senders.add(posting(new Endpoint<>(own.name, own.post.name(), Heard.class, "key"), HEARD));
+    dialect.senders.add(
+        posting(new Endpoint<>(own.name, own.post.name(), Heard.class, "key"), HEARD));
     return dialect;
   }
 
@@ -122,11 +127,13 @@ final class Dialect {
     for (String name : List.of("booked", "confirmed")) {
       if (release > 0 && dice.percent(50)) {
         var seated = new Endpoint<>(own.name, name, Seated.class, "key");
-        handlers.add(Handler.of(seated, 2, (on, in) -> own.book(on, in.key, in.tracking)).internal());
+        handlers.add(
+            Handler.of(seated, 2, (on, in) -> own.book(on, in.key, in.tracking)).internal());
         endpoints.add(seated);
       } else {
         var ticketed = new Endpoint<>(own.name, name, Ticketed.class, "key");
-        handlers.add(Handler.of(ticketed, 1, (on, in) -> own.book(on, in.key, in.tracking)).internal());
+        handlers.add(
+            Handler.of(ticketed, 1, (on, in) -> own.book(on, in.key, in.tracking)).internal());
         endpoints.add(ticketed);
       }
     }
@@ -162,11 +169,14 @@ final class Dialect {
         });
   }
 
-  private static <P extends Record> P correction(Form<P> form, List<Compensation.Change<P>> changes) {
+  private static <P extends Record> P correction(
+      Form<P> form, List<Compensation.Change<P>> changes) {
     var words = new StringBuilder();
     for (Compensation.Change<P> change : changes) {
       P right = change.right();
-      words.append(form.heard.apply(change.sent())).append(right == null ? "-" : form.heard.apply(right));
+      words
+          .append(form.heard.apply(change.sent()))
+          .append(right == null ? "-" : form.heard.apply(right));
     }
     return form.make(new Heard(words.toString(), 0, null));
   }

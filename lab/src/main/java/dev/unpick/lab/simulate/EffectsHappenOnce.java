@@ -1,9 +1,9 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.Catalog;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.List;
@@ -25,7 +25,11 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private final OutsideAudit audit = new OutsideAudit();
 
   EffectsHappenOnce(
-      Application application, MemoryCluster cluster, Replicas replicas, Repairs repairs, Rollout rollout) {
+      Application application,
+      MemoryCluster cluster,
+      Replicas replicas,
+      Repairs repairs,
+      Rollout rollout) {
     heard = application.asHeard();
     changes =
         application.changesKinds()

@@ -1,9 +1,6 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.history.Run;
-import dev.unpick.model.ActionId;
-import dev.unpick.model.api.EffectId;
-import dev.unpick.sdk.Compensation;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.Catalog;
@@ -12,11 +9,12 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
+import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -80,12 +78,17 @@ record EffectsOutliveDeployments(
           replicas.stores().stream()
               .flatMap(store -> new Archive(store).revisedOrFailed().stream())
               .anyMatch(it -> it.action().isPosting() && !it.verdicts().entries().isEmpty());
-      // The receiver that has the wrong message has never been declared to know the right one's form.
+      // The receiver that has the wrong message has never been declared to know the right one's
+      // form.
       case COMPENSATION_THREW ->
-          all.stream().anyMatch(it -> it.right() != null && it.reference().equals(asked.reference()))
+          all.stream()
+                  .anyMatch(it -> it.right() != null && it.reference().equals(asked.reference()))
               && application.releases().stream()
                       .map(release -> release.ofPartition(partition).effect(asked.kind()))
-                      .filter(kind -> kind != null && kind.compensation() instanceof Compensation.Correction)
+                      .filter(
+                          kind ->
+                              kind != null
+                                  && kind.compensation() instanceof Compensation.Correction)
                       .map(kind -> kind.route().toString())
                       .distinct()
                       .count()
@@ -114,7 +117,9 @@ record EffectsOutliveDeployments(
     standing.forEach(
         (key, booking) ->
             require(
-                taken.contains(key) || !isPromisedAResult(booking) || inDoubt.contains(accountOf(booking)),
+                taken.contains(key)
+                    || !isPromisedAResult(booking)
+                    || inDoubt.contains(accountOf(booking)),
                 () -> "No result stands for " + booking));
   }
 
@@ -133,10 +138,10 @@ record EffectsOutliveDeployments(
         String input = answer == null ? action.run().input() : answer;
         if (!input.isEmpty()) {
           String ticket = Json.read(input, JsonNode.class).path("ticket").asText();
-          var effect = new EffectId(new ActionId(partition, result.action()), result.effect());
-          // Of an answer that passes to a twin, only what its first handler took is left.
-          boolean isOwn = ticket.isEmpty() || EffectId.tokenOf(ticket).equals(effect.token());
-          boolean fails = (revised == null ? action.run() : revised.current()).status() == Run.Status.FAILED;
+          // Of an answer that a repair passes on, only what its first handler took is left.
+          boolean isOwn = archive.revised(result.action()) == null;
+          boolean fails =
+              (revised == null ? action.run() : revised.current()).status() == Run.Status.FAILED;
           require(
               !ticket.isEmpty() && !(isOwn && fails),
               () -> "An answer does not fit its handler: " + input + " in " + action);
@@ -150,7 +155,8 @@ record EffectsOutliveDeployments(
   /** By every release that sends its kind to its receiver. */
   private boolean isPromisedAResult(Attempt sent) {
     for (Catalog release : application.releases()) {
-      EffectKind<?> kind = release.ofPartition(sent.effect().action().partition()).effect(sent.kind());
+      EffectKind<?> kind =
+          release.ofPartition(sent.effect().action().partition()).effect(sent.kind());
       if (kind != null
           && kind.route() instanceof EffectKind.Outside<?> route
           && sent.target().equals(new Attempt.Outside(route.connector()))

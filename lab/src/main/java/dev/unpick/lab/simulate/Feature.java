@@ -1,7 +1,7 @@
 package dev.unpick.lab.simulate;
 
-import java.util.Optional;
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -62,7 +62,9 @@ enum Feature {
   REORDERED_CALLS(25),
   /** Two sets of partitions take turns to be down, for long enough that they exchange parcels. */
   TURNS(15),
-  /** Deployments also change kinds, payloads, connectors and result handlers. See {@link Dialect}. */
+  /**
+   * Deployments also change kinds, payloads, connectors and result handlers. See {@link Dialect}.
+   */
   CHANGING_KINDS(0);
 
   private final int percent;

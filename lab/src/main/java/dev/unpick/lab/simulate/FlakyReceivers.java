@@ -1,9 +1,9 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.sdk.EffectKind;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.sdk.EffectKind;
 import dev.unpick.testkit.FakeReceivers;
 import dev.unpick.testkit.Receiver;
 import dev.unpick.testkit.Timeline;

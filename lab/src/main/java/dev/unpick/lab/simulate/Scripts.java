@@ -101,11 +101,12 @@ final class Scripts {
   Function<Dialect, Handler.Body<Job>> next() {
     Step script = block(dice.between(2, 6));
     boolean answers = dice.percent(60);
-    return dialect -> (context, job) -> {
-      var frame = new Frame(context, job, dialect);
-      script.accept(frame);
-      return answers ? Integer.valueOf(frame.number) : null;
-    };
+    return dialect ->
+        (context, job) -> {
+          var frame = new Frame(context, job, dialect);
+          script.accept(frame);
+          return answers ? Integer.valueOf(frame.number) : null;
+        };
   }
 
   private Step block(int length) {

@@ -1,0 +1,31 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.history.Run;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A correction that was confirmed. It may turn out to have failed, in any order with others.
+ *
+ * @param message the key of the message that it corrects
+ * @param key its own
+ * @param after null if it withdraws the message
+ */
+record Told(
+    String message, String key, Run.Effect before, Run.@Nullable Effect after, boolean failed) {
+  Told failedIf(String failedKey) {
+    return new Told(message, key, before, after, failed || key.equals(failedKey));
+  }
+
+  /** What a message's recipient believes after some corrections, or else if none is about it. */
+  static Run.@Nullable Effect belief(
+      List<Told> all, String message, Run.@Nullable Effect otherwise) {
+    List<Told> own = all.stream().filter(it -> it.message.equals(message)).toList();
+    for (Told told : own.reversed()) {
+      if (!told.failed) {
+        return told.after;
+      }
+    }
+    return own.isEmpty() ? otherwise : own.getFirst().before;
+  }
+}

@@ -1,0 +1,214 @@
+package dev.unpick.core.outbox;
+
+import static dev.unpick.core.outbox.Rig.MAIL;
+import static dev.unpick.core.outbox.Rig.effect;
+import static dev.unpick.core.outbox.Rig.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A recipient believes one thing of one message, however many of its corrections have bounced. */
+class BouncedCorrectionsTest {
+  private static final Outcome DONE = Outcome.done("");
+  private static final Outcome NO_ANSWER = Outcome.unknown("No answer came");
+
+  private final Rig rig = new Rig();
+  private final EffectId id = rig.delivered(effect(MAIL, "ann", "30"));
+
+  private void say(Resolution word) {
+    rig.resolve(word, rig.parked().getFirst());
+    rig.restart();
+  }
+
+  private void repairTo(@Nullable String price) {
+    rig.repair(id, price == null ? null : effect(MAIL, "ann", price));
+  }
+
+  /** Returns the effect that has sent it again. */
+  private EffectId bounceAndResend(Outcome outcome) {
+    repairTo("20");
+    rig.answer(rig.next(), DONE);
+    rig.resolve(Resolution.FAILED, "", id);
+    say(Resolution.SEND);
+    Attempt again = rig.next();
+    rig.answer(again, outcome);
+    return again.effect();
+  }
+
+  private List<String> deliverAll() {
+    var told = new ArrayList<String>();
+    for (int round = 0; round < 4; round++) {
+      for (Attempt attempt : rig.soon()) {
+        told.add(text(attempt.payload()));
+        rig.answer(attempt, DONE);
+      }
+    }
+    return told;
+  }
+
+  @Test
+  void aLaterRepairWaitsForTheResentOneThatIsInDoubt_andThenCorrectsOnce() {
+    bounceAndResend(NO_ANSWER);
+    repairTo("10");
+    assertThat(deliverAll()).isEmpty();
+
+    say(Resolution.HAPPENED);
+
+    assertThat(deliverAll()).containsExactly("20>10");
+    assertThat(rig.view(id).status()).isEqualTo(Status.COMPENSATED);
+  }
+
+  @Test
+  void aMailThatGoesAndComesBackMeanwhileIsNotWithdrawn() {
+    bounceAndResend(NO_ANSWER);
+    repairTo(null);
+    assertThat(deliverAll()).isEmpty();
+    repairTo("20");
+    rig.soon();
+
+    say(Resolution.HAPPENED);
+
+    assertThat(deliverAll()).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void aSecondBounceIsMadeUpForWithWhatIsRightByNow() {
+    EffectId resent = bounceAndResend(DONE);
+    repairTo("10");
+    deliverAll();
+
+    rig.resolve(Resolution.FAILED, "", resent);
+    say(Resolution.SEND);
+
+    assertThat(deliverAll()).containsExactly("30>10");
+  }
+
+  @Test
+  void afterAnyTruthfulWordsTheRecipientBelievesWhatIsRight() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 300); seed++) {
+      new BouncedCorrectionsTest().new Story(seed).play();
+    }
+  }
+
+  /** Repairs, bounces and lost answers in any order. */
+  private final class Story {
+    private final SplittableRandom random;
+    private final List<String> trail = new ArrayList<>();
+
+    /** By the key of each message, what its recipient was last told. */
+    private final Map<String, String> believed = new HashMap<>();
+
+    private final Map<EffectId, Boolean> arrived = new HashMap<>();
+    private final List<EffectView> bounced = new ArrayList<>();
+    private @Nullable String right = "30";
+
+    Story(int seed) {
+      random = new SplittableRandom(seed);
+      trail.add("seed " + seed);
+      believed.put(id.key("rig", 0), "30");
+    }
+
+    void play() {
+      for (int step = 0; step < 20; step++) {
+        switch (random.nextInt(6)) {
+          case 0 -> repair();
+          case 2 -> reportBounces();
+          case 1 -> answerQuestions();
+          default -> deliver(true);
+        }
+      }
+      for (int round = 0; round < 8; round++) {
+        reportBounces();
+        deliver(false);
+        answerQuestions();
+      }
+      assertThat(rig.outbox.onTheirWay()).as("%s", trail).isEmpty();
+      assertThat(believed.values())
+          .as("%s", trail)
+          .containsExactlyElementsOf(right == null ? List.of() : List.of(right));
+    }
+
+    private void repair() {
+      right = random.nextInt(4) == 0 ? null : random.nextInt(1, 4) + "0";
+      trail.add("repair " + right);
+      repairTo(right);
+    }
+
+    private void deliver(boolean mayFail) {
+      for (Attempt attempt : rig.soon()) {
+        int luck = mayFail ? random.nextInt(5) : 4;
+        boolean bounces = luck < 2 && !attempt.amends().isEmpty();
+        boolean arrives = !bounces && luck != 2;
+        trail.add(attempt.effect().name() + " " + text(attempt.payload()) + " " + luck);
+        if (arrives) {
+          believe(attempt);
+        }
+        arrived.put(attempt.effect(), arrives);
+        rig.answer(attempt, luck == 2 || luck == 3 ? NO_ANSWER : DONE);
+        if (bounces) {
+          noteBounce(attempt);
+        }
+      }
+    }
+
+    private void believe(Attempt attempt) {
+      String said = text(attempt.payload());
+      if (attempt.amends().isEmpty()) {
+        believed.put(attempt.key(), said);
+      }
+      for (int index = 0; index < attempt.amends().size(); index++) {
+        String now = said.split(",", -1)[index].replaceFirst(".*>", "");
+        believed.compute(attempt.amends().get(index), (_, _) -> now.equals("null") ? null : now);
+      }
+    }
+
+    private void noteBounce(Attempt attempt) {
+      for (long repair = rig.repair; repair > 0; repair--) {
+        EffectView listed = rig.outbox.find(repair, attempt.effect());
+        if (listed != null && listed.status() == Status.COMPENSATED) {
+          bounced.add(listed);
+          return;
+        }
+      }
+      throw new AssertionError("Its bounce cannot be reported: " + trail);
+    }
+
+    private void reportBounces() {
+      for (EffectView listed : bounced) {
+        Reply reply =
+            rig.resolve(Resolution.FAILED, listed, "{\"repair\":" + listed.repair() + "}");
+        trail.add("failed " + listed.id().name() + " " + listed.repair() + " " + reply);
+      }
+      bounced.clear();
+    }
+
+    private void answerQuestions() {
+      for (EffectView shown : rig.parked()) {
+        EffectView asked = rig.outbox.awaiting(shown.id());
+        if (asked != null) {
+          boolean hasArrived = arrived.getOrDefault(asked.id(), false);
+          Resolution word =
+              asked.cause() != Cause.OUTCOME_UNKNOWN
+                  ? Resolution.SEND
+                  : hasArrived ? Resolution.HAPPENED : Resolution.LOST;
+          trail.add(word + " " + asked.id().name());
+          rig.resolve(word, asked);
+        }
+      }
+      rig.restart();
+    }
+  }
+}
