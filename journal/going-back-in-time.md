@@ -34,9 +34,35 @@ the lost history may have sent those very packets. The caller now drops them all
 ## Plans
 
 An epoch's links are not realigned, since nobody could make its lost messages again. Its packets and acknowledgements carry a stamp of their sender's
-history, and a peer has each new leader vouch for the last one (`Witness`). One that cannot tells the coordinator, which drafts again all that has
-published nothing. Until a peer has answered a new leader, that leader reports its packets to that peer as not received. Waiting for every peer was
-simpler, but no repair began while two services took turns to be down. A repair that had published is [still open](bugs/N151-a-partition-loses-a-repair.md).
+history, as do reports and fetched rows. Whoever takes them has each new leader vouch for the last one (`Witness`, `Alibi`). One that cannot has had a
+**setback**. It tells the coordinator, which drafts again all that has published nothing. Until a peer has answered a new leader, that leader reports its packets to that peer as not received. Waiting for every peer was
+simpler, but no repair began while two services took turns to be down.
+
+A leader obeys only a directive that answers its own report, so the coordinator has heard of any setback by then. Until then it sends no repair message.
+
+## Repairs
+
+A partition may lack any part of the repairs after the last that it knows to be done, and its peers have published theirs. One **redo** covers them all
+(`Redos`). It is the repair that was publishing, in a new epoch, or else an automatic one.
+
+1. An epoch that had published a part cannot be dropped: a key's statuses go ahead of its rows. So each partition ends it alone, with its own low mark
+   for a frontier. An action that waits for another partition's value is published as it is.
+2. The redo's briefs have the rulings of all those repairs, in order. An action takes no verdict of a repair that has revised it, or of an earlier one.
+3. Each partition goes through the actions that it has revised in those epochs (`Recheck`). It repeats their amendments and notices, and counts each call as
+   withdrawn until its parent has offered it again. Recorded reads are not trusted.
+4. The outside effects that this changes may have left in the lost history, so each awaits a decision (`maybe-sent`). So do those of a round of netting
+   that a partition of the service may have lost. The round is given up, and later ones pass over its messages.
+
+| Option | |
+|---|---|
+| Give the order again | Nothing changes where the repair stands, so no message reaches the partition that lacks it. |
+| Take it back and give it again | Values and outside effects go back and forth. |
+| Redo each repair by itself | A partition that is ahead would judge its actions under older rulings. |
+| Realign the open epoch's links | A message that is made again can fall below the frontier that its receiver has. |
+| Only repeat what the peers had sent | Misses a value that one repair changed and the next changed back, if two partitions went back to different points. |
+
+Several repairs in one epoch give a serial replay under the same rulings, but not always the same questions: an action in question keeps its last run, and
+the runs in between never happened there.
 
 ## The coordinator
 
@@ -53,7 +79,10 @@ Giving the lost orders again was the other option. The log does not have a plan'
 
 | | |
 |---|---|
-| A partition's new leader | One round trip and one confirmed read with each peer, before its first new call to that peer leaves. One batch, and 150 ms if a repair message overtakes its vouching |
+| A partition's new leader | One round trip and one confirmed read with each peer, before its first new call to that peer leaves. One batch, one more round trip before it obeys the coordinator, and 150 ms if a repair message overtakes its vouching |
+| Each report, and each message with fetched rows | A stamp of about 25 bytes |
+| A partition that went back | It tells the peers that noticed of every changed cell from then on, whether they read it or not |
+| A redo | It publishes nothing until every partition has been through its revised actions. An interrupted repair's counts leave out what it had published, and it needs approval again if it had a limit |
 | The coordinator's new leader | One batch, and one round trip before a partition obeys it. 20 bytes stay for each leader |
 | A callee that went back | It takes no calls from that caller until it has read the caller's history since its last call |
 | Formats | New keys in value format 3, and new frames in link protocol 3 |

@@ -19,8 +19,6 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
@@ -57,7 +55,7 @@ final class Liaison {
   private final Register<Long> followUpsMade;
   private final Register<Long> followUpsTaken;
   private final Register<List<Long>> withheld;
-  private final Voice voice;
+  private long reports;
   private long reportedAt;
   private boolean news = true;
   private boolean busy;
@@ -70,7 +68,6 @@ final class Liaison {
     Staging staging = parts.staging();
     obeyed = staging.register(Spaces.META, 'v', ControlCodec.VERSION, Version.NONE);
     stamp = staging.register(Spaces.PACKETS, 'C', Lineage.Stamp.CODEC, Lineage.Stamp.NONE);
-    voice = new Voice(staging, parts.term());
     revocations = parts.revocations();
     gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
     earlierFailures = new EarlierFailures(parts);
@@ -79,13 +76,7 @@ final class Liaison {
             Spaces.META, 'u', number -> Keys.of(number.longValue()), HistoryCodec.VERDICT);
     followUpsMade = staging.register(Spaces.META, 'm', Codec.NUMBER, 0L);
     followUpsTaken = staging.register(Spaces.META, 't', Codec.NUMBER, 0L);
-    withheld =
-        staging.register(
-            Spaces.META,
-            'W',
-            new Codec<>(
-                (out, ids) -> out.list(ids, Encoder::number), in -> in.list(Decoder::number)),
-            List.of());
+    withheld = staging.register(Spaces.META, 'W', Codec.NUMBERS, List.of());
     outbox.withhold(withheld.get());
     outbox.releaseCorrections(repairs.standing().released());
   }
@@ -127,6 +118,11 @@ final class Liaison {
     followUpsMade.set(followUpsMade.get() + 1);
   }
 
+  /** The coordinator takes no report until it has the answer. */
+  void challenged() {
+    news = true;
+  }
+
   /** Answers the coordinator's question about this copy of the revocation log. */
   void recall(Lineage.Recall question) {
     news = true;
@@ -147,17 +143,13 @@ final class Liaison {
       news = true;
       return;
     }
-    // A coordinator that has been resumed may have a lower term than one that it has lost.
-    boolean sameLeader = mandate.stamp().tenure() == stamp.get().tenure();
-    if ((sameLeader && !directive.version().isAfter(obeyed.get()))
-        || !voice.isLatest(directive.leaderTerm())) {
+    if (!directive.version().replaces(obeyed.get())
+        || directive.leader() != realignment.alibi().tenure()) {
       return;
     }
     stamp.setLazily(mandate.stamp());
-    if (directive.leaderTerm() == voice.term()) {
-      gossip.directed(now);
-      earlierFailures.directed();
-    }
+    gossip.directed(now);
+    earlierFailures.directed();
     if (isEnlisted()) {
       obeyed.setLazily(directive.version());
     } else {
@@ -167,6 +159,10 @@ final class Liaison {
       withheld.set(directive.withheld());
       outbox.withhold(directive.withheld());
       news = true;
+    }
+    outbox.abandonNetting(directive.nettingLostThrough());
+    if (repairs.holdsUp(directive)) {
+      return;
     }
     repairs.follow(directive, realignment.silentPeers(), now);
     directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
@@ -179,9 +175,6 @@ final class Liaison {
     while (followUpsTaken.get() < directive.followUpsTaken()) {
       followUps.put(followUpsTaken.get(), null);
       followUpsTaken.set(followUpsTaken.get() + 1);
-    }
-    if (followUpsMade.get() < followUpsTaken.get()) {
-      followUpsMade.set(followUpsTaken.get()); // The others were made in a history that is lost.
     }
     outbox.done(standing.lastDone(), directive.changedEffects());
     outbox.holdCorrections(directive.awaitingResults());
@@ -236,7 +229,7 @@ final class Liaison {
     Directive.Standing standing = repairs.standing();
     var report =
         new Report(
-            voice.next(now),
+            new Version(realignment.alibi().tenure(), ++reports),
             parts.clock().read(),
             revocations.version(),
             standing.lastDone(),
@@ -253,7 +246,11 @@ final class Liaison {
             outbox.repairsAwaitingResults());
     var footing =
         new Lineage.Footing(
-            stamp.get(), standing, revocations.digest(), realignment.witness().lastSetback());
+            realignment.alibi().stamp(),
+            stamp.get(),
+            standing,
+            revocations.digest(),
+            realignment.alibi().lastSetback());
     parts
         .post()
         .send(

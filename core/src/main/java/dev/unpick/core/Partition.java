@@ -77,6 +77,7 @@ final class Partition implements Machine, Outbox.Host {
     var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
     recovery = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
     realignment = new Realignment(parts, recovery, outbox.links(), repairs::links, now);
+    parts.clock().skipLost(now);
     liaison = new Liaison(parts, repairs, outbox, realignment);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, recovery);
     sentCalls = new SentCalls(parts);
@@ -181,7 +182,12 @@ final class Partition implements Machine, Outbox.Host {
       }
       switch (frame) {
         case Frame.Stamped it -> vouchedFor = realignment.witness().admit(from, it.stamp());
-        case Frame.Challenge challenge -> realignment.witness().receive(from, challenge, now);
+        case Frame.Challenge challenge -> {
+          if (realignment.receive(from, challenge, now)) {
+            repairs.wentBack();
+          }
+          liaison.challenged();
+        }
         case Frame.Vouch vouch -> realignment.witness().receive(from, vouch);
         case Frame.Relayed it ->
             realignment
@@ -300,7 +306,7 @@ final class Partition implements Machine, Outbox.Host {
     liaison.flush(now);
     parts.clock().secure(now);
     realignment.relay().flush();
-    realignment.stampRepairMessages();
+    realignment.stampMessages();
     return parts.post().drain(changes.record(parts.staging().seal(), now));
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.core.link.Alibi;
 import dev.unpick.core.link.Alignment;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
@@ -8,6 +9,8 @@ import dev.unpick.core.link.Witness;
 import dev.unpick.core.live.CallRecovery;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.RowRef;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -17,6 +20,7 @@ import java.util.stream.IntStream;
 final class Realignment {
   private final Parts parts;
   private final Witness witness;
+  private final Alibi alibi;
   private final Alignment calls;
   private final Alignment outbox;
   private final Relay relay;
@@ -28,7 +32,8 @@ final class Realignment {
       Supplier<List<Links<?>>> epochLinks,
       long now) {
     this.parts = parts;
-    witness = new Witness(parts.staging(), parts.post(), parts.term(), now);
+    witness = new Witness(parts.staging(), parts.post());
+    alibi = new Alibi(parts.staging(), parts.post(), parts.clock(), parts.term(), now);
     calls =
         align(
             'A',
@@ -44,12 +49,35 @@ final class Realignment {
             (peer, packets, _) -> outboxLinks.passOver(peer, packets));
     relay =
         new Relay(
-            parts.id(), parts.staging(), parts.post(), witness, parts.calls(), calls, epochLinks);
+            parts.id(),
+            parts.staging(),
+            parts.post(),
+            witness,
+            alibi,
+            parts.calls(),
+            calls,
+            epochLinks);
   }
 
   private Alignment align(char tag, Links<?> links, List<Integer> peers, Alignment.Losses losses) {
     return new Alignment(
         parts.staging(), tag, links, parts.post(), peers, parts.clock().beforeLease(), losses);
+  }
+
+  Alibi alibi() {
+    return alibi;
+  }
+
+  /** Returns whether it has shown that this partition has lost some of its history. */
+  boolean receive(int from, Frame.Challenge challenge, long now) {
+    boolean lost = alibi.answer(from, challenge, now);
+    if (lost && from != Catalog.COORDINATOR) {
+      // Its look-ups may have registered it as a reader in what is lost.
+      parts.readers().addToTable(RowRef.ANSWERS, from);
+      IntStream.range(0, parts.schema().tableCount())
+          .forEach(table -> parts.readers().addToTable(table, from));
+    }
+    return lost;
   }
 
   Witness witness() {
@@ -83,8 +111,12 @@ final class Realignment {
   }
 
   /** Call it last before a seal. */
-  void stampRepairMessages() {
-    parts.post().precede(Realignment::isOfRepair, () -> new Frame.Stamped(witness.stamp()));
+  void stampMessages() {
+    parts
+        .post()
+        .precede(
+            frame -> frame instanceof Frame.Fetched || isOfRepair(frame),
+            () -> new Frame.Stamped(alibi.stamp()));
   }
 
   static boolean isOfRepair(Frame frame) {

@@ -7,6 +7,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +25,13 @@ final class ClocksSetBackTest {
   @Test
   void aRepairBringsAnIdlePartitionsReceiptsUpToDate() {
     unpick.as("ann").insert(product, "tea", Map.of("price", 400));
-    restart(Duration.ofDays(60));
+    Group idle = unpick.cluster().partitionOf("shop", "tea");
+    idle.stop(0);
+    for (Group group :
+        List.of(unpick.cluster().coordinator(), unpick.cluster().partitionOf("sales", "q"))) {
+      group.skew(Duration.ofDays(60));
+      group.restart();
+    }
     unpick.as("ann").insert(quote, "q", Map.of("total", 0));
     restart(Duration.ZERO);
     assertThatThrownBy(this::quoteThePrice).hasMessageContaining("A receipt lasts");

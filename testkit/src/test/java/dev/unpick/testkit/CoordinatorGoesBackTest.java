@@ -37,7 +37,7 @@ final class CoordinatorGoesBackTest {
 
     assertBothHold("ab");
     assertBlocked("first", "second");
-    assertThat(commands()).containsExactly("lost", "revoke");
+    assertThat(commands()).containsExactly("lost", "redo", "revoke");
   }
 
   @Test
@@ -54,7 +54,7 @@ final class CoordinatorGoesBackTest {
 
     assertBothHold("ab");
     assertBlocked("first", "second");
-    assertThat(commands()).containsExactly("revoke", "lost");
+    assertThat(commands()).containsExactly("revoke", "lost", "redo");
   }
 
   @Test
@@ -168,6 +168,32 @@ final class CoordinatorGoesBackTest {
 
     unpick.apply(repair);
     assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+    assertBothHold("a2b");
+  }
+
+  @Test
+  void aLostRepairIsDoneAgainWhereAPartitionHasLostItToo() {
+    Group.Point ledger = shop.ledger.point();
+    unpick.revoke("first");
+    shop.ledger.goBackTo(ledger);
+
+    resume();
+    shop.ledger.start();
+
+    unpick.advance(Duration.ofSeconds(2));
+    assertBothHold("a2b");
+  }
+
+  @Test
+  void alsoWhereItHadBegun() {
+    Group.Point till = shop.till.point();
+    unpick.revoke("first");
+    shop.till.goBackTo(till);
+
+    resume();
+    shop.till.start();
+
+    unpick.advance(Duration.ofSeconds(2));
     assertBothHold("a2b");
   }
 

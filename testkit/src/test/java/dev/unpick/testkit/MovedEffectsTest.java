@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** What a provider sees when a repair moves a booking from one action to another. */
 final class MovedEffectsTest {
@@ -156,6 +157,34 @@ final class MovedEffectsTest {
     assertThat(questions()).isZero();
     assertThat(unpick.get(TICKET, "first")).isEqualTo("T1");
     assertThat(unpick.repairs()).as("the result stands, with no follow-up").hasSize(1);
+  }
+
+  static IntStream losses() {
+    return IntStream.range(0, 40);
+  }
+
+  /** Half of the losses are the giver's, and half the taker's. */
+  @ParameterizedTest
+  @MethodSource("losses")
+  void aPartitionThatLosesItsPartOfAMoveAsksOrGetsItRight_andLaterMovesWork(int loss) {
+    mislead(Twin.OTHER_PARTITION, 2, 2);
+    String desk = loss % 2 == 0 ? "first" : desk(Twin.OTHER_PARTITION);
+    Group loser = unpick.cluster().partitionOf("travel", desk);
+    Group.Point before = loser.point();
+    unpick.revoke("agent");
+    int batches = Math.min(before.batches() + loss / 2, loser.point().batches());
+
+    loser.goBackTo(new Group.Point(batches, before.term()));
+    loser.start();
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(seen()).containsExactly("SEND 2");
+    assertThat(questions()).isLessThan(2);
+    unpick.as("other").set(X, "x", 7L);
+    ann.call(REQUEST, new Request("first", 10, "C", 3));
+    ann.call(REQUEST, new Request(desk(Twin.OTHER_PARTITION), 7, "C", 3));
+    assertThat(unpick.revoke("other").settled()).isTrue();
+    assertThat(seen()).containsExactly("SEND 2", "SEND 3");
   }
 
   @Test

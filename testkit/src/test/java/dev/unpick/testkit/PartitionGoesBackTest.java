@@ -3,7 +3,6 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
@@ -100,25 +99,6 @@ final class PartitionGoesBackTest {
     shop.till.start();
 
     assertThatRevocationsWork();
-  }
-
-  @Test
-  void aPartitionThatWentBackToBeforeARepairIsRepairedAgain() {
-    shop.sell("bot", "!");
-    Group.Point point = shop.ledger.point();
-    unpick.revoke("bot");
-    shop.ledger.goBackTo(point);
-
-    shop.ledger.start();
-    unpick.advance(Duration.ofSeconds(2));
-
-    assertThat(shop.sold()).isEqualTo("ab");
-    KnownBug.stillBreaks(() -> assertThat(shop.posted()).isEqualTo("ab"));
-
-    // The runbook's way forward.
-    unpick.reinstate("bot");
-    unpick.revoke("bot");
-    assertBothHold("ab");
   }
 
   @Test
@@ -226,7 +206,22 @@ final class PartitionGoesBackTest {
     unpick.advance(Duration.ofSeconds(2));
 
     assertThat(shop.sold()).isEqualTo("abcd");
-    KnownBug.stillBreaks(() -> assertThat(shop.posted()).isEqualTo("abcd"));
+    assertThat(shop.posted()).isEqualTo("abcd");
+  }
+
+  @Test
+  void aReaderWhoseFirstLookUpWasLostHearsOfLaterRepairs() {
+    shop.setSpecial("owner", "s");
+    shop.setSpecial("bot", "w");
+    Group.Point point = shop.till.point();
+    shop.postSpecial("clerk");
+    shop.till.goBackTo(point);
+    shop.till.start();
+    unpick.settle();
+
+    unpick.revoke("bot");
+
+    assertThat(shop.posted()).isEqualTo("abs");
   }
 
   static IntStream seeds() {

@@ -140,7 +140,8 @@ final class TakingTurnsTest {
     runFor(TURN);
     Group.Point point = shop.till.point();
     tillsTurn("xy");
-    Network.Hold late = unpick.cluster().network().hold((_, to) -> to == shop.ledger.number());
+    Network.Hold late =
+        unpick.cluster().network().hold((_, to) -> to == shop.ledger.number() && !copies.isEmpty());
     ledgersTurn();
     late.drop();
     assertThat(copies).isNotEmpty();

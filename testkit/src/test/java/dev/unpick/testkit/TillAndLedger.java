@@ -27,6 +27,9 @@ final class TillAndLedger {
   private static final Endpoint<Sale> POST =
       new Endpoint<>("ledger", "post", Sale.class, "customer");
 
+  private static final Endpoint<Sale> POST_SPECIAL =
+      new Endpoint<>("ledger", "post-special", Sale.class, "customer");
+
   /** Made for each posting of a capital letter. */
   static final EffectKind<Sale> PAYMENT =
       EffectKind.through("bank", "payment", Sale.class)
@@ -50,6 +53,7 @@ final class TillAndLedger {
                       .tables(ACCOUNTS)
                       .effect(PAYMENT)
                       .handler(Handler.of(POST, 1, TillAndLedger::post).internal())
+                      .handler(Handler.of(POST_SPECIAL, 1, TillAndLedger::postSpecial))
                       .build(),
                   1),
           Settings.defaults("test"));
@@ -74,6 +78,10 @@ final class TillAndLedger {
     }
   }
 
+  private static void postSpecial(Context context, Sale sale) {
+    post(context, new Sale(sale.customer, context.lookUp(MENU, "today").get(SPECIAL)));
+  }
+
   private static void append(Row row, Field<String> list, String item) {
     if (row.exists()) {
       row.set(list, row.get(list) + item);
@@ -84,6 +92,11 @@ final class TillAndLedger {
 
   void setSpecial(String principal, String item) {
     unpick.as(principal).upsert(MENU, "today", Map.of("special", item));
+  }
+
+  /** The ledger looks the special up itself, and the till notes nothing. */
+  void postSpecial(String principal) {
+    unpick.as(principal).call(POST_SPECIAL, new Sale("ann", ""));
   }
 
   /** One sale to Ann for each letter. */

@@ -14,7 +14,7 @@ public final class ControlCodec {
 
   public static final Codec<Version> VERSION =
       new Codec<>(
-          (out, v) -> out.signed(v.term()).number(v.count()),
+          (out, v) -> out.signed(v.tenure()).number(v.count()),
           in -> new Version(in.signed(), in.number()));
   public static final Codec<Tally> TALLY =
       new Codec<>(ControlCodec::writeTally, ControlCodec::readTally);
@@ -130,11 +130,12 @@ public final class ControlCodec {
 
   private static void writeDirective(Encoder out, Directive directive) {
     VERSION.writer().accept(out, directive.version());
-    writeStanding(out.signed(directive.leaderTerm()), directive.standing());
+    writeStanding(out.signed(directive.leader()), directive.standing());
     out.number(directive.furthestClock())
         .list(directive.revocations(), RevocationLog.Change.CODEC.writer())
         .number(directive.followUpsTaken())
         .map(directive.changedEffects(), Encoder::number, (o, all) -> o.list(all, Encoder::count))
+        .number(directive.nettingLostThrough())
         .list(directive.withheld(), Encoder::number)
         .list(directive.awaitingResults(), Encoder::number)
         .list(directive.drafts(), ControlCodec::writeDrive);
@@ -149,6 +150,7 @@ public final class ControlCodec {
         in.list(RevocationLog.Change.CODEC.reader()),
         in.number(),
         in.map(Decoder::number, i -> i.list(Decoder::count)),
+        in.number(),
         in.list(Decoder::number),
         in.list(Decoder::number),
         in.list(ControlCodec::readDrive));

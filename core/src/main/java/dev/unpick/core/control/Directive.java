@@ -11,28 +11,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that the coordinator wants of one partition. Each replaces the last, so any may be lost.
  *
- * @param leaderTerm of the partition's latest report. An older leader has been replaced, and must
- *     not take a frontier that rests on its successor's work
+ * @param leader the tenure of the partition's latest report. No other leader may obey, since it may
+ *     lack the work that the directive rests on
  * @param furthestClock of all partitions, as far as they have reported
  * @param revocations the next changes after the version that the partition has reported
  * @param followUpsTaken how many of the partition's verdicts are in a repair
  * @param changedEffects by epoch that has lately been done, the partitions in which it changed
  *     outside effects, if they are several
+ * @param nettingLostThrough the last epoch whose netting a partition of the service may have lost
  * @param withheld the repairs whose outside effects must wait
  * @param awaitingResults the repairs whose corrections must wait, though their epochs are released
  * @param drafts the open epochs
  */
 public record Directive(
     Version version,
-    long leaderTerm,
+    long leader,
     Standing standing,
     long furthestClock,
     List<RevocationLog.Change> revocations,
     long followUpsTaken,
     Map<Long, List<Integer>> changedEffects,
+    long nettingLostThrough,
     List<Long> withheld,
     List<Long> awaitingResults,
     List<Drive> drafts) {
+  public boolean closes(long epoch) {
+    return epoch <= standing.lastEpoch && drafts.stream().noneMatch(drive -> drive.epoch == epoch);
+  }
+
   /**
    * What holds for the whole cluster.
    *
@@ -83,6 +89,7 @@ public record Directive(
    * @param changed the revocations that it adds or ends
    * @param patches those that it makes or ends. Null for none
    * @param takenBack the repairs whose runs no longer count. Null for none
+   * @param redo null unless it also does earlier repairs again, whose rulings then come first
    */
   public record Brief(
       long repair,
@@ -93,9 +100,28 @@ public record Directive(
       List<Ruling.Revoke> changed,
       List<VerdictLog.Entry> verdicts,
       @Nullable List<Ruling> patches,
-      @Nullable List<Long> takenBack) {
+      @Nullable List<Long> takenBack,
+      @Nullable Redo redo) {
     public int first() {
       return from == null ? 0 : from;
     }
   }
+
+  /**
+   * Some partition may have lost what was published from an epoch on.
+   *
+   * @param repairs in the order of publishing, with the brief's own last
+   * @param givenBy the one whose verdicts the brief has
+   * @param reinstates whether any of them does
+   * @param mayHaveLeft whether the outside effects that it changes may have been sent before
+   */
+  public record Redo(
+      long fromEpoch,
+      List<Redone> repairs,
+      long givenBy,
+      boolean reinstates,
+      boolean mayHaveLeft) {}
+
+  /** A repair, and the patches that it makes or ends. */
+  public record Redone(long repair, List<Ruling> patches) {}
 }

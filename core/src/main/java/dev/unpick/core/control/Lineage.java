@@ -19,14 +19,14 @@ public final class Lineage {
    *
    * @param tenure tells one of its leaders from all others, also from those of a lost history
    * @param batch the last that a message rests on
-   * @param lastRepair only for the coordinator
+   * @param mark the last number that it had issued: a repair's, or a partition's clock value
    */
-  public record Stamp(long tenure, long batch, long lastRepair) {
+  public record Stamp(long tenure, long batch, long mark) {
     public static final Stamp NONE = new Stamp(0, 0, 0);
 
     public static final Codec<Stamp> CODEC =
         new Codec<>(
-            (out, it) -> out.signed(it.tenure).number(it.batch).number(it.lastRepair),
+            (out, it) -> out.signed(it.tenure).number(it.batch).number(it.mark),
             in -> new Stamp(in.signed(), in.number(), in.number()));
   }
 
@@ -58,20 +58,24 @@ public final class Lineage {
   /**
    * Goes with a report.
    *
+   * @param own of the partition's history
    * @param obeyed of the last directive that the partition has obeyed
    * @param digest see {@link RevocationLog#digest}
-   * @param lastSetback rises whenever it finds that it has lost repair messages
+   * @param lastSetback rises whenever it finds that it has lost some of its history
    */
-  public record Footing(Stamp obeyed, Directive.Standing standing, long digest, long lastSetback) {
+  public record Footing(
+      Stamp own, Stamp obeyed, Directive.Standing standing, long digest, long lastSetback) {
     public static final Codec<Footing> CODEC =
         new Codec<>(
             (out, it) -> {
+              Stamp.CODEC.writer().accept(out, it.own);
               Stamp.CODEC.writer().accept(out, it.obeyed);
               ControlCodec.STANDING.writer().accept(out, it.standing);
               out.signed(it.digest).number(it.lastSetback);
             },
             in ->
                 new Footing(
+                    Stamp.CODEC.reader().apply(in),
                     Stamp.CODEC.reader().apply(in),
                     ControlCodec.STANDING.reader().apply(in),
                     in.signed(),

@@ -42,12 +42,16 @@ public final class Tenures {
   }
 
   /** The first one causes a batch, so that the next leader knows of this one. */
-  public Stamp stamp(long lastRepair) {
+  public Stamp stamp(long mark) {
     if (!stamped) {
       stamped = true;
       latest.set(own);
     }
-    return new Stamp(own, staging.coveringBatch(), lastRepair);
+    return new Stamp(own, staging.coveringBatch(), mark);
+  }
+
+  public long own() {
+    return own;
   }
 
   public boolean includes(Stamp stamp) {

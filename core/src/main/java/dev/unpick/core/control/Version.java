@@ -1,10 +1,11 @@
 package dev.unpick.core.control;
 
-/** Orders the reports or directives of one group, across its leaders. */
-public record Version(long term, long count) {
+/** Orders the reports or directives of one leader. */
+public record Version(long tenure, long count) {
   public static final Version NONE = new Version(-1, 0);
 
-  public boolean isAfter(Version other) {
-    return term != other.term ? term > other.term : count > other.count;
+  /** Only the stamps that go with them tell which of two leaders is the later. */
+  public boolean replaces(Version other) {
+    return tenure != other.tenure || count > other.count;
   }
 }

@@ -40,6 +40,9 @@ final class Books {
   /** See {@link Directive#changedEffects}. An epoch is kept until every partition knows it done. */
   TreeMap<Long, List<Integer>> changedEffects = new TreeMap<>();
 
+  /** By partition, see {@link Directive#nettingLostThrough}. */
+  TreeMap<Integer, Long> nettingLostThrough = new TreeMap<>();
+
   Directive.Standing standing(long blockVersion) {
     return new Directive.Standing(
         blockVersion, lastEpoch, lastDone, released, horizon, List.copyOf(open));

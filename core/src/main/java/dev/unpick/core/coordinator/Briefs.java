@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Tells partitions of one repair's rulings, a bounded part at a time. */
 final class Briefs {
@@ -24,12 +25,19 @@ final class Briefs {
   private static final String UNCOVERED = "[]";
 
   private final Repair repair;
+  private final List<Repair> redone;
   private final Docket docket;
   private final Map<Integer, Directive.Brief> latest = new HashMap<>();
 
   Briefs(Repair repair, Docket docket) {
     this.repair = repair;
     this.docket = docket;
+    redone =
+        repair.redo == null
+            ? List.of()
+            : repair.redo.repairs().stream()
+                .map(id -> Objects.requireNonNull(docket.find(id)))
+                .toList();
   }
 
   /** The next rulings for a partition that has some. */
@@ -46,19 +54,29 @@ final class Briefs {
     RevocationDelta delta = docket.deltaOf(repair);
     Revocations after = docket.revocations().current().with(delta.after());
     var own = new ArrayList<VerdictLog.Entry>();
-    int end = from;
+    // A brief has the verdicts of one repair.
+    Repair source = repair;
+    int first = repair.briefed() - repair.rulings.size();
+    for (int index = 0, next = 0; index < redone.size() && next <= from; index++) {
+      if (from < next + redone.get(index).rulings.size()) {
+        source = redone.get(index);
+        first = next;
+      }
+      next += redone.get(index).rulings.size();
+    }
+    int end = Math.max(from, first);
     long chars = 0;
     for (int count = 0;
-        end < repair.rulings.size() && count < ENOUGH_VERDICTS && chars < ENOUGH_CHARS;
+        end - first < source.rulings.size() && count < ENOUGH_VERDICTS && chars < ENOUGH_CHARS;
         end++) {
-      for (VerdictLog.Entry entry : entries(end, after)) {
+      for (VerdictLog.Entry entry : entries(source, end - first, after)) {
         count++;
         chars += entry.verdict().input().length();
         if (entry.verdict().action().partition() == partition) {
           own.add(entry);
         }
       }
-      count = repair.rulings.get(end) instanceof Ruling.Amend ? ENOUGH_VERDICTS : count;
+      count = source.rulings.get(end - first) instanceof Ruling.Amend ? ENOUGH_VERDICTS : count;
     }
     return new Directive.Brief(
         repair.id,
@@ -66,21 +84,53 @@ final class Briefs {
         end,
         delta.after().stream().map(PrincipalState::principal).toList(),
         delta.after().stream().flatMap(state -> state.revocations().stream()).toList(),
-        delta.changed(),
+        Stream.concat(delta.changed().stream(), redoneRevocations()).toList(),
         own,
-        List.copyOf(repair.rulingsOf(Ruling.OnHandler.class)),
-        List.copyOf(repair.voids));
+        patchesOf(repair),
+        withRedone().flatMap(each -> each.voids.stream()).toList(),
+        repair.redo == null
+            ? null
+            : new Directive.Redo(
+                repair.redo.fromEpoch(),
+                withRedone().map(each -> new Directive.Redone(each.id, patchesOf(each))).toList(),
+                source.id,
+                withRedone().anyMatch(each -> !each.rulingsOf(Ruling.Reinstate.class).isEmpty()),
+                repair.redo.mayHaveLeft()));
+  }
+
+  private Stream<Repair> withRedone() {
+    return Stream.concat(redone.stream(), Stream.of(repair));
+  }
+
+  private static List<Ruling> patchesOf(Repair repair) {
+    return List.copyOf(repair.rulingsOf(Ruling.OnHandler.class));
+  }
+
+  /** Ranges that cover all the revocations which the redone repairs added or ended. */
+  private Stream<Ruling.Revoke> redoneRevocations() {
+    Stream<String> unrecorded =
+        repair.redo == null ? Stream.empty() : repair.redo.principals().stream();
+    return Stream.concat(
+            unrecorded.map(Briefs::allOf),
+            redone.stream()
+                .flatMap(each -> each.rulingsOf(Ruling.OnPrincipal.class).stream())
+                .map(each -> each instanceof Ruling.Revoke range ? range : allOf(each.principal())))
+        .distinct();
+  }
+
+  private static Ruling.Revoke allOf(String principal) {
+    return new Ruling.Revoke(principal, 0, Long.MAX_VALUE);
   }
 
   /** An order on a plan may be published after its author's revocation, which then covers it. */
-  private List<VerdictLog.Entry> entries(int index, Revocations after) {
+  private List<VerdictLog.Entry> entries(Repair source, int index, Revocations after) {
     List<VerdictLog.Entry> given =
-        docket.verdicts().at(repair, index, order -> covering(order, after));
-    Authority author = repair.rulings.get(index).verdicts() == 0 ? null : repair.authorityOf(index);
+        docket.verdicts().at(source, index, order -> covering(order, after));
+    Authority author = source.rulings.get(index).verdicts() == 0 ? null : source.authorityOf(index);
     if (author == null || covering(author, after).equals(UNCOVERED)) {
       return given;
     }
-    var review = new Ruling.Recall(repair.id, index, index + 1, Ruling.Choice.REVIEW);
+    var review = new Ruling.Recall(source.id, index, index + 1, Ruling.Choice.REVIEW);
     var all = new ArrayList<>(given);
     all.addAll(docket.verdicts().recalled(review, order -> covering(order, after)));
     return all;

@@ -51,6 +51,7 @@ public final class Coordinator implements Machine {
   private final Moments moments;
   private final Orders orders;
   private final Reversals reversals;
+  private final Redos redos;
   private final Upkeep upkeep;
   private final Vetting vetting;
   private final Director director;
@@ -83,8 +84,9 @@ public final class Coordinator implements Machine {
             catalog,
             repair -> Course.outsideCount(sharesOf(repair)));
     upkeep = new Upkeep(staging, docket, reports, settings.retention(), now);
-    vetting = new Vetting(staging, docket, post, term, now);
-    director = new Director(post, reports, vetting, term);
+    redos = new Redos(staging, docket);
+    vetting = new Vetting(staging, docket, redos, reports, catalog, post, term, now);
+    director = new Director(post, reports, vetting);
     schedule();
   }
 
@@ -158,6 +160,9 @@ public final class Coordinator implements Machine {
     if (repair.stopped) {
       return docket.isWithheld(repair) ? RepairView.State.STOPPING : RepairView.State.STOPPED;
     }
+    if (!docket.isOpen(repair) && !docket.isWithheld(repair) && redos.isUnderway(repair)) {
+      return RepairView.State.APPLYING;
+    }
     if (!docket.isOpen(repair)) {
       return docket.isWithheld(repair) ? RepairView.State.NEEDS_APPROVAL : RepairView.State.DONE;
     }
@@ -209,6 +214,7 @@ public final class Coordinator implements Machine {
     return repair.doneMicros != 0
         && repair.epoch <= books.settled
         && !docket.isWithheld(repair)
+        && !redos.isUnderway(repair)
         && !books.resumed.contains(repair.id);
   }
 
@@ -237,10 +243,12 @@ public final class Coordinator implements Machine {
       if (frame instanceof Frame.Control control) {
         Report report = ControlCodec.REPORT.decode(control.bytes());
         if (vetting.admit(
-            envelope.from(), report, Lineage.Footing.CODEC.decode(control.lineage()))) {
+            envelope.from(), report, Lineage.Footing.CODEC.decode(control.lineage()), now)) {
           reports.take(envelope.from(), report, now);
           news = true;
         }
+      } else if (frame instanceof Frame.Vouch vouch) {
+        vetting.take(envelope.from(), vouch);
       } else if (frame instanceof Frame.Recall page) {
         vetting.take(envelope.from(), Lineage.Recall.CODEC.decode(page.bytes()), now);
         schedule();
@@ -284,6 +292,7 @@ public final class Coordinator implements Machine {
         advance(repair, course, now);
       }
     }
+    redos.release();
     settleResumed();
     docket.timePlans(plan -> stateOf(plan) == RepairView.State.PLANNED, now);
     upkeep.run(now);
@@ -316,6 +325,7 @@ public final class Coordinator implements Machine {
     }
     if (published) {
       docket.endRevocations(repair, reports.furthestClock());
+      redos.noteDone(repair);
       reversals.finish(repair, course.shares(), now);
     }
   }

@@ -160,7 +160,7 @@ final class Course {
       Report.Progress receiver = reports.of(peer, repair.epoch);
       reported.put(peer, receiver == null ? 0 : receiver.received().getOrDefault(partition, 0L));
     }
-    boolean briefed = progress != null && progress.rulings() == repair.rulings.size();
+    boolean briefed = progress != null && progress.rulings() == repair.briefed();
     return new Directive.Drive(
         repair.epoch,
         briefed ? null : briefs.after(partition, progress == null ? 0 : progress.rulings()),

@@ -24,17 +24,15 @@ final class Director {
   private final Post post;
   private final Reports reports;
   private final Vetting vetting;
-  private final long term;
   private final Map<Integer, Last> sent = new HashMap<>();
   private long count;
 
   private record Last(Directive directive, Lineage.Mandate mandate, long at) {}
 
-  Director(Post post, Reports reports, Vetting vetting, long term) {
+  Director(Post post, Reports reports, Vetting vetting) {
     this.vetting = vetting;
     this.post = post;
     this.reports = reports;
-    this.term = term;
   }
 
   void direct(Books books, RevocationLog revocations, Collection<Course> courses, long now) {
@@ -50,19 +48,20 @@ final class Director {
               && report.released() == books.released
               && report.withheld().equals(books.withheld)
               && report.drafts().isEmpty();
+      Lineage.Mandate mandate = vetting.mandateFor(partition);
       var directive =
           new Directive(
-              new Version(term, count + 1),
-              report == null ? 0 : report.version().term(),
+              new Version(mandate.stamp().tenure(), count + 1),
+              report == null ? 0 : report.version().tenure(),
               standing,
               furthestClock,
               report == null ? List.of() : revocations.after(report.blockVersion()),
               books.followUpsTaken.getOrDefault(partition, 0L),
               books.changedEffects,
+              books.nettingLostThrough.getOrDefault(partition, 0L),
               List.copyOf(books.withheld),
               List.copyOf(books.awaitingResults),
               courses.stream().map(course -> course.drive(partition)).toList());
-      Lineage.Mandate mandate = vetting.mandateFor(partition);
       Last last = sent.get(partition);
       if (last == null
           || mandate.vetsAnew(last.mandate)
@@ -86,7 +85,7 @@ final class Director {
     if (!directive.standing().equals(last.standing())
         || !directive.withheld().equals(last.withheld())
         || !directive.awaitingResults().equals(last.awaitingResults())
-        || directive.leaderTerm() != last.leaderTerm()
+        || directive.leader() != last.leader()
         || lastChange(directive) > lastChange(last)
         || directive.drafts().size() != last.drafts().size()) {
       return true;

@@ -290,6 +290,25 @@ final class Docket {
     }
   }
 
+  /** Drops the draft of one that has published nothing. */
+  void redraft(Repair repair) {
+    repair.epoch = 0;
+    repair.order = 0;
+    save(repair);
+  }
+
+  /** Has one published in a new epoch, before all others, which have published nothing. */
+  void publishAnew(Repair repair) {
+    open.values().stream().filter(other -> other.id != repair.id).forEach(this::redraft);
+    Books books = amend();
+    books.approved.remove(repair.id);
+    books.approved.addFirst(repair.id);
+    repair.order = repair.order == 0 ? ++books.lastOrder : repair.order;
+    repair.epoch = ++books.lastEpoch;
+    repair.unpublished = true;
+    save(repair);
+  }
+
   /** Ends the plans' turn once they have been ready for a moment, or have had their time. */
   void timePlans(Predicate<Repair> isReady, long now) {
     if (isPlansTurn()) {

@@ -18,7 +18,7 @@ record Frontier(Position position, Map<Integer, String> holders) {
     for (int partition : reports.partitions()) {
       Report.Progress progress = reports.of(partition, repair.epoch);
       if (progress == null
-          || progress.rulings() < repair.rulings.size()
+          || progress.rulings() < repair.briefed()
           || progress.applying() != applying) {
         least.offer(Position.START, partition, "has not confirmed the repair");
         continue;

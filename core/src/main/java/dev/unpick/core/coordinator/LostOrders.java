@@ -5,6 +5,7 @@ import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
+import java.util.HashSet;
 import java.util.List;
 
 /**
@@ -15,8 +16,8 @@ final class LostOrders {
   private static final Control.Author AUTHOR =
       new Control.Author(
           "$unpick",
-          "The coordinator lost this repair's record in a resume or a restore. What it had"
-              + " published stands, and whom it had blocked stays blocked. Give its order again",
+          "The coordinator lost this repair's record in a resume or a restore. Its work stands if"
+              + " it had ended, and whom it had blocked stays blocked. Give its order again",
           "");
 
   private final Docket docket;
@@ -32,15 +33,30 @@ final class LostOrders {
     this.now = now;
   }
 
-  /** No epoch above the shared ones means the same in both histories. */
-  void takeOverNumbers(int partition, long sharedEpochs) {
+  /**
+   * No epoch above the shared ones means the same in both histories. Returns whether one that does
+   * not go on here may have published something, which other partitions may lack.
+   */
+  boolean takeOverNumbers(int partition, long sharedEpochs) {
     Directive.Standing theirs = footing.standing();
+    var publishing = new HashSet<Long>();
+    report.drafts().stream()
+        .filter(Report.Progress::applying)
+        .forEach(draft -> publishing.add(draft.epoch()));
+    boolean published = theirs.lastDone() > docket.books().lastDone;
     report.withheld().forEach(this::keepWithheld);
     for (Repair repair : docket.open()) {
-      if (repair.epoch != 0
-          && repair.epoch <= theirs.lastEpoch()
-          && !goesOn(repair, repair.epoch <= sharedEpochs)) {
-        redraft(docket, repair);
+      if (repair.epoch == 0 || repair.epoch > theirs.lastEpoch()) {
+        continue;
+      }
+      boolean shared = repair.epoch <= sharedEpochs;
+      if (goesOn(repair, shared)) {
+        publishing.remove(repair.epoch);
+      } else if (repair.mayHavePublished() || (repair.order != 0 && shared)) {
+        repair.unpublished = false;
+        published = true;
+      } else {
+        docket.redraft(repair);
       }
     }
     Books books = docket.amend();
@@ -49,13 +65,8 @@ final class LostOrders {
     books.released = Math.max(books.released, theirs.released());
     books.horizon = Math.max(books.horizon, theirs.horizon());
     books.followUpsTaken.merge(partition, report.firstFollowUp(), Math::max);
-    recordUpTo(footing.obeyed().lastRepair());
-  }
-
-  static void redraft(Docket docket, Repair repair) {
-    repair.epoch = 0;
-    repair.order = 0;
-    docket.save(repair);
+    recordUpTo(footing.obeyed().mark());
+    return published || !publishing.isEmpty();
   }
 
   /** Its limit may be lost, and its effects can no longer be counted, so a person must look. */
@@ -105,7 +116,7 @@ final class LostOrders {
         docket.withhold(repair);
       } else {
         repair.discarded =
-            repair.id > footing.obeyed().lastRepair()
+            repair.id > footing.obeyed().mark()
                 || footing.standing().openRepairs().contains(repair.id);
       }
       repair.doneMicros = repair.discarded ? 0 : now;

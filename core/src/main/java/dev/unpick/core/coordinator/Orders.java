@@ -348,7 +348,7 @@ final class Orders {
         "Repair " + repair.id + " only completes another, and ends by itself");
 
     repair.record("stop", command.author(), now);
-    if (docket.isOpen(repair) && (repair.order == 0 || repair.unpublished)) {
+    if (docket.isOpen(repair) && !repair.mayHavePublished()) {
       docket.discard(repair);
       return repair;
     }

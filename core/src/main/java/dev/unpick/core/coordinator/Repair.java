@@ -49,6 +49,9 @@ final class Repair {
   /** It has its place in the order of publishing, but no frontier has been issued for it. */
   boolean unpublished;
 
+  /** Null unless it also does again what a resume or a restore may have lost. */
+  Redos.@Nullable Redo redo;
+
   /** The stopped repair that this one reverses, or 0. */
   long takesBack;
 
@@ -87,6 +90,15 @@ final class Repair {
 
   <T extends Ruling> List<T> rulingsOf(Class<T> kind) {
     return rulings.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  boolean mayHavePublished() {
+    return order != 0 && (!unpublished || redo != null);
+  }
+
+  /** How many rulings a partition has to be told of. A redo counts as one more. */
+  int briefed() {
+    return rulings.size() + (redo == null ? 0 : redo.rulings() + 1);
   }
 
   /** Not if the principal has been revoked again since this was ordered. */

@@ -95,7 +95,7 @@ final class Reports {
 
   void take(int partition, Report report, long now) {
     Report last = latest.get(partition);
-    if (last == null || report.version().isAfter(last.version())) {
+    if (last == null || report.version().replaces(last.version())) {
       latest.put(partition, report);
       heardAt.put(partition, now);
       if (report.drafts().stream().anyMatch(draft -> draft.applying() && draft.isIdle())) {

@@ -5,8 +5,11 @@ import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Tenures;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Witness;
+import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
@@ -18,13 +21,17 @@ import java.util.Objects;
 /**
  * Lets a partition's reports in, and lets it obey this leader, only if all that it has from the
  * coordinator is in this history. Otherwise a resume or a restore has lost some, and what the
- * partition has is taken over first.
+ * partition has is taken over first. It also finds out if the partition has lost something.
  *
  * <p>A leader that has been replaced finds partitions ahead too. It commits nothing.
  */
 final class Vetting {
   private final Docket docket;
+  private final Redos redos;
+  private final Reports reports;
+  private final Catalog catalog;
   private final Post post;
+  private final Witness witness;
   private final Tenures tenures;
   private final LostRevocations lostRevocations;
   private final Shelf<Integer, Long> setbacks;
@@ -34,7 +41,19 @@ final class Vetting {
   /** A partition's latest word, and its revocation log as far as that has been read. */
   private record Survey(Report report, Lineage.Footing footing, LostRevocations.Reading log) {}
 
-  Vetting(Staging staging, Docket docket, Post post, long term, long now) {
+  Vetting(
+      Staging staging,
+      Docket docket,
+      Redos redos,
+      Reports reports,
+      Catalog catalog,
+      Post post,
+      long term,
+      long now) {
+    this.redos = redos;
+    this.reports = reports;
+    this.catalog = catalog;
+    witness = new Witness(staging, post);
     this.docket = docket;
     this.post = post;
     tenures = new Tenures(staging, Spaces.CONTROL, term, docket.books().lastEpoch, now);
@@ -46,10 +65,20 @@ final class Vetting {
     return new Lineage.Mandate(tenures.stamp(docket.books().lastRepair), vetted.get(partition));
   }
 
-  boolean admit(int partition, Report report, Lineage.Footing footing) {
+  void take(int partition, Frame.Vouch vouch) {
+    witness.receive(partition, vouch);
+  }
+
+  boolean admit(int partition, Report report, Lineage.Footing footing, long now) {
+    if (!witness.admit(partition, footing.own())) {
+      return false;
+    }
     if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
       vetted.put(partition, footing.obeyed());
-      heedSetback(partition, footing.lastSetback());
+      if (footing.lastSetback() > Objects.requireNonNullElse(setbacks.get(partition), 0L)) {
+        setbacks.put(partition, footing.lastSetback());
+        heedSetback(partition, report, now);
+      }
       return true;
     }
     Survey last = surveys.get(partition);
@@ -62,14 +91,21 @@ final class Vetting {
     return false;
   }
 
-  /** Drafts may rest on repair messages that the partition has lost. */
-  private void heedSetback(int partition, long setback) {
-    if (setback > 0 && setback > Objects.requireNonNullElse(setbacks.get(partition), 0L)) {
-      setbacks.put(partition, setback);
-      docket.open().stream()
-          .filter(repair -> repair.order == 0 || repair.unpublished)
-          .forEach(repair -> LostOrders.redraft(docket, repair));
+  /** No leader of the partition has obeyed a directive since it went back. */
+  private void heedSetback(int partition, Report report, long now) {
+    Books books = docket.amend();
+    Report last = reports.of(partition);
+    if (last == null || last.version().tenure() != report.version().tenure()) {
+      books.followUpsTaken.put(partition, report.firstFollowUp()); // Later numbers are used again.
     }
+    if (partition <= catalog.partitionCount()
+        && (report.lastDone() < books.lastDone || report.unanswered() > 0)) {
+      var service = catalog.ofPartition(partition);
+      for (int index = 0; index < service.partitions() && service.partitions() > 1; index++) {
+        books.nettingLostThrough.put(service.firstPartition() + index, books.lastDone);
+      }
+    }
+    redos.partitionWentBack(report.lastDone(), now);
   }
 
   /** The numbers count too, since a store of value format 2 has no stamp. */
@@ -98,10 +134,21 @@ final class Vetting {
     }
     surveys.remove(partition);
     var lost = new LostOrders(docket, survey.report, survey.footing, now);
+    long lastDone = docket.books().lastDone;
+    boolean published = false;
     if (isAhead(survey.footing)) {
-      lost.takeOverNumbers(partition, tenures.sharedEpochs(survey.footing.obeyed()));
+      published = lost.takeOverNumbers(partition, tenures.sharedEpochs(survey.footing.obeyed()));
       tenures.adopt(survey.footing.obeyed());
     }
-    lost.takeOverRevocations(survey.log.merge(survey.footing.digest()));
+    List<PrincipalState> changed = survey.log.merge(survey.footing.digest());
+    lost.takeOverRevocations(changed);
+    Repair applying = docket.applying();
+    if (published || (!changed.isEmpty() && applying != null && applying.redo != null)) {
+      redos.begin(
+          lastDone + 1,
+          changed.stream().map(PrincipalState::principal).toList(),
+          lastDone < docket.books().lastDone,
+          now);
+    }
   }
 }

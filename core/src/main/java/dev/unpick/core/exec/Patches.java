@@ -15,6 +15,11 @@ public record Patches(List<Entry> entries) {
   /** A patch, the repair that made it, and the one that ended it or else 0. */
   public record Entry(Ruling.Patch patch, long madeBy, long endedBy) {}
 
+  /** Whether it has a repair's rulings already. */
+  public boolean includes(long repair) {
+    return entries.stream().anyMatch(each -> each.madeBy == repair || each.endedBy == repair);
+  }
+
   /** With one repair's rulings. */
   public Patches after(long repair, List<Ruling.OnHandler> rulings) {
     var all = new ArrayList<>(entries);

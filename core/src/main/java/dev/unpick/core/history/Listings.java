@@ -84,16 +84,21 @@ public final class Listings {
    * expired.
    */
   public @Nullable Position next(long repair, Position after, long mask) {
-    Long epoch = revisions.epochOf(repair);
-    var own =
-        epoch == null
-            ? null
-            : new CommittedTimelines<Boolean, Long>(
-                    store, Spaces.ofRevisions(epoch), EPOCH_TAG, Encoder::flag, Codec.NUMBER)
-                .next(true, after, mask);
     var old = earlier.next(repair, after, mask);
-    return Position.earlier(
-        own == null ? null : own.position(), old == null ? null : old.position());
+    Position next = old == null ? null : old.position();
+    for (long epoch : revisions.epochsOf(repair)) {
+      next = Position.earlier(next, nextOfEpoch(epoch, after, mask));
+    }
+    return next;
+  }
+
+  /** The same for a closed epoch. */
+  public @Nullable Position nextOfEpoch(long epoch, Position after, long mask) {
+    var item =
+        new CommittedTimelines<Boolean, Long>(
+                store, Spaces.ofRevisions(epoch), EPOCH_TAG, Encoder::flag, Codec.NUMBER)
+            .next(true, after, mask);
+    return item == null ? null : item.position();
   }
 
   public int countUndecided(int limit) {

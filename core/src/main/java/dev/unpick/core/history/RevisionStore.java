@@ -10,9 +10,12 @@ import dev.unpick.model.store.RevisionBlocks;
 import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,17 @@ import org.jspecify.annotations.Nullable;
 public final class RevisionStore {
   private static final char KEPT_TAG = 'e';
   private static final int RECENT_BYTES_PER_CACHE_ENTRY = 4096;
+
+  private static final Codec<List<Long>> EPOCHS =
+      new Codec<>(
+          (out, epochs) -> epochs.forEach(out::number),
+          in -> {
+            var epochs = new ArrayList<Long>();
+            while (in.hasMore()) {
+              epochs.add(in.number());
+            }
+            return epochs;
+          });
 
   private final Staging staging;
 
@@ -44,7 +58,7 @@ public final class RevisionStore {
   /** By the clock when they closed, which is after all their actions. */
   private final Shelf<Kept, Long> kept;
 
-  private final Shelf<Long, Long> epochByRepair;
+  private final Shelf<Long, List<Long>> epochsByRepair;
 
   private record BlockId(long epoch, long block) {}
 
@@ -60,8 +74,8 @@ public final class RevisionStore {
     maxRecentBytes = (long) RECENT_BYTES_PER_CACHE_ENTRY * staging.cacheEntries();
     this.staging = staging;
     kept = staging.shelf(Spaces.POSTINGS, KEPT_TAG, Kept::key, Codec.NUMBER);
-    epochByRepair =
-        staging.shelf(Spaces.POSTINGS, 'f', repair -> Keys.of(repair.longValue()), Codec.NUMBER);
+    epochsByRepair =
+        staging.shelf(Spaces.POSTINGS, 'f', repair -> Keys.of(repair.longValue()), EPOCHS);
   }
 
   public void put(long epoch, long block, byte[] bytes) {
@@ -102,12 +116,20 @@ public final class RevisionStore {
     trimTo(0);
     staging.release(Spaces.ofRevisions(epoch));
     kept.put(new Kept(clock, repair), epoch);
-    epochByRepair.put(repair, epoch);
+    epochsByRepair.put(repair, Stream.concat(epochsOf(repair).stream(), Stream.of(epoch)).toList());
   }
 
-  /** Null unless the repair is closed, and something that it published here is retained. */
-  @Nullable Long epochOf(long repair) {
-    return epochByRepair.get(repair);
+  /** The closed ones that are retained. A repair has several if a redo has interrupted it. */
+  List<Long> epochsOf(long repair) {
+    return Objects.requireNonNullElse(epochsByRepair.get(repair), List.of());
+  }
+
+  /** The closed epochs from one on that have published something here. */
+  public List<Long> keptFrom(long first) {
+    return kept.all(KEPT_TAG).stream()
+        .map(Shelf.Found::value)
+        .filter(epoch -> epoch >= first)
+        .toList();
   }
 
   void expireBefore(long clock) {
@@ -116,7 +138,9 @@ public final class RevisionStore {
       var key = new Decoder(Staging.untagged(found.key()));
       var expired = new Kept(key.fixed(), key.fixed());
       kept.put(expired, null);
-      epochByRepair.put(expired.repair, null);
+      List<Long> rest =
+          epochsOf(expired.repair).stream().filter(epoch -> !epoch.equals(found.value())).toList();
+      epochsByRepair.put(expired.repair, rest.isEmpty() ? null : rest);
       staging.drop(Spaces.ofRevisions(found.value()));
     }
   }

@@ -32,7 +32,7 @@ public sealed interface Frame {
       @Nullable Long lostAfter)
       implements Frame {}
 
-  /** Goes before repair messages and their acknowledgements. See {@link Witness}. */
+  /** Goes before repair messages, their acknowledgements and fetched rows. See {@link Witness}. */
   record Stamped(Stamp stamp) implements Frame {}
 
   /** Asks whether the receiver's history includes a stamp that came from its group. */

@@ -203,6 +203,11 @@ public final class Links<M> {
     }
   }
 
+  /** Stores what is new, in place of a {@link #flush} while nothing may leave. */
+  public void store() {
+    peers.get().forEach(this::seal);
+  }
+
   /** Stores what is new, and posts what is due. Call it before each seal. */
   public void flush(long now) {
     flush(now, Long.MAX_VALUE);

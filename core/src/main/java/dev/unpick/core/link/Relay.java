@@ -61,6 +61,7 @@ public final class Relay {
       Staging staging,
       Post post,
       Witness witness,
+      Alibi alibi,
       Links<?> calls,
       Alignment alignment,
       Supplier<List<Links<?>>> epochs) {
@@ -70,7 +71,7 @@ public final class Relay {
     this.calls = calls;
     this.alignment = alignment;
     this.epochs = epochs;
-    ancestry = new Ancestry(staging, witness::stamp);
+    ancestry = new Ancestry(staging, alibi::stamp);
     latest = staging.shelf(Spaces.PACKETS, 'l', peer -> Keys.of(peer.longValue()), Stamp.CODEC);
     taken = staging.shelf(Spaces.PACKETS, 't', peer -> Keys.of(peer.longValue()), Taken.CODEC);
   }

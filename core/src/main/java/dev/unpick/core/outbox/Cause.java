@@ -29,5 +29,7 @@ public enum Cause {
   /** An earlier release corrected it, perhaps in a message that has since failed. */
   MAYBE_FAILED,
   /** A step that a person had called lost has turned out to have been carried out. */
-  NOT_LOST
+  NOT_LOST,
+  /** A resume or a restore has lost the record of what may have been done about it. */
+  MAYBE_SENT
 }

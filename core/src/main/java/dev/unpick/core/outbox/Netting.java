@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.core.outbox.NettingMessage.Begin;
 import dev.unpick.core.outbox.NettingMessage.End;
 import dev.unpick.core.outbox.NettingMessage.Handover;
 import dev.unpick.core.outbox.NettingMessage.Match;
@@ -91,13 +92,21 @@ final class Netting {
 
   private boolean offer(Round round) {
     boolean parked = round.step == Step.OFFER_PARKED;
+    boolean abandoned = rounds.isAbandoned(round);
+    if (!round.hasBegun && !abandoned && rounds.hasLeftovers()) {
+      round.hasBegun = true;
+      round.peers.forEach(peer -> mailboxes.send(peer, new Begin(round.epoch)));
+    }
     List<EffectId> page =
         parked
             ? book.page(Stage.PARKED, 0, round.cursor, PAGE)
             : listings.page(round.repair, round.cursor, PAGE);
     for (EffectId id : page) {
       Entry entry = book.findOrDelivered(id);
-      if (!parked || Handovers.isLeftOver(entry, round)) {
+      if (!parked && (round.doubted || abandoned)) {
+        doubt(entry);
+      }
+      if (!abandoned && (!parked || Handovers.isLeftOver(entry, round))) {
         offer(round, entry, false);
         if (round.byPayload) {
           offer(round, entry, true);
@@ -112,13 +121,22 @@ final class Netting {
     }
     if (page.size() < PAGE) {
       round.cursor = null;
-      if (parked) {
+      if (abandoned) {
+        close(round);
+      } else if (parked) {
         endStep(round, Step.MATCH);
       } else {
         round.step = Step.OFFER_PARKED;
       }
     }
     return true;
+  }
+
+  private void doubt(Entry entry) {
+    if (entry.stage == Stage.AWAITING_TWINS && entry.question == null && !entry.isRight()) {
+      entry.question = Cause.MAYBE_SENT;
+      book.save(entry);
+    }
   }
 
   private void offer(Round round, Entry entry, boolean byPayload) {
@@ -166,7 +184,12 @@ final class Netting {
 
   /** Returns false if the message has to wait for an attempt that is in flight. */
   private boolean take(Round round, NettingMessage message, long now) {
+    if (round.hasBegun && round.peersBegun == round.peersRead) {
+      round.peersBegun += message.equals(new Begin(round.epoch)) ? 1 : 0;
+      return true;
+    }
     switch (message) {
+      case Begin _ -> {}
       case Offer offer -> {
         round.hasStoredOffers = true;
         Match match = matcher.add(round.pass(), offer);
@@ -213,11 +236,15 @@ final class Netting {
       round.byPayload = false;
       round.step = Step.OFFER_CHANGED;
     } else {
-      if (round.hasStoredOffers) {
-        matcher.forgetBefore(round.pass() + 1);
-      }
-      rounds.close(round);
+      close(round);
     }
+  }
+
+  private void close(Round round) {
+    if (round.hasStoredOffers) {
+      matcher.forgetBefore(round.pass() + 1);
+    }
+    rounds.close(round);
   }
 
   private void send(Round round, int to, NettingMessage message) {

@@ -31,6 +31,9 @@ sealed interface NettingMessage {
    */
   record End(boolean sentAny, boolean hasMatches) implements NettingMessage {}
 
+  /** A round's first, once one has been abandoned. What comes before it is left over. */
+  record Begin(long epoch) implements NettingMessage {}
+
   private static void write(Encoder out, NettingMessage message) {
     var id = EntryCodec.ID.writer();
     switch (message) {
@@ -46,6 +49,7 @@ sealed interface NettingMessage {
         id.accept(out.number(2), handover.taker);
         EntryCodec.ENTRY.writer().accept(out, handover.holding);
       }
+      case Begin begin -> out.number(4).number(begin.epoch);
       case End end -> out.number(3).flag(end.sentAny).flag(end.hasMatches);
     }
   }
@@ -58,6 +62,7 @@ sealed interface NettingMessage {
       case 1 -> new Match(id.apply(in), id.apply(in));
       case 2 -> new Handover(id.apply(in), EntryCodec.ENTRY.reader().apply(in));
       case 3 -> new End(in.flag(), in.flag());
+      case 4 -> new Begin(in.number());
       default -> throw Decoder.unknown("netting message", tag);
     };
   }

@@ -17,8 +17,6 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
@@ -106,13 +104,7 @@ public final class Outbox {
     kinds = new Kinds(catalog, partition, settings, host::releases, unrecorded);
     lanes = new Lanes(staging, catalog, service, kinds);
     releasedEpoch = staging.register(Book.QUEUES, 'e', Codec.NUMBER, 0L);
-    awaitingResults =
-        staging.register(
-            Book.QUEUES,
-            'W',
-            new Codec<>(
-                (out, ids) -> out.list(ids, Encoder::number), in -> in.list(Decoder::number)),
-            List.of());
+    awaitingResults = staging.register(Book.QUEUES, 'W', Codec.NUMBERS, List.of());
     rounds = new Rounds(staging, partition);
     results = new Results(kinds, host);
     var writeOffs = new WriteOffs(settings.cluster(), book, listings);
@@ -342,6 +334,16 @@ public final class Outbox {
           }
         });
     rounds.done(epoch);
+  }
+
+  /** What an epoch changes may have left before, in a history that is lost. A person is asked. */
+  public void mayHaveLeft(long epoch) {
+    rounds.doubt(epoch);
+  }
+
+  /** A partition of the service may have lost its part of the netting of the epochs up to one. */
+  public void abandonNetting(long epoch) {
+    rounds.abandonThrough(epoch);
   }
 
   /** For the frames whose epoch is {@link #LINK}. */

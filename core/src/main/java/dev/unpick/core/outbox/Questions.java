@@ -109,6 +109,7 @@ final class Questions {
               "A correction to this recipient failed. An earlier release sent it, and did not note"
                   + " whether it covered this effect too";
           case NOT_LOST -> "A step that a person had called lost was carried out after all";
+          case MAYBE_SENT -> "A resume or a restore has lost whether it was put right";
           case REPLACES_LEFT ->
               "The right one has not been sent, and the wrong one was left standing";
           case null ->

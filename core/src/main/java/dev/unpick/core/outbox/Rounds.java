@@ -45,6 +45,14 @@ final class Rounds {
     boolean hasMatches;
     boolean hasStoredOffers;
 
+    /** Its effects may have left in a history that is lost. */
+    boolean doubted;
+
+    boolean hasBegun;
+
+    /** How many peers' messages have been passed over up to its beginning. */
+    int peersBegun;
+
     long pass() {
       return 2 * epoch + (byPayload ? 0 : 1);
     }
@@ -53,6 +61,7 @@ final class Rounds {
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   private static final class State {
     long lastDone;
+    long abandonedThrough;
     List<Round> open = new ArrayList<>();
   }
 
@@ -79,6 +88,37 @@ final class Rounds {
       open(epoch).peers = peers;
       save();
     }
+  }
+
+  void doubt(long epoch) {
+    if (epoch > state.get().lastDone && !open(epoch).doubted) {
+      open(epoch).doubted = true;
+      save();
+    }
+  }
+
+  /** A peer may have lost its part of the rounds up to an epoch. It may be said again. */
+  void abandonThrough(long epoch) {
+    if (epoch > state.get().abandonedThrough) {
+      state.get().abandonedThrough = epoch;
+      state.get().open.stream()
+          .filter(this::isAbandoned)
+          .forEach(
+              round -> {
+                round.step = Step.OFFER_CHANGED;
+                round.cursor = null;
+              });
+      save();
+    }
+  }
+
+  boolean isAbandoned(Round round) {
+    return round.epoch <= state.get().abandonedThrough;
+  }
+
+  /** Whether mailboxes may have messages that no round will read. */
+  boolean hasLeftovers() {
+    return state.get().abandonedThrough > 0;
   }
 
   void done(long epoch) {

@@ -31,7 +31,8 @@ public enum DecisionCause {
   LEFT_BEFORE("Was left as it is, and a repair has changed it since"),
   RECEIVER_UNKNOWN("Went to one of several receivers, and the record does not say which"),
   MAYBE_FAILED("May have been corrected by a message that has since failed"),
-  NOT_LOST("Was called lost, but has been carried out after all");
+  NOT_LOST("Was called lost, but has been carried out after all"),
+  MAYBE_SENT("May have been put right already, in what a resume or a restore has lost");
 
   private static final Option KEEP =
       new Option(
@@ -141,7 +142,8 @@ public enum DecisionCause {
           FAILED_LATER,
           LEFT_BEFORE,
           MAYBE_FAILED,
-          NOT_LOST ->
+          NOT_LOST,
+          MAYBE_SENT ->
           List.of(HAPPENED, SEND, LEAVE);
     };
   }

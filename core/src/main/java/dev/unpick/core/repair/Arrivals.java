@@ -30,6 +30,7 @@ final class Arrivals {
   private final Links<Message> links;
   private final Amendments amendments;
   private final Notices notices;
+  private final Recheck recheck;
 
   /** The latest notice that the frontier has not passed, or the start. */
   private final Register<Position> latestNotice;
@@ -50,7 +51,9 @@ final class Arrivals {
       long epoch,
       Links<Message> links,
       Amendments amendments,
-      Notices notices) {
+      Notices notices,
+      Recheck recheck) {
+    this.recheck = recheck;
     this.parts = parts;
     this.epoch = epoch;
     this.links = links;
@@ -73,6 +76,11 @@ final class Arrivals {
       latestNotice.set(Position.START);
     }
     return passed;
+  }
+
+  /** Whether a job has messages that are yet to be acted on. */
+  boolean isBusy() {
+    return busy;
   }
 
   /** Whether more has come than one job takes, while notices are coming. Each has many readers. */
@@ -161,6 +169,7 @@ final class Arrivals {
           notices.receive(from, notice, read.lookedUp, read.cited, through);
           latestNotice.set(Position.max(latestNotice.get(), notice.position()));
         }
+        case Message.Resend question -> recheck.receive(from, question);
         case Message.Ask ask -> notices.receive(from, ask);
         case Message.Answer answer -> notices.receive(from, answer);
       }

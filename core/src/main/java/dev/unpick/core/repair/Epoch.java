@@ -27,6 +27,7 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -43,6 +44,10 @@ public final class Epoch {
   private final Parts parts;
   private final Allotment allotment;
   private final Register<Boolean> applying;
+
+  /** See {@link #endAlone}. */
+  private final Register<Boolean> alone;
+
   private final Register<Position> frontier;
   private final Register<Long> horizon;
   private final Growth growth = new Growth();
@@ -67,6 +72,7 @@ public final class Epoch {
   private final Notices notices;
   private final Fence fence;
   private final Amendments amendments;
+  private final Recheck recheck;
   private final Arrivals arrivals;
   private final Scouting scouting;
   private final Surveys surveys;
@@ -82,6 +88,7 @@ public final class Epoch {
     this.number = number;
     this.parts = parts;
     applying = staging.register(space, 'y', FLAG, false);
+    alone = staging.register(space, '~', FLAG, false);
     frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
     horizon = staging.register(space, '}', Codec.NUMBER, 0L);
     jobs = new Jobs(staging, parts.workers());
@@ -116,7 +123,8 @@ public final class Epoch {
     patchScan = new PatchScan(parts, space, rulings, queue);
     handFixes = new HandFixes(parts, space, keys, queue, drafts);
     var remote = new RemoteValues();
-    var contexts = new JobContexts(parts, space, number, rulings, remote, handFixes, applying);
+    var contexts =
+        new JobContexts(parts, space, number, rulings, remote, handFixes, applying, alone);
     var said = new Hearsay(parts, space, number, remote, contexts, allotment);
     notices = new Notices(parts, messenger, tallies, drafts, queue, sweeps, said);
     fence = new Fence(parts, space, keys, frontier);
@@ -124,7 +132,6 @@ public final class Epoch {
     var pace = new Pace(parts.settings().sliceSteps());
     var guesses = new Guesses(parts, space, queue, drafts, signs);
     amendments = new Amendments(parts, space, signs, guesses);
-    arrivals = new Arrivals(parts, space, number, messenger.links(), amendments, notices);
     publisher =
         new Publisher(
             parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, frontier);
@@ -135,6 +142,9 @@ public final class Epoch {
         new Findings(
             parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
             handFixes);
+    recheck =
+        new Recheck(parts, space, drafts, queue, messenger, notices, findings, guesses, horizon);
+    arrivals = new Arrivals(parts, space, number, messenger.links(), amendments, notices, recheck);
     drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
     slimming = new Slimming(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
     List.copyOf(keys.all()).forEach(queue::review);
@@ -180,6 +190,11 @@ public final class Epoch {
     return messenger.links();
   }
 
+  /** Whether waiting calls are to run as it has amended them. */
+  boolean correctsCalls() {
+    return applying.get() && !alone.get();
+  }
+
   Amendments amendments() {
     return amendments;
   }
@@ -200,9 +215,8 @@ public final class Epoch {
   boolean isActive() {
     return rulings.count() == 0
         || !queuedFrom().equals(Position.END)
-        || !amendments.isEmpty()
         || !scouting.lowMark().equals(Position.END)
-        || arrivals.hasFreshNotice()
+        || (alone.get() ? arrivals.isBusy() : !amendments.isEmpty() || arrivals.hasFreshNotice())
         || keys.hasDrafts();
   }
 
@@ -215,7 +229,8 @@ public final class Epoch {
         Position.min(
             previews.lowMark(), Position.min(beforeNewFields.lowMark(), takenBack.lowMark()));
     Position sought = Position.min(sweeps.lowMark(), patchScan.lowMark());
-    return Position.min(queue.lowMark(), Position.min(sought, requeued));
+    return Position.min(
+        Position.min(queue.lowMark(), recheck.lowMark()), Position.min(sought, requeued));
   }
 
   void drive(Directive.Drive drive, Set<Integer> silent, long horizon, long now) {
@@ -226,6 +241,10 @@ public final class Epoch {
         patchScan.begin(horizon);
         this.horizon.set(horizon);
         takenBack.begin();
+        Directive.Redo redo = drive.brief().redo();
+        if (redo != null) {
+          recheck.begin(redo.fromEpoch());
+        }
       }
       news = true;
     }
@@ -246,6 +265,22 @@ public final class Epoch {
     fence.drive(drive, now);
   }
 
+  /**
+   * The coordinator has given it up, or thinks it done. If it has published only a part of its
+   * drafts, history is ahead of the rows. So it publishes all that it can work out alone, and a
+   * {@linkplain Directive.Redo redo} sees to the rest. Returns whether it is still at that.
+   */
+  boolean endAlone() {
+    if (!alone.get() && publisher.hasPublished() && isActive()) {
+      alone.set(true);
+    }
+    return alone.get() && isActive();
+  }
+
+  boolean isAlone() {
+    return alone.get();
+  }
+
   void receive(int from, Frame.Packet packet) {
     // Its sender keeps it, and tries again.
     if (messenger.links().arrivedBytes() <= allotment.packets()) {
@@ -263,13 +298,15 @@ public final class Epoch {
   }
 
   void callRan(Delivery.Lane lane) {
-    if (!amendments.isEmpty()) {
+    if (!amendments.isEmpty() && !alone.get()) {
       amendments.callRan(lane);
     }
   }
 
   void callsArrived() {
-    amendments.callsArrived();
+    if (!alone.get()) {
+      amendments.callsArrived();
+    }
   }
 
   void acknowledged(int by, long packet, long now) {
@@ -298,7 +335,7 @@ public final class Epoch {
     beforeNewFields.queueSome(parts.settings().sliceSteps());
     takenBack.queueSome(parts.settings().sliceSteps());
     boolean paired = handFixes.work(parts.settings().sliceSteps(), visitedBefore());
-    boolean scanned = patchScan.work();
+    boolean scanned = patchScan.work() || (!isFull() && recheck.work());
     news |= paired || scanned;
     for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
       jobs.start(job);
@@ -306,12 +343,16 @@ public final class Epoch {
     return (paired || scanned || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
   }
 
+  private boolean isFull() {
+    return queue.isFull(scouting.width() != Pace.FREE || scouting.isUnderway());
+  }
+
   /** Messages go first: drafting without them would only have to be done again. */
   private Jobs.@Nullable Job nextJob(long now) {
     long through = parts.history().committedThrough(parts.clock().read());
-    boolean full = queue.isFull(scouting.width() != Pace.FREE || scouting.isUnderway());
+    boolean full = isFull();
     Jobs.Job job = slimming.next(through);
-    job = job != null || full ? job : arrivals.next(through, now);
+    job = job != null || full || alone.get() ? job : arrivals.next(through, now);
     job = job != null ? job : surveys.next(through);
     job = job != null ? job : publisher.next(through);
     if (job != null) {
@@ -379,10 +420,21 @@ public final class Epoch {
   }
 
   /** Returns whether the coordinator should hear of this epoch soon. */
-  boolean flush(long now) {
+  boolean flush(long now, boolean sends) {
     growth.drained();
-    scouting.tick(now);
-    messenger.links().flush(now, allotment.packets());
+    if (alone.get()) {
+      scouting.giveUp();
+      Position mark = Position.min(lowMark(now), Position.before(parts.clock().read() + 1));
+      drive(
+          new Directive.Drive(number, null, true, mark, mark, 0, true, Map.of()), Set.of(), 0, now);
+    } else {
+      scouting.tick(now);
+    }
+    if (sends && !alone.get()) {
+      messenger.links().flush(now, allotment.packets());
+    } else {
+      messenger.links().store();
+    }
     keys.flush();
     queue.flush();
     sweeps.flush();
@@ -404,18 +456,22 @@ public final class Epoch {
     }
   }
 
+  private Position lowMark(long now) {
+    Position kept =
+        !alone.get() ? amendments.lowMark() : arrivals.isBusy() ? Position.START : Position.END;
+    Position lowMark = Position.min(queuedFrom(), Position.min(kept, scouting.lowMark()));
+    return applying.get() && isActive()
+        ? Position.min(lowMark, Position.before(parts.clock().advance(now) + 1))
+        : lowMark;
+  }
+
   Report.Progress progress(long now) {
     news = false;
-    Position lowMark =
-        Position.min(queuedFrom(), Position.min(amendments.lowMark(), scouting.lowMark()));
-    if (applying.get() && isActive()) {
-      lowMark = Position.min(lowMark, Position.before(parts.clock().advance(now) + 1));
-    }
     return new Report.Progress(
         number,
         rulings.count(),
         applying.get(),
-        lowMark,
+        lowMark(now),
         messenger.sent(),
         messenger.links().received(),
         tallies.get());

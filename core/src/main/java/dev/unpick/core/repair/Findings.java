@@ -10,7 +10,6 @@ import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.replay.Visits;
-import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
@@ -118,7 +117,7 @@ final class Findings {
     }
   }
 
-  private void amend(Finding.Amended amended) {
+  void amend(Finding.Amended amended) {
     Action parent = amended.parent();
     Call call = amended.call();
     int target = parts.catalog().targetOf(call);
@@ -141,10 +140,7 @@ final class Findings {
       if (!setting.readTables().get(row.table())
           && parts.readers().isRead(row.table())
           && !Terms.isRange(row)) {
-        for (long rest = mark.changed(); rest != 0; rest &= rest - 1) {
-          var notice = new Message.Notice(from, row, Cells.first(rest), Position.END, null);
-          notices.tell(notice, setting.through());
-        }
+        notices.tellUnknown(row, mark.changed(), from, setting.through());
       }
     }
   }

@@ -15,6 +15,7 @@ final class JobContexts {
   private final RemoteValues remote;
   private final HandFixes handFixes;
   private final Register<Boolean> applying;
+  private final Register<Boolean> alone;
   private final Register<Long> lastJob;
   private final Register<Long> unpublishedThrough;
   private final boolean inherited;
@@ -26,7 +27,9 @@ final class JobContexts {
       Rulings rulings,
       RemoteValues remote,
       HandFixes handFixes,
-      Register<Boolean> applying) {
+      Register<Boolean> applying,
+      Register<Boolean> alone) {
+    this.alone = alone;
     this.applying = applying;
     this.parts = parts;
     this.epoch = epoch;
@@ -69,6 +72,8 @@ final class JobContexts {
         parts.readers().tables(parts.schema().tableCount()),
         parts.settings().sliceSteps(),
         applying.get(),
-        !inherited);
+        alone.get(),
+        inherited,
+        !inherited && !rulings.redoes());
   }
 }

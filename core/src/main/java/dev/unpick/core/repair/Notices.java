@@ -68,6 +68,13 @@ final class Notices {
     send(new Message.Notice(notice.position(), notice.row(), notice.cell(), until, notice.value()));
   }
 
+  /** Says only that some cells may differ from a position on, so that their readers ask. */
+  void tellUnknown(RowRef row, long cells, Position from, long through) {
+    for (long rest = cells; rest != 0; rest &= rest - 1) {
+      tell(new Message.Notice(from, row, Cells.first(rest), Position.END, null), through);
+    }
+  }
+
   private Position nextSet(RowRef row, int cell, Position after) {
     for (Position at = after;
         (at = parts.history().next(Terms.row(row), Terms.sets(Cells.bit(cell)), at)) != null; ) {

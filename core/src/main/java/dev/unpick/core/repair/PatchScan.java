@@ -11,6 +11,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
+import java.util.List;
 
 /**
  * Queues the actions that a repair's patch spans. No index goes by handler, since every write would
@@ -40,18 +41,14 @@ final class PatchScan {
     created = parts.staging().register(space, ')', Codec.POSITION, Position.END);
   }
 
-  /** Call it when the rulings have come. A repair makes or ends one patch at most. */
+  /** Call it when the rulings have come. */
   void begin(long horizon) {
-    if (!rulings.onHandlers().isEmpty()) {
-      parts.clock().advance(patch().lastClock());
+    for (Ruling.Patch patch : rulings.changedPatches()) {
+      parts.clock().advance(patch.lastClock());
       notBefore = parts.staging().openBatch();
-      live.set(Position.before(Math.max(horizon, patch().sinceMicros())));
+      live.set(Position.min(live.get(), Position.before(Math.max(horizon, patch.sinceMicros()))));
       created.set(live.get());
     }
-  }
-
-  private Ruling.Patch patch() {
-    return rulings.onHandlers().getFirst().patch();
   }
 
   Position lowMark() {
@@ -67,15 +64,18 @@ final class PatchScan {
       return false;
     }
     var quota = Quota.page(RECORDS_PER_SLICE_STEP * parts.settings().sliceSteps());
-    Ruling.Patch patch = patch();
+    List<Ruling.Patch> patches = rulings.changedPatches();
     Register<Position> reached = from.equals(live.get()) ? live : created;
     Position last =
-        from.equals(live.get()) ? readLive(patch, from, quota) : readCreated(patch, from, quota);
-    reached.set(last.clock() > patch.lastClock() ? Position.END : last);
+        from.equals(live.get())
+            ? readLive(patches, from, quota)
+            : readCreated(patches, from, quota);
+    reached.set(
+        patches.stream().allMatch(patch -> last.clock() > patch.lastClock()) ? Position.END : last);
     return true;
   }
 
-  private Position readLive(Ruling.Patch patch, Position after, Quota quota) {
+  private Position readLive(List<Ruling.Patch> patches, Position after, Quota quota) {
     Position last = Position.END;
     for (byte[] record :
         parts
@@ -85,13 +85,13 @@ final class PatchScan {
                 after.clock() - (after.isLive() && after.partition() == parts.id() ? 0 : 1),
                 quota)) {
       Action action = HistoryCodec.header(record);
-      offer(patch, action);
+      offer(patches, action);
       last = action.position();
     }
     return last;
   }
 
-  private Position readCreated(Ruling.Patch patch, Position after, Quota quota) {
+  private Position readCreated(List<Ruling.Patch> patches, Position after, Quota quota) {
     Position last = Position.END;
     for (Position position : new Archive(parts.staging().store()).revisedPositions(after, quota)) {
       Revised call =
@@ -99,15 +99,15 @@ final class PatchScan {
               ? null
               : parts.history().get(position);
       if (call != null) {
-        offer(patch, call.action());
+        offer(patches, call.action());
       }
       last = position;
     }
     return last;
   }
 
-  private void offer(Ruling.Patch patch, Action action) {
-    if (patch.spans(action)) {
+  private void offer(List<Ruling.Patch> patches, Action action) {
+    if (patches.stream().anyMatch(patch -> patch.spans(action))) {
       queue.add(action.key(), action.position(), Visit.PLAIN);
     }
   }

@@ -16,14 +16,11 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +37,11 @@ public final class Repairs {
   private final Allotment allotment;
   private final Register<Directive.Standing> standing;
   private final Register<List<Long>> epochs;
+  private final Register<Long> lostThrough;
   private final Map<Long, Epoch> open = new TreeMap<>();
+
+  /** Whether the coordinator has checked this leader's history. */
+  private boolean directed;
 
   public Repairs(Parts parts, Outbox outbox) {
     this.parts = parts;
@@ -48,15 +49,8 @@ public final class Repairs {
     allotment = new Allotment(parts, open::size);
     standing =
         parts.staging().register(Spaces.META, 'S', ControlCodec.STANDING, Directive.Standing.NONE);
-    epochs =
-        parts
-            .staging()
-            .register(
-                Spaces.META,
-                'E',
-                new Codec<>(
-                    (out, list) -> out.list(list, Encoder::number), in -> in.list(Decoder::number)),
-                List.of());
+    epochs = parts.staging().register(Spaces.META, 'E', Codec.NUMBERS, List.of());
+    lostThrough = parts.staging().register(Spaces.PACKETS, 'E', Codec.NUMBER, 0L);
     epochs.get().forEach(epoch -> open.put(epoch, new Epoch(epoch, parts, outbox, allotment)));
   }
 
@@ -80,6 +74,24 @@ public final class Repairs {
     return open.get(epoch);
   }
 
+  /** Whether a directive has to wait, until an epoch that it closes has ended alone. */
+  public boolean holdsUp(Directive directive) {
+    boolean waits = false;
+    for (var each : open.entrySet()) {
+      waits |= directive.closes(each.getKey()) && each.getValue().endAlone();
+    }
+    for (Directive.Drive drive : directive.drafts()) {
+      Directive.Redo redo = drive.brief() == null ? null : drive.brief().redo();
+      if (redo != null && redo.mayHaveLeft()) {
+        outbox.mayHaveLeft(drive.epoch());
+        open.entrySet().stream()
+            .filter(each -> each.getValue().isAlone())
+            .forEach(each -> outbox.mayHaveLeft(each.getKey()));
+      }
+    }
+    return waits;
+  }
+
   /**
    * Takes a directive that is newer than all before it.
    *
@@ -87,21 +99,20 @@ public final class Repairs {
    *     lost
    */
   public void follow(Directive directive, Set<Integer> silent, long now) {
+    directed = true;
     Epoch done = open.get(directive.standing().lastDone());
-    if (done != null) {
+    if (done != null && !done.isAlone() && !done.isActive()) {
       parts.deployments().keep(done.patches());
     }
-    var driven = new HashSet<Long>();
-    for (Directive.Drive drive : directive.drafts()) {
-      driven.add(drive.epoch());
-      Objects.requireNonNull(epoch(drive.epoch()))
-          .drive(drive, silent, directive.standing().horizon(), now);
-    }
     for (long epoch : epochs.get()) {
-      if (epoch <= directive.standing().lastEpoch() && !driven.contains(epoch)) {
+      if (directive.closes(epoch)) {
         Objects.requireNonNull(open.remove(epoch)).close();
         epochs.set(List.copyOf(open.keySet()));
       }
+    }
+    for (Directive.Drive drive : directive.drafts()) {
+      Objects.requireNonNull(epoch(drive.epoch()))
+          .drive(drive, silent, directive.standing().horizon(), now);
     }
     if (!directive.standing().equals(standing.get())) {
       standing.set(directive.standing());
@@ -130,7 +141,10 @@ public final class Repairs {
   }
 
   public List<Links<?>> links() {
-    return open.values().stream().<Links<?>>map(Epoch::links).toList();
+    return open.entrySet().stream()
+        .filter(each -> maySend(each.getKey()) && !each.getValue().isAlone())
+        .<Links<?>>map(each -> each.getValue().links())
+        .toList();
   }
 
   public boolean awaitsHint() {
@@ -148,10 +162,20 @@ public final class Repairs {
   /** Returns whether there is news for the coordinator. */
   public boolean flush(long now) {
     boolean news = false;
-    for (Epoch each : open.values()) {
-      news |= each.flush(now);
+    for (var each : open.entrySet()) {
+      news |= each.getValue().flush(now, maySend(each.getKey()));
     }
     return news;
+  }
+
+  /** The frontier may rest on work that is lost here, and a message could fall below it. */
+  private boolean maySend(long epoch) {
+    return directed && epoch > lostThrough.get();
+  }
+
+  /** This partition has lost some of its history. The coordinator will close all that is open. */
+  public void wentBack() {
+    open.keySet().forEach(lostThrough::set);
   }
 
   public boolean isOpen() {
@@ -304,7 +328,7 @@ public final class Repairs {
   public @Nullable Correction correction(Delivery delivery) {
     for (Epoch each : open.values()) {
       Message.Amendment amendment =
-          each.isApplying() ? each.amendments().latestFor(delivery) : null;
+          each.correctsCalls() ? each.amendments().latestFor(delivery) : null;
       if (amendment != null) {
         return new Correction(each.isFinal(amendment.position()), amendment.input());
       }
@@ -315,7 +339,7 @@ public final class Repairs {
   /** A call has run and left its lane. */
   public void callRan(Delivery delivery, boolean corrected) {
     for (Epoch each : open.values()) {
-      if (corrected && each.isApplying()) {
+      if (corrected && each.correctsCalls()) {
         each.amendments().settled(delivery);
       }
       each.callRan(delivery.lane());

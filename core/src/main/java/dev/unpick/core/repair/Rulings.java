@@ -21,12 +21,14 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The rulings under which one epoch replays, and the queueing of the actions that they name. */
 final class Rulings {
@@ -39,6 +41,7 @@ final class Rulings {
   private final String service;
   private final int partition;
   private final Deployments deployments;
+  private List<Ruling.OnHandler> onHandlers;
   private Patches patches;
   private RulingSet snapshot;
 
@@ -54,7 +57,8 @@ final class Rulings {
             space,
             'b',
             Codec.json(Directive.Brief.class),
-            new Directive.Brief(0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null));
+            new Directive.Brief(
+                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null));
     verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
     verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
     index();
@@ -62,6 +66,10 @@ final class Rulings {
 
   long repair() {
     return brief.get().repair();
+  }
+
+  boolean redoes() {
+    return brief.get().redo() != null;
   }
 
   /** 0 until the coordinator's brief arrives. */
@@ -82,7 +90,7 @@ final class Rulings {
     }
     for (VerdictLog.Entry entry : next.verdicts()) {
       Position position = entry.verdict().action().position();
-      if (position.clock() >= horizon) {
+      if (position.clock() >= horizon && !isHad(position, next.redo())) {
         var given =
             new ArrayList<>(
                 Objects.requireNonNullElse(verdicts.get(position), VerdictLog.NONE).entries());
@@ -104,8 +112,25 @@ final class Rulings {
             List.of(),
             List.of(),
             next.patches(),
-            next.takenBack()));
+            next.takenBack(),
+            next.redo()));
     index();
+  }
+
+  /** An action that a repair has revised has the verdicts of that one, and of all before it. */
+  private boolean isHad(Position position, Directive.@Nullable Redo redo) {
+    if (redo == null) {
+      return false;
+    }
+    List<Long> later =
+        redo.repairs().stream()
+            .map(Directive.Redone::repair)
+            .dropWhile(id -> id != redo.givenBy())
+            .toList();
+    return placesOf(position).stream()
+        .map(history::get)
+        .map(revised -> revised == null ? null : revised.latest())
+        .anyMatch(latest -> latest != null && later.contains(latest.repair()));
   }
 
   /** A call may have moved since an order named it. */
@@ -135,7 +160,26 @@ final class Rulings {
             inForce.entrySet().stream()
                 .map(each -> others.of(each.getKey()).with(each.getValue()))
                 .toList());
-    patches = deployments.code().patches().after(repair(), onHandlers());
+    patches = deployments.code().patches();
+    var recoders = new HashSet<Long>();
+    onHandlers = new ArrayList<>();
+    for (Directive.Redone each :
+        given.redo() != null
+            ? given.redo().repairs()
+            : List.of(
+                new Directive.Redone(
+                    repair(), Objects.requireNonNullElse(given.patches(), List.of())))) {
+      List<Ruling.OnHandler> own =
+          each.patches().stream()
+              .map(Ruling.OnHandler.class::cast)
+              .filter(ruling -> ruling.patch().service().equals(service))
+              .toList();
+      if (!own.isEmpty() && !patches.includes(each.repair())) {
+        patches = patches.after(each.repair(), own);
+        recoders.add(each.repair());
+        onHandlers.addAll(own);
+      }
+    }
     Set<Long> takenBack = Set.copyOf(Objects.requireNonNullElse(given.takenBack(), List.of()));
     boolean ends =
         inForce.keySet().stream()
@@ -148,15 +192,13 @@ final class Rulings {
             revocations,
             verdictCount.get() > 0,
             takenBack,
-            ends || !takenBack.isEmpty());
+            recoders,
+            ends || !takenBack.isEmpty() || (given.redo() != null && given.redo().reinstates()));
   }
 
-  /** The repair's own, as far as they are about this service. */
-  List<Ruling.OnHandler> onHandlers() {
-    return Objects.requireNonNullElse(brief.get().patches(), List.<Ruling>of()).stream()
-        .map(Ruling.OnHandler.class::cast)
-        .filter(each -> each.patch().service().equals(service))
-        .toList();
+  /** The patches of this service that the repair makes or ends. */
+  List<Ruling.Patch> changedPatches() {
+    return onHandlers.stream().map(Ruling.OnHandler::patch).toList();
   }
 
   /** Those in force once the repair is done. */

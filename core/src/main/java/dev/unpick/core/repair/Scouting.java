@@ -182,6 +182,13 @@ final class Scouting {
     hold = Position.END;
   }
 
+  /** Follows no scout from now on, and sends none. */
+  void giveUp() {
+    withdrawPredictions();
+    dismiss();
+    dismissed = Position.END;
+  }
+
   /** One slice. */
   void work(int visits, long now) {
     if (own == null && hasWork()) {

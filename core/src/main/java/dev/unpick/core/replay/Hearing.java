@@ -15,6 +15,7 @@ import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One action before the {@link Judge}: its past, its orders, and what has brought it in. */
@@ -61,9 +62,10 @@ final class Hearing {
 
   /** Whether this very repair gives it other code. */
   boolean isRecoded() {
-    long repair = setting.rulings().repair();
+    Set<Long> own = setting.rulings().recoders();
     return !patches.isEmpty()
-        && patches.stream().anyMatch(each -> each.madeBy() == repair || each.endedBy() == repair);
+        && patches.stream()
+            .anyMatch(each -> own.contains(each.madeBy()) || own.contains(each.endedBy()));
   }
 
   /** The repairs whose orders to run a fact are carried out anew. None, if it is in question. */

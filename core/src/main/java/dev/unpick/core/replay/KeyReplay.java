@@ -258,7 +258,7 @@ public final class KeyReplay {
   /** An earlier release has published it, so a change that is told again cannot move it. */
   private boolean isSettled(Revised stored) {
     Revision latest =
-        setting.trustsReads()
+        !setting.inherited()
             ? null
             : Objects.requireNonNullElse(bench.history.get(stored.action().position()), stored)
                 .latest();

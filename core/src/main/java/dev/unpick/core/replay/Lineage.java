@@ -77,9 +77,12 @@ final class Lineage {
         for (int index = 0; index < other.revisions().size(); index++) {
           Revision revision = other.revisions().get(index);
           // The key may have switched since this repair withdrew the call from where it was.
-          if (revision.repair() != view.setting.rulings().repair()) {
+          long epoch = stored.epochOf(index);
+          if (epoch == 0
+              ? revision.repair() != view.setting.rulings().repair()
+              : epoch != view.setting.epoch()) {
             byEpoch
-                .computeIfAbsent(stored.epochOf(index), _ -> new ArrayList<>(2))
+                .computeIfAbsent(epoch, _ -> new ArrayList<>(2))
                 .add(new Stay(position, revision));
           }
         }

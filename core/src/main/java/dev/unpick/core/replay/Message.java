@@ -59,6 +59,9 @@ public sealed interface Message {
       Position position, RowRef row, long cells, Position point, Position until, Cells values)
       implements Message {}
 
+  /** Asks for an amendment of each call of an index that the action makes there, or has made. */
+  record Resend(Position position, int index) implements Message {}
+
   private static void write(Encoder out, Message message) {
     out.position(message.position());
     switch (message) {
@@ -72,6 +75,7 @@ public sealed interface Message {
               .number(m.cell)
               .position(m.until)
               .optional(m.value, Encoder::value);
+      case Resend m -> out.number(5).number(m.index);
       case Ask m -> out.number(2).row(m.row).mask(m.cells).position(m.point);
       case Answer m ->
           out.number(4)
@@ -100,6 +104,7 @@ public sealed interface Message {
         // One that 0.3.0 left on its way is for one read point.
         yield new Answer(position, row, cells, point, tag == 3 ? point : in.position(), in.cells());
       }
+      case 5 -> new Resend(position, in.count());
       default -> throw Decoder.unknown("repair message", tag);
     };
   }

@@ -17,6 +17,7 @@ import java.util.Set;
  * The rulings under which an epoch replays, at one moment.
  *
  * @param takenBack the repairs whose runs no longer count. It is only asked, and has no order
+ * @param recoders the repairs whose patches it makes or ends. It is only asked too
  * @param bringsBack it ends a revocation or takes a repair back
  */
 public record RulingSet(
@@ -25,6 +26,7 @@ public record RulingSet(
     Revocations revocations,
     boolean hasVerdicts,
     Set<Long> takenBack,
+    Set<Long> recoders,
     boolean bringsBack) {
   /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
   public static final char VERDICTS = 'v';

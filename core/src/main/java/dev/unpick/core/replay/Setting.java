@@ -18,8 +18,10 @@ import java.util.Map;
  * @param pairings by action, what is taken back that it may have made up for
  * @param unpublishedThrough the actions up to this clock value ran before anything was published
  * @param readTables by table, whether another action may hold a read of it, and so be owed notices
+ * @param alone whether the epoch is ending without other partitions, so that no answer will come
+ * @param inherited whether an earlier release has published half of the epoch
  * @param trustsReads whether history's recorded reads are what history has at their positions. Only
- *     a repair that an earlier release has half published leaves them otherwise
+ *     an epoch that is inherited, or has ended alone, leaves them otherwise
  */
 public record Setting(
     int partition,
@@ -38,6 +40,8 @@ public record Setting(
     BitSet readTables,
     int sliceSteps,
     boolean applying,
+    boolean alone,
+    boolean inherited,
     boolean trustsReads) {
   /** How many entries of one key are worth publishing before the key can switch. */
   int stageEntries() {

@@ -112,6 +112,8 @@ final class DraftSourceTest {
             new BitSet(),
             1,
             true,
+            false,
+            false,
             true);
     return new KeyView(
         new Workbench(setting, new JobStore(store, Workers.INLINE)),

@@ -94,6 +94,8 @@ final class KeyReplayTest {
         new BitSet(),
         1,
         true,
+        false,
+        false,
         true);
   }
 }

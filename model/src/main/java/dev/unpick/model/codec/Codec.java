@@ -3,12 +3,15 @@ package dev.unpick.model.codec;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** How one type is written and read. */
 public record Codec<T>(BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
   public static final Codec<Long> NUMBER = new Codec<>(Encoder::number, Decoder::number);
+  public static final Codec<List<Long>> NUMBERS =
+      new Codec<>((out, all) -> out.list(all, Encoder::number), in -> in.list(Decoder::number));
   public static final Codec<Position> POSITION = new Codec<>(Encoder::position, Decoder::position);
   public static final Codec<Cells> CELLS = new Codec<>(Encoder::cells, Decoder::cells);
   public static final Codec<byte[]> BYTES = new Codec<>(Encoder::bytes, Decoder::bytes);

@@ -1,0 +1,142 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/**
+ * Has repairs done again of which a partition may have lost a part, in a resume or a restore. One
+ * repair does it for all of them: the one that was publishing, or else a new one. See
+ * journal/going-back-in-time.md.
+ */
+final class Redos {
+  private static final Control.Author AUTHOR =
+      new Control.Author(
+          "$unpick", "A resume or a restore may have lost a part of earlier repairs", "");
+
+  private final Docket docket;
+  private final Shelf<Long, Long> doneByEpoch;
+
+  /**
+   * What a repair does again, ahead of its own rulings.
+   *
+   * @param repairs those on record that were done from that epoch on, in the order of publishing
+   * @param rulings how many they have together
+   * @param principals those whose revocations were changed by repairs that are not on record
+   * @param mayHaveLeft whether outside effects that they changed may have been sent
+   */
+  record Redo(
+      long fromEpoch,
+      List<Long> repairs,
+      int rulings,
+      List<String> principals,
+      boolean mayHaveLeft) {}
+
+  Redos(Staging staging, Docket docket) {
+    this.docket = docket;
+    doneByEpoch =
+        staging.shelf(Spaces.CONTROL, 'D', epoch -> Keys.of(epoch.longValue()), Codec.NUMBER);
+  }
+
+  void noteDone(Repair repair) {
+    doneByEpoch.put(repair.epoch, repair.id);
+  }
+
+  /** A partition has lost some of its history, and knows the epochs up to one to be done. */
+  void partitionWentBack(long lastDone, long now) {
+    docket.open().stream().filter(repair -> !repair.mayHavePublished()).forEach(docket::redraft);
+    Repair next = docket.applying();
+    if (lastDone < docket.books().lastDone || (next != null && next.mayHavePublished())) {
+      begin(lastDone + 1, List.of(), false, now);
+    }
+  }
+
+  /**
+   * @param unrecorded whether some of the epochs from that one on were done in a lost history
+   */
+  void begin(long fromEpoch, Collection<String> principals, boolean unrecorded, long now) {
+    Repair repair = carrier(now);
+    Redo earlier =
+        Objects.requireNonNullElse(
+            repair.redo, new Redo(Long.MAX_VALUE, List.of(), 0, List.of(), false));
+    long from = Math.min(fromEpoch, earlier.fromEpoch);
+    from = repair.epoch == 0 ? from : Math.min(from, repair.epoch);
+    var names = new TreeSet<>(principals);
+    names.addAll(earlier.principals);
+    boolean mayHaveLeft = unrecorded || earlier.mayHaveLeft;
+    var ids = new ArrayList<Long>();
+    int rulings = 0;
+    for (long epoch = docket.books().lastDone; epoch >= from; epoch--) {
+      Long id = doneByEpoch.read(epoch);
+      if (id != null) {
+        Repair done = Objects.requireNonNull(docket.find(id));
+        ids.add(id);
+        rulings += done.rulings.size();
+        mayHaveLeft |= !docket.isWithheld(done);
+        if (done.redo != null) {
+          from = Math.min(from, done.redo.fromEpoch);
+          names.addAll(done.redo.principals);
+          mayHaveLeft |= done.redo.mayHaveLeft;
+        }
+      }
+    }
+    repair.redo =
+        new Redo(from, List.copyOf(ids.reversed()), rulings, List.copyOf(names), mayHaveLeft);
+    if (redoesWithheld(repair)) {
+      repair.outsideLimit = 0L;
+    }
+    docket.publishAnew(repair);
+  }
+
+  private Repair carrier(long now) {
+    Repair next = docket.applying();
+    if (next == null || !next.mayHavePublished()) {
+      return docket.create(List.of(), "redo", AUTHOR, now);
+    }
+    // The effects that it has published so far can no longer be counted, so a person must look.
+    next.overLimit |= next.outsideLimit != null && !next.isAutomatic();
+    return next;
+  }
+
+  /** A lost repair's record has no epoch. */
+  private boolean redoesWithheld(Repair repair) {
+    long from = Objects.requireNonNull(repair.redo).fromEpoch;
+    return docket.books().withheld.stream()
+        .filter(id -> id != repair.id)
+        .map(id -> Objects.requireNonNull(docket.find(id)))
+        .anyMatch(
+            other ->
+                other.epoch == 0
+                    || (other.epoch >= from
+                        && (repair.doneMicros == 0 || other.epoch < repair.epoch)));
+  }
+
+  /**
+   * An automatic one's effects wait only for as long as those of the repairs that it has redone.
+   */
+  void release() {
+    for (long id : List.copyOf(docket.books().withheld)) {
+      Repair repair = Objects.requireNonNull(docket.find(id));
+      if (repair.redo != null
+          && repair.doneMicros != 0
+          && repair.isAutomatic()
+          && !redoesWithheld(repair)) {
+        docket.release(repair);
+      }
+    }
+  }
+
+  /** Whether a repair that was done is being done again. */
+  boolean isUnderway(Repair done) {
+    Repair next = docket.applying();
+    return next != null && next.redo != null && next.redo.repairs.contains(done.id);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.Finding;
+import dev.unpick.core.replay.Message;
+import dev.unpick.core.replay.Visit;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Run;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * In a {@linkplain Directive.Redo redo}, goes through the actions that this partition has revised
+ * since an epoch. Other partitions may lack what went with those revisions, so each action's inputs
+ * are asked for again, and its outputs told again. A redo trusts no recorded read, so a visit asks
+ * for those by itself.
+ */
+final class Recheck {
+  private static final int MOST_REMEMBERED_ROWS = 16_384;
+
+  private final Parts parts;
+  private final Drafts drafts;
+  private final RepairQueue queue;
+  private final Messenger messenger;
+  private final Notices notices;
+  private final Findings findings;
+  private final Guesses guesses;
+  private final Register<Long> horizon;
+
+  /** Those that are left, and how far the first has been read. */
+  private final Register<List<Long>> epochs;
+
+  private final Register<Position> reached;
+
+  /** From where each row's readers have been told, since one notice covers all later changes. */
+  private final Map<RowRef, Position> told = new HashMap<>();
+
+  /** The epochs' listings are in the store from this batch on. */
+  private long notBefore;
+
+  Recheck(
+      Parts parts,
+      int space,
+      Drafts drafts,
+      RepairQueue queue,
+      Messenger messenger,
+      Notices notices,
+      Findings findings,
+      Guesses guesses,
+      Register<Long> horizon) {
+    this.parts = parts;
+    this.drafts = drafts;
+    this.queue = queue;
+    this.messenger = messenger;
+    this.notices = notices;
+    this.findings = findings;
+    this.guesses = guesses;
+    this.horizon = horizon;
+    epochs = parts.staging().register(space, '[', Codec.NUMBERS, List.of());
+    reached = parts.staging().register(space, ']', Codec.POSITION, Position.START);
+  }
+
+  void begin(long fromEpoch) {
+    epochs.set(parts.history().revisions().keptFrom(fromEpoch));
+    notBefore = parts.staging().openBatch();
+  }
+
+  /** It asks about parents, which may be of any age. */
+  Position lowMark() {
+    return epochs.get().isEmpty() ? Position.END : Position.START;
+  }
+
+  /** Does a slice, and returns whether there was one. */
+  boolean work() {
+    if (epochs.get().isEmpty() || parts.staging().committedBatch() < notBefore) {
+      return false;
+    }
+    var quota = Quota.page(parts.settings().sliceSteps());
+    while (!epochs.get().isEmpty() && !quota.isSpent()) {
+      Position after = Position.max(reached.get(), Position.before(horizon.get()));
+      Position next = parts.listings().nextOfEpoch(epochs.get().getFirst(), after, Cells.ALL);
+      if (next == null) {
+        epochs.set(List.copyOf(epochs.get().subList(1, epochs.get().size())));
+      }
+      reached.set(next == null ? Position.START : next);
+      Revised revised = next == null ? null : drafts.drafted(next);
+      quota.spend(revised == null ? 0 : recheck(revised));
+    }
+    return true;
+  }
+
+  /** Returns about how much it has read. */
+  private long recheck(Revised revised) {
+    Action action = revised.action();
+    Position position = action.position();
+    if (action.origin() instanceof Origin.Called call && call.parent().clock() >= horizon.get()) {
+      // It counts as withdrawn, unless its parent offers it again.
+      guesses.amend(action, new Visit.Offer(null, position.isLive() ? null : action));
+      messenger.send(call.source(), new Message.Resend(call.parent(), call.index()));
+    }
+    queue.add(action.key(), position, Visit.PLAIN);
+    resend(revised, _ -> true);
+    long chars = 0;
+    for (Run run : runsOf(revised)) {
+      run.writes().forEach(write -> tellReaders(write.row(), position));
+      chars += run.loadedChars() + run.outputChars();
+    }
+    if (action.origin() instanceof Origin.Request && !action.run().answer().isEmpty()) {
+      notices.answerChanged(position, revised.current().answerCells().get(1));
+    }
+    return chars;
+  }
+
+  private void tellReaders(RowRef row, Position from) {
+    if (parts.readers().isRead(row.table())
+        && from.isBefore(told.getOrDefault(row, Position.END))) {
+      if (told.size() == MOST_REMEMBERED_ROWS) {
+        told.clear();
+      }
+      told.put(row, from);
+      notices.tellUnknown(row, parts.schema().cells(row.table()), from, parts.clock().read());
+    }
+  }
+
+  void receive(int from, Message.Resend question) {
+    Revised parent = drafts.drafted(question.position());
+    if (parent != null) {
+      resend(
+          parent,
+          call -> call.index() == question.index() && parts.catalog().targetOf(call) == from);
+    }
+  }
+
+  /** Withdraws the calls that an action once made, and offers those that it makes now. */
+  private void resend(Revised parent, Predicate<Call> wanted) {
+    List<Call> standing = parent.current().calls().stream().filter(wanted).toList();
+    var former = new LinkedHashSet<Call>();
+    for (Run run : runsOf(parent)) {
+      run.calls().stream().filter(wanted).forEach(call -> former.add(call.withInput("")));
+    }
+    standing.forEach(call -> former.remove(call.withInput("")));
+    former.forEach(call -> findings.amend(new Finding.Amended(parent.action(), call, true)));
+    standing.forEach(call -> findings.amend(new Finding.Amended(parent.action(), call, false)));
+  }
+
+  private static List<Run> runsOf(Revised revised) {
+    var runs = new ArrayList<>(List.of(revised.action().run()));
+    revised.revisions().forEach(revision -> runs.add(revision.run()));
+    return runs;
+  }
+}

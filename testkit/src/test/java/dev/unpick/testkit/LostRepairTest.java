@@ -1,0 +1,185 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.Page;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A resume or a restore takes a partition back to before the end of a repair. */
+final class LostRepairTest {
+  private final TillAndLedger shop = new TillAndLedger();
+  private final TestCluster unpick = shop.unpick;
+
+  @BeforeEach
+  void sellSome() {
+    shop.sell("clerk", "a");
+    shop.sell("bot", "P");
+    shop.sell("clerk", "b");
+  }
+
+  @Test
+  void theCalleeIsRepairedAgain_andAPersonSaysWhetherItsVoidHadLeft() {
+    Group.Point point = shop.ledger.point();
+    unpick.revoke("bot");
+
+    resume(shop.ledger, point);
+
+    assertBothHold("ab");
+    assertThat(causes()).singleElement().asString().startsWith("maybe-sent");
+  }
+
+  @Test
+  void soIsTheCaller_andTheRepairIsNotDoneMeanwhile() {
+    Group.Point point = shop.till.point();
+    RepairView repair = unpick.revoke("bot");
+    shop.ledger.holdRepair(true);
+
+    resume(shop.till, point);
+
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.APPLYING);
+    shop.ledger.holdRepair(false);
+    assertBothHold("ab");
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(causes()).isEmpty();
+  }
+
+  @Test
+  void aRevocationThatWasReinstatedIsLostWithNoHarm() {
+    Group.Point till = shop.till.point();
+    unpick.revoke("bot");
+    Group.Point ledger = shop.ledger.point();
+    unpick.reinstate("bot");
+
+    shop.ledger.goBackTo(ledger);
+    resume(shop.till, till);
+    shop.ledger.start();
+
+    assertBothHold("aPb");
+  }
+
+  @Test
+  void aRedoThatIsLostIsDoneAgain() {
+    Group.Point point = shop.ledger.point();
+    unpick.revoke("bot");
+    shop.till.holdRepair(true);
+    resume(shop.ledger, point);
+    point = shop.ledger.point();
+    shop.till.holdRepair(false);
+    assertBothHold("ab");
+
+    resume(shop.ledger, point);
+
+    assertBothHold("ab");
+  }
+
+  @Test
+  void effectsThatWereWithheldStaySo_untilTheRepairIsApproved() {
+    Group.Point point = shop.ledger.point();
+    RepairView repair = withhold();
+
+    resume(shop.ledger, point);
+
+    assertBothHold("ab");
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
+    unpick.apply(repair);
+    unpick.advance(Duration.ofSeconds(2));
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+    assertThat(unpick.repairs()).extracting(RepairView::state).containsOnly(RepairView.State.DONE);
+  }
+
+  @Test
+  void andNeverLeaveIfItIsStopped() {
+    Group.Point point = shop.ledger.point();
+    RepairView repair = withhold();
+    resume(shop.ledger, point);
+
+    unpick.stop(repair);
+
+    assertBothHold("aPb");
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
+    assertThat(unpick.repairs())
+        .extracting(RepairView::state)
+        .doesNotContain(RepairView.State.NEEDS_APPROVAL);
+  }
+
+  @Test
+  void aPatchAndAnAmendmentAreCarriedOutAgain_once() {
+    Table bins = Table.of("depot", "bins");
+    Field<Long> size = bins.integer("size");
+    var fill = new Endpoint<>("depot", "fill", Fill.class, "bin");
+    LongFunction<Handler<Fill>> times =
+        factor ->
+            Handler.of(
+                fill,
+                (int) factor,
+                (context, in) -> context.row(bins, in.bin).insert().set(size, factor * in.size));
+    Service.Builder depot = Service.named("depot").tables(bins).handler(times.apply(1));
+    TestCluster cluster =
+        TestCluster.of(new Catalog().add(depot.build(), 1), Settings.defaults("test"));
+    cluster.as("ann").call(fill, new Fill("a", 3));
+    ActionId second = cluster.as("ann").call(fill, new Fill("b", 4)).action();
+    cluster.deploy(depot.handler(times.apply(2)).build());
+    Group group = cluster.cluster().partitions().getFirst();
+    Group.Point point = group.point();
+    cluster.patch(fill, 1, 2);
+    cluster.decide(new Ruling.Verdict(second, Ruling.Choice.EDIT, "{\"size\":5}", 0));
+
+    group.goBackTo(point);
+    group.start();
+    cluster.advance(Duration.ofSeconds(2));
+
+    assertThat(List.of(cluster.get(size, "a"), cluster.get(size, "b"))).containsExactly(6L, 10L);
+    assertThat(cluster.revised().get(second).verdicts().entries()).hasSize(1);
+  }
+
+  record Fill(String bin, long size) {}
+
+  private RepairView withhold() {
+    shop.ledger.holdRepair(true);
+    var revocation = new Ruling.Revoke("bot", 0, Long.MAX_VALUE);
+    RepairView repair =
+        unpick.order(new Control.Revoke(unpick.author(), List.of(revocation), false));
+    unpick.order(new Control.Apply(unpick.author(), repair.id(), 0L));
+    shop.ledger.holdRepair(false);
+    unpick.await(repair, RepairView.State.NEEDS_APPROVAL);
+    unpick.settle();
+    return repair;
+  }
+
+  private void resume(Group group, Group.Point point) {
+    group.goBackTo(point);
+    group.start();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+  }
+
+  private List<String> causes() {
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+    return Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging)).stream()
+        .map(decision -> decision.group())
+        .toList();
+  }
+
+  private void assertBothHold(String items) {
+    unpick.advance(Duration.ofSeconds(2));
+    unpick.settle();
+    assertThat(shop.sold()).isEqualTo(items);
+    assertThat(shop.posted()).isEqualTo(items);
+  }
+}
