@@ -21,10 +21,16 @@ What about a run that a later repair made meanwhile? The run that there would ha
 - Voiding all later runs is exact if one repair came between. With more, it can bring back a value that a standing revocation had removed, and charge it again.
 - Voiding none leaves a stopped amendment's value in place.
 
-So later runs are void if there is only one, or if the stopped repair let the action succeed at all.
-In the remaining case the action keeps a run that may have the stopped repair's values in it. It is asked about, but its effects go out.
+So later runs are void if there is only one, or if the stopped repair let the action succeed at all. Any other is *reworked* (`Rework`): its handler runs again on what
+that run saw, under the orders that still hold. `EarlierWorld` swaps the values that came from the taken-back repair:
 
-`VoidRunsTest` has that as an expected failure.
+- A value that the published revision still has is as it is now, since a take-back changes nothing else. That also finds a run which only read the repair's values.
+- A value that the repair's own revision brought is as it was before that revision.
+
+If the run would not have succeeded, the one before it is next. The result is stored in the take-back's revision, so it lapses if that is stopped in turn.
+A patch uses the same means, with no value swapped, to reach an action that is in doubt.
+
+The one thing that cannot be made up for is a run that never took place. If the stopped repair had cancelled the action, later repairs recorded no reads for it. It then keeps its last real run.
 
 At first a take-back visited only the actions whose reads or orders it changed. If a later repair had put an action in doubt on the very values that the stop brings back,
 it went on keeping the stopped repair's run. `OrderLawsTest` met that once in 40,000 seeds (2009540). A take-back now visits every action that the repair re-executed.
@@ -36,7 +42,10 @@ appears. Such an input stays whole, so no unrelated repair changes a value. What
 
 ## Checks
 
-The oracle has its own fold (`oracle.Orders`), and takes from a stop or a reopening only which repair it names. `OrderLawsTest` compares random sequences with a model
+The oracle voids the runs of every repair that is taken back by itself. Which later runs were passed over or reworked it reads from the record, and `FallbackAudit`
+holds that to the promise: nothing earlier is touched, and no taken-back order or value is in the kept run. It runs a reworked run again with its own interpreter.
+
+It has its own fold (`oracle.Orders`), and takes from a stop or a reopening only which repair it names. `OrderLawsTest` compares random sequences with a model
 written from the manual, and a cluster in which a repair is taken back with one in which it was never ordered. Both fail on the old rules.
 
 ## What the first version got wrong

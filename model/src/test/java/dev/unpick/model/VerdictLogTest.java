@@ -40,7 +40,15 @@ final class VerdictLogTest {
     revised =
         revised.plus(
             new Revision(
-                repair, OFFERED, read, Run.CANCELLED, null, false, new Trigger.Ruled(), List.of()));
+                repair,
+                OFFERED,
+                read,
+                Run.CANCELLED,
+                null,
+                false,
+                new Trigger.Ruled(),
+                List.of(),
+                null));
   }
 
   private Ruled without(long repair) {

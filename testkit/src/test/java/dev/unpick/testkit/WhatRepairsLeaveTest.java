@@ -138,8 +138,8 @@ final class WhatRepairsLeaveTest {
     unpick.patch(book, 1, 2);
 
     assertThat(unpick.get(bill, "b")).isEqualTo(200);
-    Long billed = unpick.get(bill, "a");
-    KnownBug.stillBreaks(() -> assertThat(billed).isEqualTo(200));
+    assertThat(unpick.get(bill, "a")).isEqualTo(200);
+    assertThat(unpick.decisions()).as("its keep was of other results").hasSize(1);
   }
 
   @Test

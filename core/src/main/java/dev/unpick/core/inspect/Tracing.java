@@ -115,12 +115,14 @@ final class Tracing {
                     case Ruling.Unpatch stop -> sink.accept("stopped repair " + stop.repair());
                     case Ruling.Retract stop -> sink.accept("stopped repair " + stop.repair());
                     case Ruling.Restore stop -> sink.accept("stopped repair " + stop.repair());
+                    case Ruling.TakeBack back ->
+                        sink.accept(
+                            (back.stopped() ? "stopped" : "reopened") + " repair " + back.repair());
                     case Ruling.Unblock _,
                         Ruling.Amend _,
                         Ruling.Verdict _,
                         Ruling.Decide _,
-                        Ruling.Recall _,
-                        Ruling.TakeBack _ -> {}
+                        Ruling.Recall _ -> {}
                   }
                 })
             .distinct()

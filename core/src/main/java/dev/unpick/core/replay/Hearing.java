@@ -28,9 +28,12 @@ final class Hearing {
   final @Nullable String offered;
   final LogChange orders;
   final Ruled ruled;
-  final PastRuns past;
+
   final DraftSource source;
   final List<Patches.Entry> patches;
+
+  /** {@link Rework} may replace it. */
+  PastRuns past;
 
   /** The first difference that was found. */
   Trigger trigger = new Trigger.Ruled();
@@ -58,6 +61,10 @@ final class Hearing {
     past =
         PastRuns.without(
             stored, offered, rulings.takenBack(), orders.endedReruns(), orders.restored());
+  }
+
+  boolean isCancelled() {
+    return offered == null || setting.rulings().revokes(action) || ruled.isCancelled();
   }
 
   /** Whether this very repair gives it other code. */
@@ -128,6 +135,7 @@ final class Hearing {
         doubt,
         wouldSucceed,
         trigger,
-        past.voids());
+        past.voids(),
+        past.reworked());
   }
 }

@@ -27,7 +27,7 @@ final class Judge {
   private final @Nullable String offered;
   private final LogChange orders;
   private final Ruled ruled;
-  private final PastRuns past;
+  private final Rework rework;
   private final DraftSource source;
   private final Suspicion suspicion;
 
@@ -40,7 +40,7 @@ final class Judge {
     offered = hearing.offered;
     orders = hearing.orders;
     ruled = hearing.ruled;
-    past = hearing.past;
+    rework = new Rework(hearing);
     source = hearing.source;
     suspicion = new Suspicion(hearing);
   }
@@ -86,10 +86,15 @@ final class Judge {
     if (!Objects.equals(offered, published.offered())) {
       hearing.trigger = new Trigger.Amended();
     }
-    if (offered == null || setting.rulings().revokes(action) || ruled.isCancelled()) {
-      return hasPublishedOrders() && published.run().isCancelled()
+    if (offered == null || hearing.isCancelled()) {
+      // It may come back, and be in doubt then.
+      rework.apply();
+      return hasPublishedOrders() && published.run().isCancelled() && !hasAnotherLastRun()
           ? null
           : hearing.revision(Run.CANCELLED, null, false);
+    }
+    if (published.awaitsDecision() && !published.isExecuted()) {
+      rework.apply();
     }
     if (hasPublishedOrders() && !published.run().isCancelled()) {
       Trigger change = source.firstChange(published.run().reads());
@@ -111,6 +116,7 @@ final class Judge {
     if (drafted != null
         && hasSameOrders(drafted)
         && !isOrderedSince(drafted)
+        && (drafted.isExecuted() || !rework.isDue())
         && !hearing.runsLaterCode()
         && !drafted.run().isCancelled()
         && source.firstChange(drafted.run().reads()) == null) {
@@ -119,7 +125,8 @@ final class Judge {
           ? hearing.revision(drafted.run(), drafted.doubt(), drafted.wouldSucceed())
           : drafted;
     }
-    return new Rerun(hearing).of(input);
+    Revision outcome = new Rerun(hearing).of(input);
+    return !outcome.isExecuted() && rework.apply() ? new Rerun(hearing).of(input) : outcome;
   }
 
   /** A verdict that repeats an earlier repair's looks no different, but lets a fact run again. */
@@ -142,9 +149,12 @@ final class Judge {
 
   /** Whether its open question keeps a run that no longer counts. */
   private boolean keepsVoidRun() {
-    return !past.voids().isEmpty()
-        && published.awaitsDecision()
-        && !published.isExecuted()
+    return published.awaitsDecision() && !published.isExecuted() && hasAnotherLastRun();
+  }
+
+  private boolean hasAnotherLastRun() {
+    PastRuns past = hearing.past;
+    return (!past.voids().isEmpty() || past.reworked() != null)
         && !past.last().equals(PastRuns.of(stored).last());
   }
 

@@ -58,9 +58,8 @@ record LogChange(List<VerdictLog.Entry> given, VerdictLog before, VerdictLog aft
 
   /** Whether the action has an input from this very repair, or from one whose run is now void. */
   boolean givesInput(List<Long> voids) {
-    return after.entries().stream()
-        .filter(
-            entry -> entry.holds() && entry.verdict().lasts() && !entry.verdict().input().isEmpty())
-        .anyMatch(entry -> !before.entries().contains(entry) || voids.contains(entry.repair()));
+    return after.inForce().stream()
+        .filter(entry -> entry.verdict().lasts() && !entry.verdict().input().isEmpty())
+        .anyMatch(entry -> !before.inForce().contains(entry) || voids.contains(entry.repair()));
   }
 }

@@ -24,10 +24,7 @@ final class Outcomes {
 
   /** All that a run saw and did, without what depends on the order of its steps. */
   private static Set<Object> parts(Run run) {
-    var parts = new HashSet<Object>(run.serials());
-    parts.add(List.of(run.status(), run.input(), run.isDone() ? run.answer() : "", run.effects()));
-    parts.add(run.calls().stream().map(Call::unplaced).toList());
-    run.writes().forEach(write -> parts.add(write.effect()));
+    Set<Object> parts = results(run);
     Reads reads = run.reads();
     parts.addAll(reads.guards());
     parts.addAll(reads.scans());
@@ -35,6 +32,15 @@ final class Outcomes {
     reads
         .remotes()
         .forEach(read -> addCells(parts, read.with(0, Cells.EMPTY), read.mask(), read.values()));
+    return parts;
+  }
+
+  /** All that it did. */
+  static Set<Object> results(Run run) {
+    var parts = new HashSet<Object>(run.serials());
+    parts.add(List.of(run.status(), run.input(), run.isDone() ? run.answer() : "", run.effects()));
+    parts.add(run.calls().stream().map(Call::unplaced).toList());
+    run.writes().forEach(write -> parts.add(write.effect()));
     return parts;
   }
 

@@ -196,13 +196,15 @@ final class Rerun {
         && orders.isNone();
   }
 
-  /** A fact is run again for a patch. When that ends, it is as it was before, or else in doubt. */
+  /** A fact is run again for a patch. Any other code may run it only on what it saw. */
   private boolean isGivenCode(Run last, String input) {
-    if (past.voids().isEmpty()) {
-      return hearing.isRecoded();
-    }
-    return patches.stream()
-            .anyMatch(each -> each.endedBy() == 0 && hearing.voidedRuns().contains(each.madeBy()))
+    boolean ordered =
+        past.voids().isEmpty()
+            ? hearing.isRecoded()
+            : patches.stream()
+                .anyMatch(
+                    each -> each.endedBy() == 0 && hearing.voidedRuns().contains(each.madeBy()));
+    return ordered
         || (!patches.isEmpty()
             && last.input().equals(input)
             && source.firstChange(last.reads()) == null);

@@ -70,6 +70,7 @@ final class Audit {
     if (latest != null) {
       checkStatus(subject, latest, right);
       checkRevisions(subject);
+      checkFallback(subject, right);
       checkTrue(resultsRight, WRONG_RECORD, "its results are wrong", subject, right);
       checkTrue(readsRight, WRONG_RECORD, "its input or reads are wrong", subject, right);
     } else if (!resultsRight || !readsRight || !needsNoListing(subject, right)) {
@@ -92,6 +93,18 @@ final class Audit {
         subject,
         right);
     checkTrue(readsComeFirst(subject), WRONG_RECORD, "it read the future", subject, right);
+  }
+
+  private void checkFallback(Subject subject, Judgement right) {
+    long codeClock = rulings.verdicts.about(subject.id()).codeClock();
+    String fault =
+        hasLeft(subject)
+            ? null
+            : new FallbackAudit(rulings.moves.whole(subject, rulings), rulings, world)
+                .fault(rulings.patches.naming(subject, deployed, codeClock).lastOrder() != 0);
+    if (fault != null) {
+      checkTrue(false, WRONG_RECORD, fault, subject, right);
+    }
   }
 
   private boolean needsNoListing(Subject subject, Judgement right) {
@@ -177,6 +190,8 @@ final class Audit {
     return !Objects.equals(revision.offered(), before.offered())
         || !before.plus(revision).verdicts().equals(before.verdicts())
         || !Objects.equals(revision.doubt(), previous == null ? null : previous.doubt())
+        || !revision.voids().isEmpty()
+        || revision.reworked() != null
         || revision.wouldSucceed() != (previous != null && previous.wouldSucceed())
         || !Runs.sameResults(run, old)
         || !Runs.sameReads(run.reads(), old.reads())

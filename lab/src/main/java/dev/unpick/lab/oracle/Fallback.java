@@ -3,63 +3,68 @@ package dev.unpick.lab.oracle;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
-import java.util.ArrayList;
+import dev.unpick.model.history.VerdictLog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The earlier run that an action in doubt keeps: its last under the rulings that still stand. */
+/**
+ * The earlier run that an action in doubt keeps: its last under the rulings that still stand.
+ *
+ * <p>The runs of a repair that is taken back never count. What a later repair would have made of
+ * the action without it is in no replay, so there the record says which runs were passed over or
+ * made again. {@link FallbackAudit} holds that to the promise.
+ */
 final class Fallback {
   private final Subject subject;
-  private final Orders orders;
+  private final Rulings rulings;
+  private final List<Revision> all;
 
   /** The repairs whose runs the one that made its latest revision makes void. */
   final Set<Long> newlyVoid;
 
-  Fallback(Subject subject, Orders orders) {
+  Fallback(Subject subject, Rulings rulings) {
     this.subject = subject;
-    this.orders = orders;
-    int count = subject.recorded().revisions().size();
-    newlyVoid = count == 0 ? Set.of() : voidedAt(count - 1);
+    this.rulings = rulings;
+    all = subject.recorded().revisions();
+    newlyVoid = all.isEmpty() ? Set.of() : Set.copyOf(all.getLast().voids());
   }
 
   /** What a repair had made void counts again once that is taken back itself. */
   Set<Long> allVoid() {
     var voided = new HashSet<Long>();
-    List<Revision> all = subject.recorded().revisions();
-    for (int index = all.size() - 1; index >= 0; index--) {
-      if (!voided.contains(all.get(index).repair())) {
-        voided.addAll(voidedAt(index));
+    for (Revision revision : all.reversed()) {
+      if (!voided.contains(revision.repair())) {
+        voided.addAll(revision.voids());
+      }
+    }
+    for (int index = 0; index < all.size() - 1; index++) {
+      long taker = rulings.verdicts.voiderOf(all.get(index).repair());
+      if (taker != 0
+          && rulings.order(taker) <= rulings.order(all.getLast().repair())
+          && !outlasted(taker)) {
+        voided.add(all.get(index).repair());
       }
     }
     return voided;
+  }
+
+  /**
+   * Whether a take-back found the action's run still right, or kept by somebody who had seen it.
+   */
+  private boolean outlasted(long taker) {
+    Revision found =
+        all.stream()
+            .filter(each -> rulings.order(each.repair()) <= rulings.order(taker))
+            .reduce(all.getFirst(), (_, later) -> later);
+    return found.repair() != taker
+        && !found.run().isCancelled()
+        && (ran(found) || !found.awaitsDecision());
   }
 
   /** Those of the newly void whose orders run a fact again. None do if it was in question. */
   Set<Long> rerun() {
     return ran(subject.earlier().standing()) ? newlyVoid : Set.of();
-  }
-
-  private Set<Long> voidedAt(int index) {
-    List<Revision> all = subject.recorded().revisions();
-    long repair = all.get(index).repair();
-    long gone = orders.takenBackBy(repair);
-    boolean amended = gone != 0 && orders.amends(gone, subject.id());
-    var voided = new HashSet<Long>();
-    for (int at = 0; at < index && (amended || orders.voidsAll(repair)); at++) {
-      if (all.get(at).repair() == gone) {
-        boolean hadSucceeded =
-            at == 0 ? subject.action().run().isDone() : succeeds(all.get(at - 1));
-        boolean letSucceed = succeeds(all.get(at)) && !hadSucceeded;
-        boolean laterToo = ran(all.get(at)) && (letSucceed || at + 2 == index);
-        voided.add(gone);
-        for (int later = at + 1; laterToo && later < index; later++) {
-          voided.add(all.get(later).repair());
-          voided.addAll(voidedAt(later));
-        }
-      }
-    }
-    return voided;
   }
 
   static boolean ran(Revision revision) {
@@ -71,36 +76,46 @@ final class Fallback {
             || doubt.cause() == Doubt.Cause.FIXED_BY_HAND);
   }
 
-  private static boolean succeeds(Revision revision) {
-    return ran(revision) && revision.run().isDone();
-  }
-
   /** Cancelled if there is none. The replay behind a question about a fix by hand may count. */
   Run run(boolean withHandFixes) {
-    List<Revision> all = subject.recorded().revisions();
-    Run run = subject.action().run();
-    if (all.isEmpty()) {
-      return run;
-    }
-    var counted = new ArrayList<>(all.subList(0, all.size() - 1));
+    return all.isEmpty() ? subject.action().run() : source(withHandFixes).run();
+  }
+
+  /** The revision that has that run. It is of repair 0 if no repair made it. */
+  Revision source(boolean withHandFixes) {
+    Run first = subject.action().run();
+    Revision source = Revision.of(0, first.input(), VerdictLog.NONE, first);
     Set<Long> voided = allVoid();
-    counted.removeIf(revision -> voided.contains(revision.repair()));
-    String offered = run.input();
+    String ranOn = first.input();
+    String offered = ranOn;
     boolean withdrawn = false;
-    for (Revision revision : counted) {
-      if (revision.offered() == null) {
-        withdrawn = true;
+    boolean isAnother = false;
+    for (int index = 0; index < all.size(); index++) {
+      Revision revision = all.get(index);
+      boolean isJudged = index == all.size() - 1;
+      if (voided.contains(revision.repair())) {
         continue;
       }
-      run = withdrawn && !offered.equals(revision.offered()) ? Run.CANCELLED : run;
-      withdrawn = false;
-      offered = revision.offered();
+      String next = isJudged ? subject.offered() : revision.offered();
+      // A call that comes back with another input is another call, until it has its own again.
+      if (next != null) {
+        isAnother = !next.equals(ranOn) && (isAnother || (withdrawn && !next.equals(offered)));
+        offered = next;
+      }
+      withdrawn = next == null;
       Doubt doubt = revision.doubt();
-      if (ran(revision)
+      if (!isJudged
+          && ran(revision)
           && (withHandFixes || doubt == null || doubt.cause() != Doubt.Cause.FIXED_BY_HAND)) {
-        run = revision.run();
+        source = revision;
+        ranOn = offered;
+        isAnother = false;
+      }
+      Revision again = revision.reworked();
+      if (again != null && again.repair() == source.repair() && source.run().isDone()) {
+        source = again;
       }
     }
-    return withdrawn && !offered.equals(subject.offered()) ? Run.CANCELLED : run;
+    return isAnother ? Revision.of(0, null, VerdictLog.NONE, Run.CANCELLED) : source;
   }
 }

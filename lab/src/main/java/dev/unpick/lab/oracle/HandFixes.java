@@ -99,7 +99,7 @@ final class HandFixes {
   /** The questions since it last made the same add unasked. */
   private List<Doubt> hanging(Subject subject, Revised past) {
     List<Amount> first = Amount.addedBy(subject, subject.action().run());
-    Set<Long> voided = new Fallback(subject, rulings.verdicts).allVoid();
+    Set<Long> voided = new Fallback(subject, rulings).allVoid();
     var hanging = new ArrayList<Doubt>();
     for (Revision revision : past.revisions()) {
       if (asks(revision)) {

@@ -144,7 +144,7 @@ final class Judge {
     if (!replaced && !first.isDone() && action.origin() instanceof Origin.Request) {
       return stayRefused(subject);
     }
-    var fallback = new Fallback(subject, rulings.verdicts);
+    var fallback = new Fallback(subject, rulings);
     Run last = fallback.run(true);
     Run plain = fallback.run(false);
     Revision previous = subject.earlier().standing();
@@ -172,7 +172,7 @@ final class Judge {
               && code(subject, input).presence() == Presence.LOADED
               && subject.recorded().revisions().stream()
                   .allMatch(one -> one.verdicts().sum().codeClock() == 0);
-      Run run = again ? execute(subject, input, plain) : plain;
+      Run run = again ? execute(world, subject, input, plain) : plain;
       Cause failure = action.version() == 0 ? Cause.HANDLER_MISSING : Cause.CALL_FAILED;
       return new Judgement(run, failedCall ? failure : null, false, false, true);
     }
@@ -188,9 +188,28 @@ final class Judge {
   }
 
   private Judgement doubt(Subject subject, Cause cause, String input) {
-    Run results = keep(subject, new Fallback(subject, rulings.verdicts).run(true), input);
+    Run results = keep(subject, redone(subject, new Fallback(subject, rulings).run(true)), input);
     boolean kept = isKeptAgain(subject, cause, results);
     return new Judgement(kept ? withRows(results) : results, cause, kept, false, false);
+  }
+
+  /** A kept run that was reworked, or is patched, is what today's code makes of what it saw. */
+  private Run redone(Subject subject, Run kept) {
+    Revision latest = subject.recorded().latest();
+    boolean due = isRecoded(subject) || (latest != null && latest.reworked() != null);
+    Deployed.Choice code = due && kept.isDone() ? code(subject, kept.input()) : null;
+    if (code == null || code.presence() != Presence.LOADED) {
+      return kept;
+    }
+    Run own =
+        world.asSeen(
+            subject.partition(), kept.reads(), then -> execute(then, subject, kept.input(), null));
+    return own != null
+            && own.isDone()
+            && !Runs.sameResults(own, kept)
+            && Runs.atoms(kept.reads()).containsAll(Runs.atoms(own.reads()))
+        ? own
+        : kept;
   }
 
   private Orders.Standing orders(Subject subject) {
@@ -274,7 +293,7 @@ final class Judge {
     Revision previous = subject.earlier().standing();
     return patches(subject).lastOrder() != 0
         && (isRecodedSince(subject)
-            || !new Fallback(subject, rulings.verdicts).newlyVoid.contains(previous.repair()))
+            || !new Fallback(subject, rulings).newlyVoid.contains(previous.repair()))
         && (previous.doubt() == null || previous.doubt().cause() == Cause.MAYBE_SLIPPED)
         && (isRecodedSince(subject)
             || latest == null
@@ -297,7 +316,7 @@ final class Judge {
     if (latest == null) {
       return false;
     }
-    var repairs = new HashSet<>(new Fallback(subject, rulings.verdicts).rerun());
+    var repairs = new HashSet<>(new Fallback(subject, rulings).rerun());
     repairs.add(latest.repair());
     // To stop a reopening is to give the amendments again.
     long again = rulings.verdicts.takenBackBy(rulings.verdicts.takenBackBy(latest.repair()));
@@ -307,15 +326,16 @@ final class Judge {
     return orders(subject).hasInputFrom(repairs);
   }
 
-  /** A patch runs a fact again. Its end gives it back the run that it had, if that still holds. */
+  /** A patch runs a fact again. So does its end, or any repair that leaves all that it saw. */
   private boolean isGivenCode(Subject subject, String input) {
-    var fallback = new Fallback(subject, rulings.verdicts);
-    if (fallback.newlyVoid.isEmpty() || isRecodedSince(subject)) {
-      return isRecoded(subject);
-    }
+    var fallback = new Fallback(subject, rulings);
     Patches.Naming patches = patches(subject);
-    return !Collections.disjoint(patches.makers(), fallback.rerun())
-        || (patches.lastOrder() != 0 && stands(subject, fallback.run(false), input));
+    if (patches.lastOrder() != 0 && stands(subject, fallback.run(false), input)) {
+      return true;
+    }
+    return (fallback.newlyVoid.isEmpty() || isRecodedSince(subject))
+        ? isRecoded(subject)
+        : !Collections.disjoint(patches.makers(), fallback.rerun());
   }
 
   private @Nullable Cause causeAfterRunning(Subject subject, Run last, Run run, String input) {
@@ -432,16 +452,15 @@ final class Judge {
   }
 
   private Run execute(Subject subject, String input) {
-    return execute(subject, input, null);
+    return execute(world, subject, input, null);
   }
 
-  private Run execute(Subject subject, String input, @Nullable Run standing) {
+  private Run execute(World on, Subject subject, String input, @Nullable Run standing) {
     boolean byNumber =
         patches(subject).inForce() == null
             && deployed.goesByNumber(subject, orders(subject).codeClock());
     Handler<?> handler = code(subject, input).handler();
-    return new Execution(
-            world, subject, byNumber, kind -> deployed.declares(subject, handler, kind))
+    return new Execution(on, subject, byNumber, kind -> deployed.declares(subject, handler, kind))
         .run(handler, input, standing);
   }
 }

@@ -98,7 +98,7 @@ final class Moves {
       }
       for (Stay stay : stays) {
         if (stay.position.equals(at)) {
-          revisions.add(stay.revision.with(seenFrom(here, stay.revision.run())));
+          revisions.add(stay.revision.withEach(run -> seenFrom(here, run)));
         }
       }
     }

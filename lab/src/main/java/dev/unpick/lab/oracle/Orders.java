@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -49,6 +50,12 @@ final class Orders {
         index--;
       }
       return index;
+    }
+
+    /** Those before the first whose repair is too late. */
+    Standing until(LongPredicate isTooLate) {
+      return new Standing(
+          orders.stream().takeWhile(order -> !isTooLate.test(order.repair)).toList());
     }
 
     private int undo() {
@@ -205,6 +212,16 @@ final class Orders {
   long takenBackBy(long repair) {
     Ruling.TakeBack back = takeBacks.get(repair);
     return back == null ? 0 : back.repair();
+  }
+
+  /**
+   * The repair that has made all of one's runs void, and has not been stopped itself. Or else 0.
+   */
+  long voiderOf(long repair) {
+    return takers.getOrDefault(repair, Set.of()).stream()
+        .filter(taker -> voidsAll(taker) && !takers.containsKey(taker))
+        .findAny()
+        .orElse(0L);
   }
 
   /** Whether none of the runs of the repair that this one takes back count any longer. */

@@ -1,5 +1,6 @@
 package dev.unpick.lab.oracle;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Action;
@@ -182,6 +183,12 @@ final class Rulings {
     return Objects.requireNonNullElse(only.service(), service).equals(service)
         && Objects.requireNonNullElse(only.handler(), request.handler()).equals(request.handler())
         && request.key().startsWith(Objects.requireNonNullElse(only.keyPrefix(), ""));
+  }
+
+  /** The place of the earliest repair whose work on an action another one takes back, if any. */
+  long reachOf(long repair, ActionId action) {
+    long gone = verdicts.takenBackBy(repair);
+    return gone == 0 ? Long.MAX_VALUE : order(gone);
   }
 
   boolean bringsBack(long repair) {

@@ -41,7 +41,8 @@ final class Runs {
     return one == other || atoms(one).equals(atoms(other));
   }
 
-  private static Set<Object> atoms(Reads reads) {
+  /** Each cell, guard and scan with what it showed, but for citations. */
+  static Set<Object> atoms(Reads reads) {
     var atoms = new HashSet<Object>(reads.guards());
     reads.scans().forEach(scan -> atoms.add(withTodaysEnd(scan)));
     for (Reads.Local local : reads.rows()) {

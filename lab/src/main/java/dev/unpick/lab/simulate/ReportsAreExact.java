@@ -128,7 +128,16 @@ final class ReportsAreExact implements Checker {
       Why why = inspector.why(id, repair);
       require(
           why.next() != null || isRuled(why),
-          () -> "No ruling explains " + id + " in repair " + repair + ": " + why);
+          () ->
+              "No ruling explains "
+                  + id
+                  + " in repair "
+                  + repair
+                  + ": "
+                  + why
+                  + "\n  "
+                  + revised(why.steps().getLast().affected().action().id())
+                  + repairs);
     }
   }
 }

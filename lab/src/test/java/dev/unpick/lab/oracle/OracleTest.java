@@ -153,7 +153,8 @@ final class OracleTest {
             null,
             false,
             new Trigger.Ruled(),
-            List.of()));
+            List.of(),
+            null));
 
     assertThat(check().changedOutsideClosure()).isEqualTo(1);
   }

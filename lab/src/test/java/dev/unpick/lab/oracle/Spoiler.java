@@ -35,6 +35,14 @@ record Spoiler(Store store) {
 
   static Revision withDoubt(Revision r, @Nullable Doubt doubt) {
     return new Revision(
-        r.repair(), r.offered(), r.verdicts(), r.run(), doubt, false, r.trigger(), r.voids());
+        r.repair(),
+        r.offered(),
+        r.verdicts(),
+        r.run(),
+        doubt,
+        false,
+        r.trigger(),
+        r.voids(),
+        r.reworked());
   }
 }

@@ -22,6 +22,9 @@ public final class HistoryCodec {
   /** A log begins with this, where the single verdict of value format 2 has its partition. */
   private static final int LOG = 0;
 
+  /** In place of the tag of a trigger. A reworked revision follows, and then the trigger. */
+  private static final int REWORKED = 3;
+
   /** In place of its cause, it marks a doubt about a fix by hand that is followed by its debt. */
   private static final int DEBT = 127;
 
@@ -143,6 +146,9 @@ public final class HistoryCodec {
     }
     RunCodec.write(out, revision.run());
     out.optional(revision.doubt(), HistoryCodec::writeDoubt).flag(revision.wouldSucceed());
+    if (revision.reworked() != null) {
+      writeRevision(out.number(REWORKED), revision.reworked());
+    }
     switch (revision.trigger()) {
       case Trigger.Ruled _ -> out.number(0);
       case Trigger.Amended _ -> out.number(1);
@@ -161,15 +167,14 @@ public final class HistoryCodec {
       verdicts = readLog(in, head);
       voids = head == LOG ? in.list(Decoder::number) : voids;
     }
+    Run run = RunCodec.read(in);
+    Doubt doubt = in.optional(HistoryCodec::readDoubt);
+    boolean wouldSucceed = in.flag();
+    int tag = in.count();
+    Revision reworked = tag == REWORKED ? readRevision(in) : null;
+    Trigger trigger = readTrigger(in, reworked == null ? tag : in.count());
     return new Revision(
-        repair,
-        offered,
-        verdicts,
-        RunCodec.read(in),
-        in.optional(HistoryCodec::readDoubt),
-        in.flag(),
-        readTrigger(in),
-        voids);
+        repair, offered, verdicts, run, doubt, wouldSucceed, trigger, voids, reworked);
   }
 
   private static void writeDoubt(Encoder out, Doubt doubt) {
@@ -198,8 +203,7 @@ public final class HistoryCodec {
         tag == DEBT ? new Debt(in.row(), in.count(), in.position(), in.flag()) : null);
   }
 
-  private static Trigger readTrigger(Decoder in) {
-    int tag = in.count();
+  private static Trigger readTrigger(Decoder in, int tag) {
     return switch (tag) {
       case 0 -> new Trigger.Ruled();
       case 1 -> new Trigger.Amended();

@@ -1,9 +1,9 @@
 package dev.unpick.model.history;
 
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,18 +13,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offered the input that it is offered now
  * @param voids see {@link Revision#voids}
+ * @param reworked see {@link Revision#reworked}
  */
-public record PastRuns(Revised revised, @Nullable String offered, List<Long> voids) {
+public record PastRuns(
+    Revised revised, @Nullable String offered, List<Long> voids, @Nullable Revision reworked) {
   /** As things stand. */
   public static PastRuns of(Revised revised) {
-    return new PastRuns(revised, revised.offered(), List.of());
+    return new PastRuns(revised, revised.offered(), List.of(), null);
   }
 
   /**
    * For a repair that takes others back. Their runs are void, and what they had made void counts
    * again. Later runs are void if such a repair had let the action succeed at all. So is that of a
-   * single later repair, since the action is now judged as that would have. Any others count: to go
-   * back behind them could bring back a value that they removed.
+   * single later repair, since the action is now judged as that would have. Any others count, or
+   * are reworked: to go back behind them could bring back a value that they removed.
    *
    * @param ended the repairs whose verdict to run it, or to change its input, no longer holds
    * @param restored those whose verdict holds again
@@ -39,7 +41,7 @@ public record PastRuns(Revised revised, @Nullable String offered, List<Long> voi
         takenBack.isEmpty() && ended.isEmpty() && restored.isEmpty()
             ? List.of()
             : revised.revisions();
-    var voids = new ArrayList<Long>();
+    var voids = new LinkedHashSet<Long>();
     boolean resting = false;
     boolean succeeded = revised.action().run().isDone();
     for (int index = 0; index < all.size(); index++) {
@@ -56,43 +58,109 @@ public record PastRuns(Revised revised, @Nullable String offered, List<Long> voi
       }
       succeeded = succeeds;
     }
-    return new PastRuns(revised, offered, List.copyOf(voids));
+    return new PastRuns(revised, offered, List.copyOf(voids), null);
+  }
+
+  /** With one more revision passed over. */
+  public PastRuns without(Revision revision) {
+    var more = new LinkedHashSet<>(voids);
+    for (Revision each : revised.revisions()) {
+      if (each.repair() == revision.repair()) {
+        more.add(each.repair());
+        more.addAll(each.voids());
+      }
+    }
+    return new PastRuns(revised, offered, List.copyOf(more), null);
+  }
+
+  /** With a revision in place of the one that its repair made. */
+  public PastRuns with(Revision other) {
+    return new PastRuns(revised, offered, voids, other);
   }
 
   /** The last run that really executed and still counts: what a doubt keeps. Or else cancelled. */
   public Run last() {
+    return lastExecuted().run();
+  }
+
+  /** The revision that has it. That of the first run is of repair 0. */
+  public Revision lastExecuted() {
     return last(Revision::isExecuted);
   }
 
   /** The same, but for a run that was asked about as a fix by hand, whose reads say more. */
   public Run lastUnsuspected() {
-    return last(Revision::isPlainRun);
+    return last(Revision::isPlainRun).run();
   }
 
-  /** A call that was withdrawn, and then made with another input, is a new call. */
-  private Run last(Predicate<Revision> isWanted) {
-    Set<Long> ended = revised.revisions().isEmpty() ? Set.of() : new HashSet<>(voids);
-    String later = offered;
-    boolean withdrawn = false;
+  /**
+   * A call that was withdrawn, and then made with another input, is a new call. It is the old one
+   * again once it is offered what that ran on.
+   */
+  private Revision last(Predicate<Revision> isWanted) {
+    Run first = revised.action().run();
+    if (revised.revisions().isEmpty() && reworked == null) {
+      return unrevised(first);
+    }
+    var ended = new HashSet<>(voids);
+    var instead = new HashMap<Long, Revision>();
+    if (reworked != null) {
+      instead.put(reworked.repair(), reworked);
+    }
+    var offers = new Offers(offered);
     for (Revision revision : revised.revisions().reversed()) {
-      boolean counts = !ended.contains(revision.repair());
-      if (counts) {
-        ended.addAll(revision.voids());
+      if (ended.contains(revision.repair())) {
+        continue;
       }
-      if (counts && revision.offered() == null) {
-        withdrawn = later != null;
-      } else if (counts) {
-        if (withdrawn && !Objects.equals(later, revision.offered())) {
-          return Run.CANCELLED;
-        }
-        if (isWanted.test(revision)) {
-          return revision.run();
-        }
-        later = revision.offered();
-        withdrawn = false;
+      ended.addAll(revision.voids());
+      if (revision.reworked() != null) {
+        instead.putIfAbsent(revision.reworked().repair(), revision.reworked());
+      }
+      offers.before(revision.offered());
+      if (isWanted.test(revision)) {
+        return offers.isSameCall(revision.offered())
+            ? instead.getOrDefault(revision.repair(), revision)
+            : unrevised(Run.CANCELLED);
       }
     }
-    Run first = revised.action().run();
-    return withdrawn && !first.input().equals(later) ? Run.CANCELLED : first;
+    offers.before(first.input());
+    return offers.isSameCall(first.input())
+        ? instead.getOrDefault(0L, unrevised(first))
+        : unrevised(Run.CANCELLED);
+  }
+
+  /** What an action has been offered, from now backwards. */
+  private static final class Offers {
+    /** Since it last became a new call. */
+    private final Set<String> recent = new HashSet<>();
+
+    private @Nullable String later;
+    private boolean withdrawn;
+    private boolean renewed;
+
+    Offers(@Nullable String now) {
+      before(now);
+    }
+
+    void before(@Nullable String offer) {
+      if (offer == null) {
+        withdrawn = later != null;
+        return;
+      }
+      renewed |= withdrawn && !offer.equals(later);
+      withdrawn = false;
+      later = offer;
+      if (!renewed) {
+        recent.add(offer);
+      }
+    }
+
+    boolean isSameCall(@Nullable String offer) {
+      return !renewed || recent.contains(offer);
+    }
+  }
+
+  private static Revision unrevised(Run run) {
+    return Revision.of(0, run.input(), VerdictLog.NONE, run);
   }
 }

@@ -32,15 +32,7 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
   public Revision standing() {
     Revision last =
         revisions.isEmpty()
-            ? new Revision(
-                0,
-                offered(),
-                VerdictLog.NONE,
-                action.run(),
-                null,
-                false,
-                new Trigger.Ruled(),
-                List.of())
+            ? Revision.of(0, offered(), VerdictLog.NONE, action.run())
             : revisions.getLast();
     if (!last.failsUnasked(action)) {
       return last;
@@ -48,8 +40,7 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
     Run run = last.run();
     var cause = action.version() == 0 ? Doubt.Cause.HANDLER_MISSING : Doubt.Cause.CALL_FAILED;
     var doubt = new Doubt(cause, "", run.answer(), Doubt.seenOf(run), false);
-    return new Revision(
-        0, last.offered(), last.verdicts(), run, doubt, false, new Trigger.Ruled(), List.of());
+    return Revision.of(0, last.offered(), last.verdicts(), run).withDoubt(doubt);
   }
 
   /** The run that now counts. */

@@ -1,6 +1,7 @@
 package dev.unpick.model.history;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param wouldSucceed whether a request that stays refused would have succeeded
  * @param trigger the first difference that brought it into the repair
  * @param voids the earlier repairs whose runs of it no longer count, since they are taken back
+ * @param reworked what an earlier revision would have been without what this repair takes back, or
+ *     with the code that it gives. It is of repair 0 if it stands for the first run
  */
 public record Revision(
     long repair,
@@ -23,7 +26,14 @@ public record Revision(
     @Nullable Doubt doubt,
     boolean wouldSucceed,
     Trigger trigger,
-    List<Long> voids) {
+    List<Long> voids,
+    @Nullable Revision reworked) {
+
+  /** A run that no repair has judged, or not as it is here. */
+  public static Revision of(long repair, @Nullable String offered, VerdictLog verdicts, Run run) {
+    return new Revision(
+        repair, offered, verdicts, run, null, false, new Trigger.Ruled(), List.of(), null);
+  }
 
   public boolean awaitsDecision() {
     return doubt != null && !doubt.kept();
@@ -60,7 +70,8 @@ public record Revision(
         doubt,
         wouldSucceed,
         new Trigger.Amended(),
-        other == repair ? voids : List.of());
+        other == repair ? voids : List.of(),
+        other == repair ? reworked : null);
   }
 
   /** Whether its handler really ran, so that its results are not those of an earlier run. */
@@ -81,10 +92,19 @@ public record Revision(
   }
 
   public Revision withDoubt(@Nullable Doubt other) {
-    return new Revision(repair, offered, verdicts, run, other, wouldSucceed, trigger, voids);
+    return new Revision(
+        repair, offered, verdicts, run, other, wouldSucceed, trigger, voids, reworked);
   }
 
   public Revision with(Run other) {
-    return new Revision(repair, offered, verdicts, other, doubt, wouldSucceed, trigger, voids);
+    return new Revision(
+        repair, offered, verdicts, other, doubt, wouldSucceed, trigger, voids, reworked);
+  }
+
+  /** With its own run changed, and the one that it has reworked. */
+  public Revision withEach(UnaryOperator<Run> change) {
+    Revision other = reworked == null ? null : reworked.withEach(change);
+    return new Revision(
+        repair, offered, verdicts, change.apply(run), doubt, wouldSucceed, trigger, voids, other);
   }
 }

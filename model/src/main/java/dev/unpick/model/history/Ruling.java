@@ -307,7 +307,7 @@ public sealed interface Ruling {
         case REPLACE, EDIT -> runs() ? "run" : "replace";
         case RETRY -> "retry";
         case ANSWERED -> input.isEmpty() ? "undo" : "replace";
-        case TAKE_BACK, RESTORE, REVIEW -> "reconsider";
+        case TAKE_BACK, RESTORE, REVIEW, OVERRULE -> "reconsider";
       };
     }
   }
@@ -329,6 +329,10 @@ public sealed interface Ruling {
     /** Undoes a take-back. */
     RESTORE,
     /** Its input lists the {@link Selector}s of the revocations that cover an earlier order. */
-    REVIEW
+    REVIEW,
+    /**
+     * Goes with an answer, in a log only. Its input names an earlier one, which was revoked then.
+     */
+    OVERRULE
   }
 }

@@ -4,6 +4,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.history.Ruling.Choice;
 import dev.unpick.model.history.Ruling.Verdict;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -30,8 +31,8 @@ public record VerdictLog(List<Entry> entries) {
       this(repair, order, verdict, false, false);
     }
 
-    public boolean holds() {
-      return !takenBack && !revoked;
+    private String name() {
+      return repair + "." + order;
     }
 
     private boolean isNamedBy(Entry recall) {
@@ -71,14 +72,14 @@ public record VerdictLog(List<Entry> entries) {
     var all = new ArrayList<>(entries);
     for (Entry next : given) {
       switch (next.verdict.choice()) {
-        case RETRY -> {}
+        case RETRY, OVERRULE -> {}
         case KEEP, UNDO, REPLACE, EDIT -> {
-          // A question takes one answer, so one that was revoked does not come back over this.
-          all.replaceAll(
-              old ->
-                  old.revoked && old.verdict.answers() && next.verdict.answers()
-                      ? new Entry(old.repair, old.order, old.verdict, true, true)
-                      : old);
+          for (Entry old : List.copyOf(all)) {
+            if (old.revoked && old.verdict.answers() && next.verdict.answers()) {
+              var overruling = new Verdict(next.verdict.action(), Choice.OVERRULE, old.name(), 0);
+              all.add(new Entry(next.repair, next.order, overruling));
+            }
+          }
           all.add(next);
         }
         case ANSWERED -> {
@@ -107,26 +108,58 @@ public record VerdictLog(List<Entry> entries) {
     all.replaceAll(old -> old.isNamedBy(recall) ? change.apply(old) : old);
   }
 
+  /** This log, with each entry taken back or revoked as it is in a later one. */
+  public VerdictLog markedAs(VerdictLog later) {
+    var all = new ArrayList<>(entries);
+    for (Entry now : later.entries) {
+      all.replaceAll(old -> old.isNamedBy(now) && old.verdict.equals(now.verdict) ? now : old);
+    }
+    return new VerdictLog(List.copyOf(all));
+  }
+
+  /**
+   * Those that hold, oldest first. A question takes one answer, so one that was revoked does not
+   * come back while another holds that was given meanwhile.
+   */
+  public List<Entry> inForce() {
+    if (entries.isEmpty()) {
+      return entries;
+    }
+    var holding = new ArrayList<Entry>();
+    var overruled = new HashSet<String>();
+    for (Entry entry : entries.reversed()) {
+      if (entry.takenBack
+          || entry.revoked
+          || (!overruled.isEmpty() && overruled.contains(entry.name()))) {
+        continue;
+      }
+      if (entry.verdict.choice() == Choice.OVERRULE) {
+        overruled.add(entry.verdict.input());
+      } else {
+        holding.add(entry);
+      }
+    }
+    return holding.reversed();
+  }
+
   /** The entries in force that are not so in another log. */
   public Stream<Entry> beyond(VerdictLog other) {
-    return entries.stream().filter(entry -> entry.holds() && !other.entries.contains(entry));
+    List<Entry> others = other.inForce();
+    return inForce().stream().filter(entry -> !others.contains(entry));
   }
 
   /** What the entries in force add up to. */
   public Ruled sum() {
     Ruled sum = Ruled.NOTHING;
-    for (Entry entry : entries) {
-      if (entry.holds()) {
-        sum = entry.order == Entry.WHOLE ? sum.replacedBy(entry.verdict) : sum.plus(entry.verdict);
-      }
+    for (Entry entry : inForce()) {
+      sum = entry.order == Entry.WHOLE ? sum.replacedBy(entry.verdict) : sum.plus(entry.verdict);
     }
     return sum;
   }
 
   /** The last choice in force, as its decider gave it. Null if nothing was ever ordered. */
   public @Nullable String word() {
-    return entries.reversed().stream()
-        .filter(Entry::holds)
+    return inForce().reversed().stream()
         .map(entry -> entry.verdict.word())
         .findFirst()
         .orElse(entries.isEmpty() ? null : "reconsider");

@@ -102,6 +102,7 @@ public record RevisionEntry(
         revision.doubt(),
         revision.wouldSucceed(),
         revision.trigger(),
-        revision.voids());
+        revision.voids(),
+        revision.reworked());
   }
 }

@@ -13,6 +13,8 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A revocation covers the answers that were given on its principal's authority. */
 final class RevokedDecidersTest {
@@ -61,6 +63,28 @@ final class RevokedDecidersTest {
     unpick.reinstate("till");
 
     depot.assertOwed(5);
+    assertThat(depot.asked()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotIfThatIsTakenBack(boolean byStop) {
+    unpick.revoke("bot");
+    var clerk = unpick.cluster().inspector(Viewer.operator("clerk"));
+    depot.finish(clerk.decide(depot.answer(null, "undo")));
+    RepairView plan = unpick.plan("clerk");
+
+    if (byStop) {
+      depot.operator.decide(depot.answer(plan, "keep"));
+      unpick.cluster().coordinator().restart();
+      unpick.stop(depot.withhold(plan));
+    } else {
+      unpick.apply(plan);
+      depot.reopen(depot.decide("keep"));
+      unpick.reinstate("clerk");
+    }
+
+    depot.assertOwed(0);
     assertThat(depot.asked()).isEmpty();
   }
 

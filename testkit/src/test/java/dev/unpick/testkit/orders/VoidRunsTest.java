@@ -1,13 +1,14 @@
 package dev.unpick.testkit.orders;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.testkit.TestCluster;
@@ -122,7 +123,43 @@ final class VoidRunsTest {
     unpick.stop(mistake);
 
     assertThat(depot.asked()).containsExactly("now-rejected");
-    KnownBug.stillBreaks(() -> depot.assertOwed(100));
+    depot.assertOwed(100);
+    assertThat(depot.note()).isEqualTo("second");
+
+    unpick.amend(Depot.change(charge, "note", "third"));
+    depot.assertOwed(100);
+  }
+
+  @Test
+  void norIsThePriceOfAStoppedRevocation() {
+    depot.cap("owner", 5);
+    depot.cap("lax", 5000);
+    depot.price("buyer", 300);
+    ActionId call = depot.place();
+    RepairView mistake = depot.withhold(() -> depot.revocation("buyer"));
+    unpick.amend(Depot.change(call, "note", "second"));
+    unpick.revoke("lax");
+
+    unpick.stop(mistake);
+
+    depot.assertOwed(300);
+    assertThat(depot.note()).isEqualTo("second");
+  }
+
+  @Test
+  void norOnceAnActionThatWasCancelledAtTheStopComesBack() {
+    depot.cap("owner", 5);
+    depot.cap("lax", 5000);
+    depot.price("buyer", 300);
+    ActionId call = depot.place();
+    RepairView mistake = depot.withhold(() -> depot.revocation("buyer"));
+    RepairView undo = unpick.amend(Amendment.undo(call));
+    unpick.revoke("lax");
+    unpick.stop(mistake);
+
+    depot.reopen(undo);
+
+    depot.assertOwed(300);
   }
 
   @Test
@@ -138,5 +175,80 @@ final class VoidRunsTest {
     unpick.stop(mistake);
 
     depot.assertOwed(0);
+  }
+
+  @Test
+  void aFactThatIsOfferedItsOwnInputAgainIsBack() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("bot", 999);
+    depot.place();
+    unpick.revoke("bot");
+    unpick.revoke("till");
+    unpick.reinstate("bot");
+
+    unpick.reinstate("till");
+
+    depot.assertOwed(999);
+    assertThat(depot.asked()).isEmpty();
+  }
+
+  @Test
+  void aPatchedFactThatComesBackAsItWasIsNotAskedAbout() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.place();
+    depot.deploy(Depot.ledger(3).fact());
+    unpick.patch(Depot.CHARGE, 2, 3);
+    unpick.revoke("till");
+
+    unpick.reinstate("till");
+
+    depot.assertOwed(73);
+    assertThat(depot.asked()).isEmpty();
+  }
+
+  @Test
+  void amendmentsThatAreReopenedLastFirstLeaveNothing() {
+    depot.deploy(Depot.ledger(2).fact());
+    ActionId charge = depot.charge("till", 999);
+    RepairView first = unpick.amend(Depot.change(charge, "amount", 45_000));
+    depot.reopen(unpick.amend(Depot.change(charge, "amount", 450)));
+
+    depot.reopen(first);
+
+    depot.assertOwed(999);
+    assertThat(depot.asked()).isEmpty();
+  }
+
+  @Test
+  void aRunThatOnlyReadAStoppedRepairsValueEndsToo() {
+    depot.cap("owner", 5);
+    depot.cap("lax", 5000);
+    depot.cap("strict", 5);
+    depot.price("bot", Depot.UNLUCKY);
+    depot.place();
+
+    depot.charge("strict", 1);
+    RepairView mistake = depot.withhold(() -> depot.revocation("strict"));
+    unpick.revoke("bot");
+    assertThat(depot.owed()).isEqualTo(70);
+
+    unpick.stop(mistake);
+
+    depot.assertOwed(1);
+  }
+
+  @Test
+  void aRevisionNamesEachVoidRepairOnce() {
+    ActionId charge = depot.charge("till", 5);
+    for (int round = 0; round < 8; round++) {
+      RepairView first = unpick.amend(Depot.change(charge, "amount", 10 + round));
+      depot.reopen(unpick.amend(Depot.change(charge, "amount", 20 + round)));
+      depot.reopen(first);
+    }
+
+    var archive = new Archive(unpick.cluster().group(charge.partition()).store());
+    assertThat(requireNonNull(archive.revised(charge.position())).revisions())
+        .allSatisfy(revision -> assertThat(revision.voids()).doesNotHaveDuplicates());
+    depot.assertOwed(5);
   }
 }

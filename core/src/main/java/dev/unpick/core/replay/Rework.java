@@ -1,0 +1,160 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.core.exec.Program;
+import dev.unpick.model.Cells;
+import dev.unpick.model.history.PastRuns;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruled;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.VerdictLog;
+import dev.unpick.model.history.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Works out the run that a doubt keeps, where the last one rests on something that is taken back,
+ * or on code that is patched. It is made again on what it saw then, but without that. If it would
+ * not have succeeded, the run before it is next.
+ */
+final class Rework {
+  private final Hearing hearing;
+  private final List<Revision> revisions;
+  private final Set<Long> takenBack;
+  private boolean applied;
+
+  Rework(Hearing hearing) {
+    this.hearing = hearing;
+    revisions = hearing.stored.revisions();
+    takenBack = hearing.setting.rulings().takenBack();
+  }
+
+  boolean isDue() {
+    return takesBack() || recodes();
+  }
+
+  private boolean takesBack() {
+    return !revisions.isEmpty()
+        && !(takenBack.isEmpty()
+            && hearing.orders.endedReruns().isEmpty()
+            && hearing.orders.restored().isEmpty());
+  }
+
+  /** A patch passes over what is cancelled, so that is made up for when it comes back. */
+  private boolean recodes() {
+    return !hearing.isCancelled()
+        && (hearing.isRecoded()
+            || (!hearing.patches.isEmpty() && hearing.published.run().isCancelled()));
+  }
+
+  /** Gives the hearing its past, once. Returns whether that has changed it. */
+  boolean apply() {
+    if (applied || hearing.offered == null || !isDue()) {
+      return false;
+    }
+    applied = true;
+    PastRuns before = hearing.past;
+    hearing.past = from(before, hearing.offered);
+    return !hearing.past.equals(before);
+  }
+
+  private PastRuns from(PastRuns start, String offered) {
+    PastRuns past = start;
+    while (past.last().isDone()) {
+      Revision last = past.lastExecuted();
+      int index = indexOf(last);
+      boolean follows =
+          revisions.subList(0, Math.max(0, index)).stream().anyMatch(this::isTakenBack);
+      var world =
+          new EarlierWorld(
+              hearing, last, index, !takenBack.isEmpty() && (follows || mayRestUnseen(last)));
+      VerdictLog log = logOf(last, index);
+      Ruled ruled = log.sum();
+      String offeredThen = world.offered(offered);
+      String input = ruled.input(offeredThen);
+      boolean mayRun = mayRun(last, ruled, world);
+      boolean rests =
+          takesBack() && (!mayRun || !input.equals(last.run().input()) || world.differs());
+      if (rests && index < 0) {
+        return start; // Its very first run rests on it, so there is nothing better to go back to.
+      }
+      if (!rests && !recodes()) {
+        return past;
+      }
+      Run run = mayRun ? run(input, ruled, world) : null;
+      if (run != null && run.isDone()) {
+        return rests || !Outcomes.results(run).equals(Outcomes.results(last.run()))
+            ? past.with(Revision.of(last.repair(), offeredThen, log, run))
+            : past;
+      }
+      if (!rests || (run != null && run.status() == Run.Status.FAILED)) {
+        return past;
+      }
+      past = past.without(last);
+    }
+    return past;
+  }
+
+  /** Its place among the revisions, or -1 for the first run. */
+  private int indexOf(Revision revision) {
+    int index = revisions.size() - 1;
+    while (index >= 0 && revisions.get(index).repair() != revision.repair()) {
+      index--;
+    }
+    return index;
+  }
+
+  private boolean isTakenBack(Revision revision) {
+    return takenBack.contains(revision.repair());
+  }
+
+  /**
+   * A run can read a repair's values though that never touched the action. No fact is redone so.
+   */
+  private boolean mayRestUnseen(Revision last) {
+    return revisions.stream().noneMatch(this::isTakenBack)
+        && !hearing.load(last.run().input()).isFact();
+  }
+
+  /** The orders that had been given by then, as far as they still hold. */
+  private VerdictLog logOf(Revision last, int index) {
+    var upToIt = new ArrayList<>(revisions.subList(0, Math.max(0, index)));
+    upToIt.add(last);
+    return new Revised(hearing.action, upToIt, null).verdicts().markedAs(hearing.orders.after());
+  }
+
+  /** Whether its repair would have run it at all, and not cancelled it or asked. */
+  private boolean mayRun(Revision last, Ruled ruled, EarlierWorld world) {
+    if (ruled.isCancelled() || ruled.isReplaced()) {
+      return !ruled.isCancelled();
+    }
+    boolean onlyByOrder =
+        last.verdicts().sum().isReplaced()
+            && hearing.patches.isEmpty()
+            && hearing.load(last.run().input()).isFact();
+    return !onlyByOrder && world.shows(hearing.action.run().reads().citations());
+  }
+
+  private Run run(String input, Ruled ruled, EarlierWorld world) {
+    Program program = hearing.load(input);
+    Run run = hearing.setting.executor().run(hearing.action, input, program, world);
+    hearing.source.pauseIfGuessed();
+    hearing.view.bench.executions++;
+    List<Write> writes =
+        run.writes().stream()
+            .map(
+                write ->
+                    write.withBefore(
+                        write.isWholeRow() ? Cells.of(world.cell(write.row(), 0)) : Cells.EMPTY))
+            .toList();
+    return hearing
+        .source
+        .place(run)
+        .withWrites(writes)
+        .withReads(
+            input,
+            run.reads()
+                .citing(ruled.isReplaced() ? List.of() : hearing.action.run().reads().citations()));
+  }
+}
