@@ -18,6 +18,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -98,6 +99,24 @@ class TlsTest {
         Thread.sleep(100);
       }
       assertThat(status(shop).groups()).allMatch(group -> group.replicas().size() == 3);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void theAuthoritysExpiryIsAnnounced_andARenewalExtendsIt(@TempDir Path folder) throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "tls: true")) {
+      Certificates.issue(shop.cluster, false);
+      Certificates.extendAuthority(shop.cluster, Duration.ofDays(29));
+      shop.start();
+      assertThat(status(shop).nodes().getFirst().trouble()).contains("authority lasts only until");
+
+      Certificates.issue(shop.cluster, true);
+      while (status(shop).nodes().getFirst().trouble() != null) {
+        Thread.sleep(100);
+      }
+      assertThat(Certificates.authorityExpiry(shop.cluster.authority()))
+          .isAfter(Instant.now().plus(Duration.ofDays(3000)));
     }
   }
 

@@ -36,9 +36,7 @@ public final class DownCommand extends TerminalCommand {
           "Nothing was stopped. `unpick up` did not start %s, still running here. Stop such a node where it was started, as with `systemctl stop unpick@%s`"
               .formatted(Words.some(others), others.getFirst()));
     }
-    List<String> running =
-        local.nodes().stream().filter(LocalNode::isRunning).map(LocalNode::name).toList();
-    local.down();
+    List<String> running = local.down();
     String name = local.cluster().name();
     terminal.say(
         running.isEmpty()

@@ -24,7 +24,7 @@ public final class VerdictIndex {
   }
 
   /** 0 if there is none. */
-  long repairOf(ActionId action) {
+  public long repairOf(ActionId action) {
     Long repair = repairs.get(action);
     return repair == null ? 0 : repair;
   }

@@ -2,8 +2,8 @@ package dev.unpick.core.upgrade;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.coordinator.VerdictIndex;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
-import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.codec.Codec;
@@ -11,33 +11,68 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 
 /** Indexes the verdicts of finished repairs, as far as their actions have not expired. */
-final class PublishedVerdicts implements Conversion {
+final class PublishedVerdicts {
   private static final Codec<JsonNode> JSON = Codec.json(JsonNode.class);
 
-  @Override
-  public void convert(int group, Catalog catalog, Staging staging) {
+  /** A batch ends with the repair that takes it past so many repairs and rulings. */
+  private static final int BATCH_ITEMS = 10_000;
+
+  private final Staging staging;
+  private final VerdictIndex index;
+  private final long horizon;
+  private final Map<Long, Long> orders = new HashMap<>();
+
+  private PublishedVerdicts(Staging staging, long horizon) {
+    this.staging = staging;
+    this.horizon = horizon;
+    index = new VerdictIndex(staging);
+  }
+
+  /** Returns whether more is left for another batch. */
+  static boolean convertSome(int group, Staging staging) {
     byte[] stored = staging.store().get(Spaces.META, new byte[] {'B'});
     if (group != Catalog.COORDINATOR || stored == null) {
-      return;
+      return false;
     }
     JsonNode books = JSON.decode(stored);
-    var index = new VerdictIndex(staging);
-    var lastOrders = new HashMap<ActionId, Long>();
-    for (long id = 1; id <= books.path("lastRepair").asLong(); id++) {
-      JsonNode repair =
-          JSON.decode(Objects.requireNonNull(staging.store().get(Spaces.REPAIRS, Keys.of(id))));
-      long order = repair.path("order").asLong();
-      for (JsonNode ruling : repair.path("rulings")) {
-        if (repair.path("doneMicros").asLong() != 0
-            && Json.MAPPER.convertValue(ruling, Ruling.class) instanceof Ruling.Verdict verdict
-            && verdict.action().position().clock() >= books.path("horizon").asLong()
-            && lastOrders.merge(verdict.action(), order, Math::max) == order) {
-          index.published(verdict.action(), id);
-        }
+    var verdicts = new PublishedVerdicts(staging, books.path("horizon").asLong());
+    Register<Long> converted = staging.register(Spaces.META, '%', Codec.NUMBER, 0L);
+    long id = converted.get();
+    for (int items = 0; id < books.path("lastRepair").asLong(); ) {
+      if (items >= BATCH_ITEMS) {
+        converted.set(id);
+        return true;
+      }
+      items += 1 + verdicts.convert(++id);
+    }
+    return false;
+  }
+
+  /** Returns how many rulings the repair has. */
+  private int convert(long id) {
+    JsonNode repair = read(id);
+    long order = repair.path("order").asLong();
+    orders.put(id, order);
+    for (JsonNode ruling : repair.path("rulings")) {
+      if (repair.path("doneMicros").asLong() != 0
+          && Json.MAPPER.convertValue(ruling, Ruling.class) instanceof Ruling.Verdict verdict
+          && verdict.action().position().clock() >= horizon
+          && order >= orderOf(index.repairOf(verdict.action()))) {
+        index.published(verdict.action(), id);
       }
     }
+    return repair.path("rulings").size();
+  }
+
+  private long orderOf(long id) {
+    return id == 0 ? 0 : orders.computeIfAbsent(id, _ -> read(id).path("order").asLong());
+  }
+
+  private JsonNode read(long id) {
+    return JSON.decode(Objects.requireNonNull(staging.store().get(Spaces.REPAIRS, Keys.of(id))));
   }
 }

@@ -12,8 +12,7 @@ import java.util.List;
  */
 public final class Upgrade {
   private static final List<Conversion> FROM_FIRST =
-      List.of(
-          new EarlierCode(), new EarlierTexts(), new RevocationLists(), new PublishedVerdicts());
+      List.of(new EarlierCode(), new EarlierTexts(), new RevocationLists());
 
   /** These also meet what {@link #FROM_FIRST} has just written, in today's encodings. */
   private static final List<Conversion> FROM_SECOND =
@@ -29,7 +28,9 @@ public final class Upgrade {
   /** Adds the next step to the open batch. A format's last step raises the store's format. */
   public static void stage(int group, Catalog catalog, Staging staging) {
     boolean first = ValueFormat.of(staging.store()) == ValueFormat.FIRST;
-    if (first && OpenEpochs.convertSome(group, staging)) {
+    if (first
+        && (OpenEpochs.convertSome(group, staging)
+            || PublishedVerdicts.convertSome(group, staging))) {
       return;
     }
     for (Conversion conversion : first ? FROM_FIRST : FROM_SECOND) {

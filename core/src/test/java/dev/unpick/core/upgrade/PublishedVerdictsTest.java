@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Output;
 import dev.unpick.core.Settings;
 import dev.unpick.core.coordinator.Coordinator;
+import dev.unpick.core.coordinator.VerdictIndex;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -20,7 +22,9 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.Service;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +55,33 @@ final class PublishedVerdictsTest {
     assertThat(((Reply.Repairs) shown.reply()).repairs().getFirst().rulings())
         .filteredOn(Ruling.Verdict.class::isInstance)
         .containsExactly(new Ruling.Verdict(second, Ruling.Choice.TAKE_BACK, "", 0));
+  }
+
+  @Test
+  void manyAreConvertedInBoundedBatches() {
+    var puts = new ArrayList<Batch.Put>();
+    puts.add(put(Spaces.META, new byte[] {'B'}, "{\"lastRepair\":30,\"lastOrder\":30}"));
+    for (int id = 1; id <= 30; id++) {
+      var own =
+          LongStream.range(1000L * id, 1000L * id + 1000)
+              .mapToObj(clock -> new ActionId(1, Position.live(clock, 1)));
+      puts.add(repair(id, 31 - id, Stream.concat(Stream.of(first), own).toArray(ActionId[]::new)));
+    }
+    store.apply(new Batch(1, store.lastBatch(), puts, List.of(), List.of(), 0));
+
+    for (long term = 1; ValueFormat.of(store) == ValueFormat.FIRST; term++) {
+      var staging = new Staging(store, term, 16);
+      Upgrade.stage(Catalog.COORDINATOR, catalog, staging);
+      Batch batch = requireNonNull(staging.seal());
+      assertThat(batch.puts().size()).isLessThan(12_000);
+      store.apply(batch);
+    }
+
+    var index = new VerdictIndex(new Staging(store, 9, 16));
+    assertThat(index.repairOf(first)).isEqualTo(1);
+    for (long id = 1; id <= 30; id++) {
+      assertThat(index.repairOf(new ActionId(1, Position.live(1000 * id + 999, 1)))).isEqualTo(id);
+    }
   }
 
   private static Batch.Put repair(long id, long order, ActionId... undone) {

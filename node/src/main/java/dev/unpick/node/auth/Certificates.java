@@ -4,6 +4,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TlsFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -15,8 +16,12 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
@@ -55,7 +60,8 @@ public final class Certificates {
 
   /**
    * Issues a certificate to each node that has none for its host, or with {@code renew} to all. An
-   * authority that exists is never replaced.
+   * authority that exists is never replaced. A renewal that would outlast it extends it, with the
+   * same key.
    *
    * @return the names of the nodes that got one
    */
@@ -69,7 +75,12 @@ public final class Certificates {
         cluster.nodes().stream().filter(node -> renew || !isCertified(cluster, node)).toList();
     try {
       if (!Files.exists(cluster.authority())) {
-        createAuthority(cluster);
+        KeyPair keys = newKeys();
+        write(authorityKey(cluster), new JcaPKCS8Generator(keys.getPrivate(), null));
+        certifyAuthority(cluster, keys, AUTHORITY_LIFETIME);
+      } else if (renew
+          && authorityExpiry(cluster.authority()).isBefore(Instant.now().plus(lifetime))) {
+        extendAuthority(cluster, AUTHORITY_LIFETIME);
       }
       for (NodeSpec node : nodes) {
         issue(cluster, node, lifetime);
@@ -115,16 +126,45 @@ public final class Certificates {
     return cluster.authority().resolveSibling("authority.key");
   }
 
-  private static void createAuthority(Cluster cluster)
+  /** When the last certificate in an authority's file ends. */
+  public static Instant authorityExpiry(Path file) throws IOException {
+    try (InputStream pem = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
+          .map(certificate -> ((X509Certificate) certificate).getNotAfter().toInstant())
+          .max(Comparator.naturalOrder())
+          .orElseThrow(() -> new IOException(file + " holds no certificate"));
+    } catch (CertificateException e) {
+      throw new IOException(file + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  /** What it has signed stays valid. Another's authority, or one without its key, is left alone. */
+  public static void extendAuthority(Cluster cluster, Duration lifetime)
       throws IOException, GeneralSecurityException, OperatorCreationException {
-    KeyPair keys = newKeys();
-    X500Name name = name("Unpick " + cluster.name());
+    var old = read(cluster.authority(), X509CertificateHolder.class);
+    if (Files.exists(authorityKey(cluster)) && old.getSubject().equals(authorityName(cluster))) {
+      PublicKey key = new JcaPEMKeyConverter().getPublicKey(old.getSubjectPublicKeyInfo());
+      certifyAuthority(cluster, new KeyPair(key, signer(cluster)), lifetime);
+    }
+  }
+
+  private static void certifyAuthority(Cluster cluster, KeyPair keys, Duration lifetime)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    X500Name name = authorityName(cluster);
     var certificate =
-        certificate(name, name, keys.getPublic(), AUTHORITY_LIFETIME)
+        certificate(name, name, keys.getPublic(), lifetime)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    write(authorityKey(cluster), new JcaPKCS8Generator(keys.getPrivate(), null));
     write(cluster.authority(), sign(certificate, keys.getPrivate()));
+  }
+
+  private static X500Name authorityName(Cluster cluster) {
+    return name("Unpick " + cluster.name());
+  }
+
+  private static PrivateKey signer(Cluster cluster) throws IOException {
+    return new JcaPEMKeyConverter()
+        .getPrivateKey(read(authorityKey(cluster), PrivateKeyInfo.class));
   }
 
   private static void issue(Cluster cluster, NodeSpec node, Duration lifetime)
@@ -149,11 +189,10 @@ public final class Certificates {
                     .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
             .addExtension(
                 Extension.subjectAlternativeName, false, new GeneralNames(addressOf(node)));
-    PrivateKey signer =
-        new JcaPEMKeyConverter().getPrivateKey(read(authorityKey(cluster), PrivateKeyInfo.class));
+
     TlsFiles files = cluster.tlsFiles(node);
     write(files.key(), new JcaPKCS8Generator(keys.getPrivate(), null));
-    write(files.certificate(), sign(certificate, signer));
+    write(files.certificate(), sign(certificate, signer(cluster)));
   }
 
   private static X509v3CertificateBuilder certificate(

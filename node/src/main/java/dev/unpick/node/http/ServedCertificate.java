@@ -1,5 +1,6 @@
 package dev.unpick.node.http;
 
+import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.config.TlsFiles;
 import dev.unpick.replication.link.OwnCertificate;
 import io.vertx.core.http.HttpServer;
@@ -7,8 +8,10 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.ServerSSLOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,6 +26,8 @@ final class ServedCertificate {
   private static final Duration NOTICE = Duration.ofDays(30);
 
   private final OwnCertificate own;
+  private final Path authority;
+  private volatile Instant authorityExpiry;
   private final HttpServerOptions options;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
@@ -30,9 +35,11 @@ final class ServedCertificate {
   ServedCertificate(TlsFiles files, HttpServerOptions options) {
     try {
       own = new OwnCertificate(files.certificate(), files.key());
+      authorityExpiry = Certificates.authorityExpiry(files.authority());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    authority = files.authority();
     this.options = options.setSsl(true).setKeyCertOptions(own.current().options());
   }
 
@@ -42,6 +49,11 @@ final class ServedCertificate {
 
   /** Reads the files, and so blocks. */
   void follow() {
+    try {
+      authorityExpiry = Certificates.authorityExpiry(authority);
+    } catch (IOException e) {
+      LOG.debug("The authority's file may be half copied", e);
+    }
     if (own.renew()) {
       ServerSSLOptions renewed = options.getSslOptions().copy();
       renewed.setKeyCertOptions(own.current().options());
@@ -54,15 +66,20 @@ final class ServedCertificate {
     }
   }
 
+  /** Until it or its authority ends. */
   Duration remaining() {
-    return Duration.between(Instant.now(), expiry());
+    return Duration.between(Instant.now(), Collections.min(List.of(expiry(), authorityExpiry)));
   }
 
   Optional<String> trouble() {
-    return remaining().compareTo(NOTICE) > 0
-        ? Optional.empty()
-        : Optional.of(
-            "its certificate lasts only until %s. Run unpick secrets create --renew"
+    if (remaining().compareTo(NOTICE) > 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        authorityExpiry.isBefore(expiry())
+            ? "its certificate authority lasts only until %s. Run unpick secrets create --renew, and give every node and client the new authority.pem"
+                .formatted(authorityExpiry)
+            : "its certificate lasts only until %s. Run unpick secrets create --renew"
                 .formatted(expiry()));
   }
 

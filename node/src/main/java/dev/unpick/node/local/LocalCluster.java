@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The nodes of a cluster file whose host is this machine. They outlive this program. */
 public final class LocalCluster {
@@ -157,9 +159,24 @@ public final class LocalCluster {
     }
   }
 
-  /** Stops every node cleanly. The data stays. */
-  public void down() {
-    inParallel(nodes, LocalNode::stop);
+  /** Stops every node cleanly, and returns the names of those that ran. The data stays. */
+  public List<String> down() {
+    List<LocalNode> all = Stream.concat(nodes.stream(), dropped()).toList();
+    List<String> running = all.stream().filter(LocalNode::isRunning).map(LocalNode::name).toList();
+    inParallel(all, LocalNode::stop);
+    return running;
+  }
+
+  /** Those that still run, though the file no longer has them on this machine. */
+  private Stream<LocalNode> dropped() {
+    Path run = cluster.file().resolveSibling("run");
+    return Stream.of(Objects.requireNonNullElse(run.toFile().list(), new String[0]))
+        .filter(file -> file.endsWith(".pid"))
+        .map(file -> file.substring(0, file.lastIndexOf('.')))
+        .filter(name -> nodes.stream().noneMatch(node -> node.name().equals(name)))
+        .sorted()
+        .map(name -> new LocalNode(cluster, new NodeSpec(name, "", "", 0, 0, run.resolve(name), 0)))
+        .filter(LocalNode::isRunning);
   }
 
   /** Kills every node. Quicker than {@link #down}, and loses nothing that was acknowledged. */

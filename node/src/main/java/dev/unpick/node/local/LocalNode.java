@@ -67,12 +67,11 @@ public final class LocalNode {
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
           .filter(
-              process ->
-                  process
-                      .info()
-                      .commandLine()
-                      .orElse("")
-                      .contains(NodeCommandLine.marker(spec) + " "));
+              process -> {
+                String line = process.info().commandLine().orElse("");
+                return NodeCommandLine.markers(cluster, spec).stream()
+                    .anyMatch(marker -> line.contains(marker + " "));
+              });
     } catch (NoSuchFileException | NumberFormatException none) {
       return Optional.empty();
     } catch (IOException e) {

@@ -33,7 +33,7 @@ public final class NodeCommandLine {
     var command = new ArrayList<String>();
     command.add(java());
     // First, since the system shows only the start of a long command line.
-    command.add(marker(node));
+    command.addAll(markers(cluster, node));
     command.addAll(commonFlags());
     command.addAll(StartCache.flags());
     command.add("-Xmx" + node.memoryMegabytes() + "m");
@@ -50,9 +50,13 @@ public final class NodeCommandLine {
     return command;
   }
 
-  /** The argument that tells a node's process from one that has since been given its pid. */
-  static String marker(NodeSpec node) {
-    return "-Dunpick.data=" + node.data();
+  /**
+   * Either argument tells a node's process from one that has since been given its pid. The first
+   * outlasts a change of the cluster file's name, and the second an edit to it.
+   */
+  static List<String> markers(Cluster cluster, NodeSpec node) {
+    return List.of(
+        "-Dunpick.data=" + node.data(), "-Dunpick.node=" + cluster.file().resolve(node.name()));
   }
 
   static String java() {

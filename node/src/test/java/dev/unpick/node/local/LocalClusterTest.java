@@ -8,8 +8,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What can go wrong. The commands' tests cover a cluster that works. */
 class LocalClusterTest {
@@ -28,6 +32,26 @@ class LocalClusterTest {
       assertThat(stranger.isAlive()).isTrue();
     } finally {
       stranger.destroy();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"name: only, data: elsewhere,", "name: other,"})
+  void aNodeIsStoppedAlthoughItsEntryHasBeenEdited(String edited) throws IOException {
+    LocalCluster local = cluster(freePort());
+    LocalNode node = local.node("only");
+    // It only waits, with the node's arguments.
+    node.start(
+        builder -> builder.command().addAll(0, List.of("sh", "-c", "while sleep 1; do :; done")));
+    try {
+      Path file = local.cluster().file();
+      Files.writeString(file, Files.readString(file).replace("name: only,", edited));
+
+      assertThat(LocalCluster.of(file).down()).containsExactly("only");
+      Waiting.until(() -> !node.isRunning(), Duration.ofSeconds(30));
+      assertThat(node.isRunning()).isFalse();
+    } finally {
+      node.kill();
     }
   }
 
