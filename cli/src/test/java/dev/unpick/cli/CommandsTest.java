@@ -17,6 +17,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -191,6 +192,24 @@ class CommandsTest {
     ok("edit", "cafe.menu", "pie", "price=410", "--as=chef");
     assertThat(run("patch", "cafe.order", "--from=1", "--to=2", "--reason=Test").err())
         .contains("active version of cafe.order is 1");
+  }
+
+  @Test
+  void anApprovalIsRefusedIfAColleagueHasAddedToThePlanSinceItWasShown() throws IOException {
+    var files = new ArrayList<String>();
+    for (String item : List.of("scone", "tart")) {
+      Ran made = ok("edit", "cafe.menu", item, "price=1", "--insert", "--as=cook", "--json");
+      String undo = "action,undo\n%s,yes\n".formatted(made.json().get("action").asText());
+      files.add(Files.writeString(folder.resolve(item + ".csv"), undo).toString());
+    }
+    String plan =
+        ok("amend", files.get(0), "--reason=Mine", "--json").json().at("/repair/id").asText();
+    ok("amend", files.get(1), "--reason=One more", "--plan=" + plan, "--as=colleague");
+
+    assertThat(run("repair", "apply", plan).err()).contains("added to since you read it");
+
+    assertThat(ok("repair", "show", plan).out()).contains("planned", "amend 2 actions");
+    ok("repair", "apply", plan);
   }
 
   @Test

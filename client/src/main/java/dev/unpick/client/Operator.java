@@ -48,7 +48,11 @@ public final class Operator {
   /** The limit is the most outside effects that may be sent or compensated; null for any number. */
   public CompletableFuture<RepairView> apply(
       long repair, String reason, @Nullable Long outsideLimit) {
-    return post("/v1/repairs/" + repair + "/apply", new Orders.Apply(reason, outsideLimit, null));
+    return apply(repair, new Orders.Apply(reason, outsideLimit, null));
+  }
+
+  public CompletableFuture<RepairView> apply(long repair, Orders.Apply approval) {
+    return post("/v1/repairs/" + repair + "/apply", approval);
   }
 
   public CompletableFuture<RepairView> discard(long repair, String reason) {

@@ -73,7 +73,7 @@ export async function actionPage(page, { id }) {
       " ",
       sourcesLink({ action: id }),
     ),
-    amendButtons(action.id, (repairs.findLast((each) => each.run.input)?.run ?? first)?.input),
+    amendButtons(action, (repairs.findLast((each) => each.run.input)?.run ?? first)?.input),
     first && card("As it first ran", execution(first)),
     repairs.map(repaired),
   );

@@ -2,6 +2,7 @@
 
 import { keyedPost, parse, session } from "./api.js";
 import { card, empty, field, form, h, problem, put } from "./dom.js";
+import { inputEditor } from "./editor.js";
 import { link } from "./format.js";
 
 const draftKey = () => `unpick-amendments of ${session.identity.principal}`;
@@ -14,14 +15,26 @@ function add(amendment) {
   location.hash = link("amend");
 }
 
-export const amendButtons = (action, input) =>
-  session.mayOperate &&
-  h(
-    "div.buttons",
-    {},
-    h("button", { onclick: () => add({ action, undo: true }) }, "Undo it…"),
-    input && h("button", { onclick: () => add({ action, input }) }, "Change its input…"),
-  );
+/** A member that an amendment names keeps that value in later repairs, so it names no other. */
+export function amendButtons(action, input) {
+  if (!session.mayOperate) return false;
+  const editing = h("div");
+  const edit = () => {
+    const editor = inputEditor({ action, input });
+    const submit = async () => add({ action: action.id, input: editor.patch() });
+    const button = h("button.primary", { type: "submit" }, "Add to the amendments");
+    put(editing, card("Its new input", form("form.stack", submit, editor.element, button)));
+  };
+  return [
+    h(
+      "div.buttons",
+      {},
+      h("button", { onclick: () => add({ action: action.id, undo: true }) }, "Undo it…"),
+      input && h("button", { onclick: edit }, "Change its input…"),
+    ),
+    editing,
+  ];
+}
 
 function amendment(line, index) {
   try {

@@ -1,7 +1,8 @@
 // The inbox of decisions: groups with one cause, decided in bulk or one by one.
 
-import { get, parse, post, session } from "./api.js";
+import { get, post, session } from "./api.js";
 import { confirmWithReason, empty, field, h, pager, problem, put, table } from "./dom.js";
+import { inputEditor } from "./editor.js";
 import { capital, count, link, plural, sum, time, words } from "./format.js";
 import { holdScroll, recall, remember } from "./place.js";
 import {
@@ -9,7 +10,6 @@ import {
   correction,
   diff,
   handlerName,
-  leaves,
   lines,
   member,
   payloads,
@@ -21,38 +21,6 @@ const PAGE = 10;
 const label = (choice, which) =>
   ({ happened: `Mark ${which} as done`, lost: `Mark ${which} as not done` })[choice] ??
   `${capital(choice)} ${which}`;
-
-/** One box for each member of an input. Only the boxes that were changed go into the patch. */
-function inputEditor({ action, input }) {
-  const editable = action.handler === "$edit" ? { fields: input.fields ?? {} } : input;
-  const boxes = leaves(editable).map(([path, leaf]) => {
-    const shown = typeof leaf === "string" ? leaf : JSON.stringify(leaf);
-    const box = h("textarea", { name: path.join("."), rows: 1 }, shown);
-    return { path, box, shown: box.value, isText: typeof leaf === "string" };
-  });
-  const patch = () => {
-    const changes = Object.create(null);
-    for (const { path, box, isText } of boxes.filter((each) => each.box.value !== each.shown)) {
-      const parent = path
-        .slice(0, -1)
-        .reduce((outer, name) => (outer[name] ??= Object.create(null)), changes);
-      try {
-        parent[path.at(-1)] = isText ? box.value : parse(box.value);
-      } catch {
-        throw new Error(`${box.name} must be a number or other JSON, not “${box.value}”.`);
-      }
-    }
-    return changes;
-  };
-  return {
-    element: h(
-      "div.editor",
-      {},
-      boxes.map(({ box }) => field(box.name, box)),
-    ),
-    patch,
-  };
-}
 
 /** Confirms a choice for `size` decisions. `target` names them, and `example` is one of them. */
 function decide({ plan, sending, decided }, option, size, target, example) {

@@ -1,9 +1,8 @@
 package dev.unpick.cli.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.unpick.cli.access.StateFolder;
 import dev.unpick.client.wire.Batches;
-import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.node.auth.Tokens;
 import java.io.File;
@@ -11,14 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 
 /**
  * A client's session, kept between commands: the receipts of what one principal has read from one
@@ -41,30 +38,20 @@ final class ReadLog {
 
   ReadLog(Path folder, String token) {
     this.folder = folder;
-    prefix = name(Tokens.claimant(token)) + "_";
+    prefix = StateFolder.name(Tokens.claimant(token)) + "_";
   }
 
   static ReadLog of(String token) {
-    String configured = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    Path state =
-        configured.isEmpty()
-            ? Path.of(System.getProperty("user.home"), ".local", "state")
-            : Path.of(configured);
-    return new ReadLog(state.resolve("unpick", "reads"), token);
+    return new ReadLog(StateFolder.of("reads"), token);
   }
 
   /**
    * The sight is what was read, and what it showed. Of equal ones, the first and the latest stay.
    */
   void remember(Object sight, String receipt) throws IOException {
-    Path first = folder.resolve(prefix + name(Json.write(sight)));
-    boolean again = current().stream().anyMatch(entry -> entry.file().equals(first));
-    // A receipt holds values, and a temporary file is private from its first byte.
-    Path draft = Files.createTempFile(Files.createDirectories(folder), ".", ".tmp");
-    Files.move(
-        Files.writeString(draft, receipt),
-        again ? Path.of(first + "_again") : first,
-        StandardCopyOption.ATOMIC_MOVE);
+    String first = prefix + StateFolder.name(sight);
+    boolean again = current().stream().anyMatch(entry -> entry.file().endsWith(first));
+    StateFolder.write(folder, again ? first + "_again" : first, receipt);
   }
 
   /** The latest that fit in a request. The others never will, and are dropped. */
@@ -111,9 +98,5 @@ final class ReadLog {
     }
     own.sort(Comparator.comparingLong(Entry::millis));
     return own;
-  }
-
-  private static String name(String text) {
-    return UUID.nameUUIDFromBytes(Json.escapeSurrogates(text).getBytes(UTF_8)).toString();
   }
 }

@@ -23,6 +23,8 @@ final class MirroredTable {
   private static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
 
+  private static final Pattern ESCAPE = Pattern.compile("\uFFFD(0000|d[89a-f][0-9a-f]{2}|fffd)");
+
   /** What PostgreSQL's text cannot hold, and what would be mistaken for its escape. */
   private static final Pattern ESCAPED =
       Pattern.compile("[\\x00\\p{Cs}]|\uFFFD(?=0000|d[89a-f][0-9a-f]{2}|fffd)");
@@ -48,12 +50,14 @@ final class MirroredTable {
   }
 
   private final Sql sql;
+  private final String service;
   private final String table;
   private final String qualified;
   private final Map<String, Column> columns = new LinkedHashMap<>();
 
   MirroredTable(Sql sql, String service, Schema.Table schema) {
     this.sql = sql;
+    this.service = service;
     table = schema.name();
     qualified = Sql.quote(service) + "." + Sql.quote(table);
     schema
@@ -114,13 +118,21 @@ final class MirroredTable {
         qualified);
   }
 
-  /** Creates the table and its columns. Returns false if its rows must be copied again. */
-  boolean prepare(Set<String> kept) throws SQLException {
+  /**
+   * Creates the table and its columns. Returns false if its rows must be copied again.
+   *
+   * @param lastCopy a new table refuses the rows of copies up to this, which a restore would load
+   */
+  boolean prepare(Set<String> kept, int lastCopy) throws SQLException {
     List<String> comment = comment();
     if (comment.isEmpty()) {
       sql.run(
-          "create table %s (_key text collate \"C\" primary key, _copy integer not null)"
-              .formatted(qualified));
+          """
+          create table %1$s (
+            _key text collate "C" primary key,
+            _copy integer not null constraint copied_after_%2$s check (_copy > %2$s))
+          """
+              .formatted(qualified, lastCopy));
       sql.run("comment on table %s is '%s'".formatted(qualified, COMMENT));
     } else if (!wasMirrored(kept)) {
       throw new CommandFailure(
@@ -190,13 +202,45 @@ final class MirroredTable {
   }
 
   int lastCopy() throws SQLException {
-    return Integer.parseInt(
-        sql.texts("select coalesce(max(_copy), 0) from " + qualified).getFirst());
+    String query =
+        """
+        select greatest(0, (select max(_copy) from %s), (
+          select max(substring(conname from '^copied_after_([0-9]+)$')::integer)
+          from pg_constraint where conrelid = to_regclass(?)))
+        """;
+    return Integer.parseInt(sql.texts(query.formatted(qualified), qualified).getFirst());
   }
 
-  /** Ends a copy. */
-  void deleteUnless(int copy) throws SQLException {
-    sql.run("delete from " + qualified + " where _copy <> ?", copy);
+  /** The statement that ends a copy. */
+  String deletionUnless(int copy) {
+    return "delete from " + qualified + " where _copy <> " + copy;
+  }
+
+  /** Deletions of some of the rows that a copy has not named, and that have no refused change. */
+  List<FeedPage.Row> uncopied(int copy, String after, int most) throws SQLException {
+    String query =
+        """
+        select _key from %s mirrored where _copy <> ? and _key > ? and not exists (
+          select from %s where service = ? and name = ? || mirrored._key collate "default")
+        order by _key limit ?
+        """;
+    return sql
+        .texts(
+            query.formatted(qualified, RefusedRows.TABLE),
+            copy,
+            storable(after),
+            service,
+            table + " ",
+            most)
+        .stream()
+        .map(key -> new FeedPage.Row(table, original(key), null))
+        .toList();
+  }
+
+  private static String original(String storable) {
+    return ESCAPE
+        .matcher(storable)
+        .replaceAll(unit -> Character.toString(Integer.parseInt(unit.group(1), 16)));
   }
 
   private static String[] keys(List<FeedPage.Row> rows) {

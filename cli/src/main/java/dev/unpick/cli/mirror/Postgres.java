@@ -61,6 +61,7 @@ final class Postgres implements AutoCloseable {
     }
     this.url = url;
     properties.setProperty("ApplicationName", "unpick mirror");
+    properties.setProperty("socketFactory", ClosableSockets.class.getName());
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("targetServerType", "primary");
     properties.setProperty("socketTimeout", Long.toString(patience.toSeconds()));

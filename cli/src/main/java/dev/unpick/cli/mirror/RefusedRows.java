@@ -3,7 +3,6 @@ package dev.unpick.cli.mirror;
 import dev.unpick.model.Json;
 import dev.unpick.model.view.FeedPage;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +38,12 @@ final class RefusedRows {
           service text,
           name text,
           reason text not null,
-          tried_at timestamptz not null default clock_timestamp(),
+          tried_at timestamptz not null default greatest(clock_timestamp(), '%1$s'),
           change text not null,
-          primary key (service, name))
-        """);
+          primary key (service, name),
+          constraint not_from_an_older_dump check (tried_at >= '%1$s'))
+        """
+            .formatted(sql.texts("select to_json(clock_timestamp()) #>> '{}'").getFirst()));
     sql.requireKey(TABLE);
     any = true;
   }
@@ -66,27 +67,16 @@ final class RefusedRows {
   }
 
   private int writeOrHalve(List<FeedPage.Row> rows, Writer writer) throws SQLException {
-    Savepoint before = sql.connection().setSavepoint();
-    try {
-      sql.run("set constraints all deferred");
-      writer.write(rows);
-      // A deferred constraint is checked here, where its rows can be found, and not at the commit.
-      sql.run("set constraints all immediate");
-      sql.connection().releaseSavepoint(before);
+    SQLException refusal = sql.refusalOf(() -> writer.write(rows));
+    if (refusal == null) {
       return rows.size();
-    } catch (SQLException e) {
-      if (!Postgres.isAboutARow(e)) {
-        throw e;
-      }
-      sql.connection().rollback(before);
-      sql.connection().releaseSavepoint(before);
-      if (rows.size() == 1) {
-        keep(rows.getFirst(), e);
-        return 0;
-      }
-      return writeOrHalve(rows.subList(0, rows.size() / 2), writer)
-          + writeOrHalve(rows.subList(rows.size() / 2, rows.size()), writer);
     }
+    if (rows.size() == 1) {
+      keep(rows.getFirst(), refusal);
+      return 0;
+    }
+    return writeOrHalve(rows.subList(0, rows.size() / 2), writer)
+        + writeOrHalve(rows.subList(rows.size() / 2, rows.size()), writer);
   }
 
   private void keep(FeedPage.Row row, SQLException refusal) throws SQLException {
@@ -102,11 +92,15 @@ final class RefusedRows {
   /** Tries some again now and then, since the index or the constraint may have gone. */
   void retry(Writer writer) throws SQLException {
     if (any && System.nanoTime() - nextRetryNanos >= 0) {
-      while (write(longestUntried(), writer) > 0) {
-        // So may more.
-      }
-      nextRetryNanos = System.nanoTime() + RETRY.toNanos();
+      retryNow(writer);
     }
+  }
+
+  void retryNow(Writer writer) throws SQLException {
+    while (write(longestUntried(), writer) > 0) {
+      // So may more.
+    }
+    nextRetryNanos = System.nanoTime() + RETRY.toNanos();
   }
 
   private List<FeedPage.Row> longestUntried() throws SQLException {

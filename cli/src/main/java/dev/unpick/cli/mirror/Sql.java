@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,30 @@ record Sql(Connection connection) {
       bound.setObject(index + 1, parameters[index]);
     }
     return bound;
+  }
+
+  interface Step {
+    void run() throws SQLException;
+  }
+
+  /** Null if a step has been taken. If PostgreSQL refuses one of its rows, nothing of it stays. */
+  @Nullable SQLException refusalOf(Step step) throws SQLException {
+    Savepoint before = connection.setSavepoint();
+    try {
+      run("set constraints all deferred");
+      step.run();
+      // A deferred constraint is checked here, where its rows can be found, and not at the commit.
+      run("set constraints all immediate");
+      connection.releaseSavepoint(before);
+      return null;
+    } catch (SQLException e) {
+      if (!Postgres.isAboutARow(e)) {
+        throw e;
+      }
+      connection.rollback(before);
+      connection.releaseSavepoint(before);
+      return e;
+    }
   }
 
   /** Unlike "if not exists", it needs no right to create a schema that is there. */

@@ -38,6 +38,12 @@ final class Target implements AutoCloseable {
 
   private static final String STATE_TABLE = "unpick_mirror.services";
 
+  /** Copies are numbered on from this, so that those in an older dump have lower numbers. */
+  private static final String SECONDS =
+      "select extract(epoch from clock_timestamp() - '2025-01-01Z')::integer";
+
+  private static final int DELETED_AT_ONCE = 1024;
+
   private final Connection connection;
   private final Sql sql;
   private final String service;
@@ -65,16 +71,12 @@ final class Target implements AutoCloseable {
         .contains("t");
   }
 
-  /**
-   * For a mirror that has run here before. A restore would load its old rows into tables that were
-   * made meanwhile, and nothing would show it.
-   */
+  /** For a mirror that has run here before. A restore must find none of its tables made. */
   void requireNotEmptied() throws SQLException {
-    if (sql.texts("select 1 from pg_namespace where nspname in ('unpick_mirror', ?)", service)
-        .isEmpty()) {
+    if (sql.texts("select 1 where to_regclass(?) is not null", STATE_TABLE).isEmpty()) {
       throw new SQLException(
-          "All that was mirrored is gone, as before a restore. To copy it again instead, restart"
-              + " the mirror",
+          STATE_TABLE
+              + " is gone, as before a restore. To copy all again instead, restart the mirror",
           Postgres.NO_TABLE);
     }
   }
@@ -98,13 +100,14 @@ final class Target implements AutoCloseable {
     Set<String> kept = load(cluster);
     sql.createSchema(service);
     boolean whole = !recopy;
+    int lastCopy = Math.max(copy, Integer.parseInt(sql.texts(SECONDS).getFirst()));
     var layout = new ArrayList<String>();
     var names = new ArrayList<>(List.of(RefusedRows.TABLE));
     tables.clear();
     for (Schema.Table table : withThoseKept(schema, kept)) {
       var mirrored = new MirroredTable(sql, service, table);
       if (selection.includes(service, table.name()) || mirrored.wasMirrored(kept)) {
-        whole &= mirrored.prepare(kept);
+        whole &= mirrored.prepare(kept, lastCopy);
         layout.addAll(mirrored.layout());
         names.add(mirrored.qualified());
         tables.put(table.name(), mirrored);
@@ -114,6 +117,7 @@ final class Target implements AutoCloseable {
     layout.addAll(shapes.identities());
     whole &= kept.containsAll(shapes.identities());
     cursor = whole ? cursor : null;
+    copy = cursor == null ? lastCopy : copy;
     sql.run(
         "update unpick_mirror.services set cursor = ?, layout = ?, copying = ? where service = ?",
         cursor,
@@ -183,13 +187,11 @@ final class Target implements AutoCloseable {
       refused.clear();
     }
     refused.write(rows, this::writeRows);
-    if (page.caughtUp()) {
-      refused.retry(this::writeRows);
-    }
     if (copying && !page.copying()) {
-      for (MirroredTable table : tables.values()) {
-        table.deleteUnless(copy);
-      }
+      deleteUncopied();
+      refused.retryNow(this::writeRows);
+    } else if (page.caughtUp()) {
+      refused.retry(this::writeRows);
     }
     String refusal = refused.describe();
     int moved =
@@ -212,6 +214,26 @@ final class Target implements AutoCloseable {
     cursor = page.cursor();
     copying = page.copying();
     return refusal;
+  }
+
+  /** One statement satisfies the foreign keys among the tables. Failing that, it goes by rows. */
+  private void deleteUncopied() throws SQLException {
+    var deletes = new ArrayList<String>();
+    for (MirroredTable table : tables.values()) {
+      deletes.add("d%d as (%s)".formatted(deletes.size(), table.deletionUnless(copy)));
+    }
+    if (deletes.isEmpty()
+        || sql.refusalOf(() -> sql.texts("with " + String.join(", ", deletes) + " select 1"))
+            == null) {
+      return;
+    }
+    for (MirroredTable table : tables.values()) {
+      List<FeedPage.Row> gone = table.uncopied(copy, "", DELETED_AT_ONCE);
+      while (!gone.isEmpty()) {
+        refused.write(gone, this::writeRows);
+        gone = table.uncopied(copy, gone.getLast().key(), DELETED_AT_ONCE);
+      }
+    }
   }
 
   private void writeRows(List<FeedPage.Row> rows) throws SQLException {

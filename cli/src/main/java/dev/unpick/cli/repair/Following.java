@@ -9,6 +9,7 @@ import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.RepairWatch;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -44,6 +45,13 @@ public record Following(Terminal terminal, Connection connection, long id) {
   Outcome report() {
     RepairSummary summary = connection.inspector().summary(id);
     terminal.say(RepairText.summary(summary));
+    try {
+      ShownPlans.of(connection.token()).remember(summary.repair());
+    } catch (IOException e) {
+      terminal.warn(
+          "`repair apply` will not notice if this is added to, since it cannot be noted (%s)."
+              .formatted(e));
+    }
     List<String> steps = nextSteps(summary);
     if (!steps.isEmpty()) {
       terminal.say("\n" + ChangeText.block("Next", steps));

@@ -19,6 +19,7 @@ import dev.unpick.terminal.RepairWatch;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -150,17 +151,19 @@ public final class RepairCommand {
     private boolean detached;
 
     @Override
-    protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+    protected Object run(Terminal terminal, Connection connection)
+        throws IOException, InterruptedException {
       if (unlimited && limit != null) {
         throw new CommandFailure("Give --limit or --no-limit, not both");
       }
       var following = new Following(terminal, connection, id);
+      int seen = ShownPlans.of(connection.token()).ordersSeen(connection.repair(id));
       if (!unlimited && limit == null) {
         limit =
             Following.limitFor(
                 RepairText.sum(following.await(RepairWatch::isDrafted), Tally::outsideCount));
       }
-      await(connection.operator().apply(id, reason, limit));
+      await(connection.operator().apply(id, new Orders.Apply(reason, limit, seen)));
       return detached ? following.report() : following.finish();
     }
   }

@@ -46,6 +46,10 @@ enum FileFormat {
    * The text without its byte order mark. Reading it fails at bytes that are not in the encoding.
    */
   static BufferedReader open(Path file, Charset encoding) throws IOException {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new CommandFailure(
+          file + " must be an ordinary file, since it is checked first and then read again");
+    }
     var bytes = BOMInputStream.builder().setInputStream(Files.newInputStream(file)).get();
     return new BufferedReader(new InputStreamReader(bytes, encoding.newDecoder()));
   }

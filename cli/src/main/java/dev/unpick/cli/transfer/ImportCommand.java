@@ -9,7 +9,6 @@ import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -64,10 +63,6 @@ public final class ImportCommand extends ConnectedCommand {
 
   @Override
   protected Imported run(Terminal terminal, Connection connection) throws IOException {
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new CommandFailure(
-          file + " must be an ordinary file, since it is checked first and then read again");
-    }
     Schema.Table target = connection.table(table);
     if (target.handlersOnly()) {
       throw new CommandFailure("Only handlers write " + table + ", so it takes no import");

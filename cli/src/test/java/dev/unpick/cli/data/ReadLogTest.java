@@ -21,7 +21,11 @@ class ReadLogTest {
   @TempDir Path secrets;
 
   private ReadLog log(String keys, String principal) {
-    var tokens = new Tokens("shop", KeyRing.createIfMissing(secrets.resolve(keys)));
+    return log("shop", keys, principal);
+  }
+
+  private ReadLog log(String cluster, String keys, String principal) {
+    var tokens = new Tokens(cluster, KeyRing.createIfMissing(secrets.resolve(keys)));
     return new ReadLog(
         folder, tokens.mint(Identity.of(principal, Role.STAFF, Duration.ofHours(1))));
   }
@@ -41,9 +45,16 @@ class ReadLogTest {
 
     assertThat(log("one", "ann").recall(9).receipts()).containsExactlyInAnyOrder("first", "third");
     assertThat(log("one", "bob").recall(9).receipts()).isEmpty();
-    assertThat(log("made again", "ann").recall(9).receipts()).isEmpty();
+    assertThat(log("cafe", "one", "ann").recall(9).receipts()).isEmpty();
     assertThat(Files.getPosixFilePermissions(folder.toFile().listFiles()[0].toPath()))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void readsStayCitedWhenAnotherKeySignsTheToken() throws IOException {
+    log("old key", "ann").remember("tea", "receipt");
+
+    assertThat(log("new key", "ann").recall(9).receipts()).containsExactly("receipt");
   }
 
   @Test

@@ -3,6 +3,10 @@ package dev.unpick.cli.mirror;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.unpick.lab.postgres.Programs;
+import dev.unpick.node.auth.Certificates;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.TlsFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -28,7 +32,19 @@ final class TestPostgres {
     folder = Files.createTempDirectory("postgres");
     Programs.handOver(folder);
     Programs.run(programs.command("initdb", "-N", "-EUTF8", "--locale=C", "-Utest", folder));
+    offerTls();
     start();
+  }
+
+  private void offerTls() throws IOException {
+    String names =
+        "{name: pg, tls: true, replicas: 1, jars: [{path: .}], services: [{name: a}], nodes: [{name: n, port:"
+            + " 1024}]}";
+    Cluster cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), names));
+    Certificates.issue(cluster, false);
+    TlsFiles files = cluster.tlsFiles(cluster.nodeOrThrow("n"));
+    Programs.handOver(Files.move(files.certificate(), folder.resolve("server.crt")));
+    Programs.handOver(Files.move(files.key(), folder.resolve("server.key")));
   }
 
   static int freePort() throws IOException {
@@ -39,7 +55,7 @@ final class TestPostgres {
 
   void start() throws IOException, InterruptedException {
     // Without a synchronous commit, a crash takes back some transactions that were acknowledged.
-    String options = "-p %d -h 127.0.0.1 -k '' -F -c synchronous_commit=off".formatted(port);
+    String options = "-p %d -h 127.0.0.1 -k '' -F -l -c synchronous_commit=off".formatted(port);
     Programs.run(
         programs.command("pg_ctl", "start", "-D", folder, "-l", folder + "/log", "-o", options));
   }

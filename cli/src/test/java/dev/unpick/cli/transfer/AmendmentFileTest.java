@@ -25,6 +25,13 @@ class AmendmentFileTest {
     assertThat(values(",", "action,name\n1-17, Mug")).isEqualTo(Map.of("name", " Mug"));
   }
 
+  @Test
+  void whatCannotBeReadTwiceIsRefused() {
+    var device = new AmendmentFile(Path.of("/dev/null"), FileFormat.CSV, ",", List.of());
+
+    assertThatThrownBy(() -> device.read((_, _) -> {})).hasMessageContaining("an ordinary file");
+  }
+
   @ParameterizedTest
   @CsvSource({"';', 1.200", "',', 1.23457E+12", "',', 4E+15"})
   void aNumberThatASpreadsheetMayHaveChangedIsRefused(String delimiter, String cell) {

@@ -132,12 +132,14 @@ public final class Tokens {
     }
   }
 
-  /** Names the cluster, key and principal that a token claims, without verifying it. */
-  public static String claimant(String token) {
+  /** The same for all of a principal's tokens, whichever key has signed them. */
+  public record Claimant(List<String> clusters, String principal) {}
+
+  /** Whose a token claims to be, without verifying it. */
+  public static Claimant claimant(String token) {
     try {
-      SignedJWT jwt = SignedJWT.parse(token);
-      JWTClaimsSet claims = jwt.getJWTClaimsSet();
-      return claims.getAudience() + " " + jwt.getHeader().getKeyID() + " " + claims.getSubject();
+      JWTClaimsSet claims = SignedJWT.parse(token).getJWTClaimsSet();
+      return new Claimant(claims.getAudience(), String.valueOf(claims.getSubject()));
     } catch (ParseException e) {
       throw refuse("is malformed: " + e.getMessage());
     }

@@ -1,0 +1,85 @@
+package dev.unpick.cli.mirror;
+
+import static dev.unpick.cli.mirror.TestPostgres.ask;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+/** The mirror when its database is emptied or restored. */
+class MirrorRestoreTest extends MirrorFixture {
+  @Test
+  void rowsThatARepairRemovedGo_whenTheMirrorsStateWasLost() throws Exception {
+    test.as("ann").insert(THING, "kept", Map.of());
+    test.as("bot").insert(THING, "ghost", Map.of());
+    mirror();
+    sql("drop schema unpick_mirror cascade");
+    test.revoke("bot");
+
+    mirror();
+
+    assertThat(keys("order")).containsExactly("kept");
+  }
+
+  @Test
+  void itWritesNothingDuringARestore_andTrustsNoRestoredTable() throws Exception {
+    test.as("bot").insert(SECRET, "ghost", Map.of());
+    mirror();
+    sql("create table dump as select * from \"Shop\".secret");
+    test.revoke("bot");
+    test.as("ann").insert(SECRET, "kept", Map.of());
+    mirror();
+
+    sql("drop table \"Shop\".secret; create table \"Shop\".secret as select * from dump");
+    assertThatThrownBy(this::mirror).hasMessageContaining("being restored");
+    sql("alter table \"Shop\".secret add primary key (_key)");
+    mirror();
+
+    assertThat(keys("secret")).containsExactly("kept");
+  }
+
+  @Test
+  void aRunningMirrorLeavesAnEmptiedDatabaseToItsRestore() throws Exception {
+    test.as("ann").insert(SECRET, "quiet", Map.of());
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      var _ = threads.submit(() -> mirror(false));
+      try {
+        awaitRow("Shop", "secret");
+        String tables = "select 1 from pg_tables where schemaname in ('Shop', 'unpick_mirror')";
+        sql(
+            "alter schema \"Shop\" rename to dumped; alter schema unpick_mirror rename to"
+                + " dumped_state; create schema \"Shop\"; create schema unpick_mirror");
+
+        while (!said.toString().contains("as before a restore")) {
+          assertThat(ask(database, tables)).isEmpty();
+          Thread.sleep(50);
+        }
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  @Test
+  void aRestoreLoadsNoOldRowsIntoANewMirrorsTables() throws Exception {
+    test.as("bot").insert(SECRET, "ghost", Map.of());
+    mirror();
+    sql("create table dump as select * from \"Shop\".secret");
+    sql("create table refusals as select 'Shop' a, 'secret ghost' b, '' c, now() d, '{}' e");
+    test.revoke("bot");
+    sql("drop schema \"Shop\", unpick_mirror cascade");
+    Thread.sleep(1000); // No dump is newer.
+    mirror();
+
+    assertThatThrownBy(() -> sql("insert into \"Shop\".secret select * from dump"))
+        .hasMessageContaining("copied_after");
+    assertThatThrownBy(() -> sql("insert into unpick_mirror.refused select * from refusals"))
+        .hasMessageContaining("older_dump");
+
+    test.as("ann").insert(SECRET, "new", Map.of());
+    mirror();
+    assertThat(keys("secret")).containsExactly("new");
+  }
+}
