@@ -8,8 +8,8 @@
 - **Fix.** One more connection asks the primary for its sessions, and ends any connection that it does not know. Logins have a short
   timeout, and ask for the primary. An unknown database is waited for, once the mirror has begun. `--recopy` holds until it has been carried
   out.
-- **Test.** `MirrorTest.aStatementOnAPrimaryThatHangsEndsOnceAnotherAnswers` and `aStandbyIsPassedOver_andADroppedDatabaseIsWaitedFor`. No
+- **Test.** `MirrorFaultsTest.aStatementOnAPrimaryThatHangsEndsOnceAnotherAnswers` and `aStandbyIsPassedOver_andADroppedDatabaseIsWaitedFor`. No
   test holds the last.
 - **Found in the fix** by an outside check of the fixes, by a model. Having waited for a dropped database, the mirror made its tables in the
   new one, and `pg_restore` loaded revoked rows into them. A running mirror now waits while all that it made is gone
-  (`MirrorTest.aRunningMirrorLeavesAnEmptiedDatabaseToItsRestore`). One that is started in that gap cannot know.
+  (`MirrorRestoreTest.aRunningMirrorLeavesAnEmptiedDatabaseToItsRestore`).

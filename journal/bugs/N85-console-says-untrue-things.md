@@ -17,6 +17,5 @@ them in a browser. It poses as the node for a repair that is stopping, a patch's
 | Untrue or missing words on Reinstate, Discard, Stop, a cascade, a limit and a patch | Fixed texts | They follow the repair |
 
 **Costs, and what is left.** An open inbox lists the groups every 3 s. Listings that were closed before this keep their status.
-A plan still follows live traffic after it was read, within its limit on outside effects. `unpick repair apply` shows no
-plan, and so sends no `ordersSeen`. Redrawing every tab whenever a count moves was dropped at the design stage: under
+A plan still follows live traffic after it was read, within its limit on outside effects. Redrawing every tab whenever a count moves was dropped at the design stage: under
 traffic nobody could read one.

@@ -126,6 +126,31 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(len(session.receipts), 1)
         self.assertNotIn(stale, session.receipts)
 
+    def test_asking_again_after_a_stale_receipt_replaces_the_answer(self):
+        session = self.connect().session()
+        answers = [{"action": "1-1", "receipt": "stale"}, {"action": "1-2", "receipt": "fresh"}]
+        with mock.patch.object(session._client, "_write", side_effect=answers):
+            session.invoke("shop", "price", {"item": "tea"})
+            session._citations.refused(session.receipts)
+            session.invoke("shop", "price", {"item": "tea"})
+        self.assertEqual(session.receipts, ["fresh"])
+
+    def test_a_save_puts_back_what_an_interrupted_save_changed(self):
+        client = self.connect()
+        session = client.session()
+        session.insert("shop", "items", "py-interrupted", {"note": "open"})
+        row = session.get("shop", "items", "py-interrupted")
+        write = client._write
+
+        def interrupted(*request):
+            write(*request)
+            raise KeyboardInterrupt
+
+        with mock.patch.object(client, "_write", interrupted), self.assertRaises(KeyboardInterrupt):
+            session.save("shop", "items", "py-interrupted", {**row, "note": "held"})
+        session.save("shop", "items", "py-interrupted", row)
+        self.assertEqual(client.session().get("shop", "items", "py-interrupted")["note"], "open")
+
     def test_a_save_puts_back_what_a_save_with_no_answer_changed(self):
         client = self.connect()
         session = client.session()

@@ -1,5 +1,6 @@
 """The receipts that a session cites."""
 
+import logging
 import time
 from collections.abc import Hashable, Sequence
 from typing import NamedTuple
@@ -25,6 +26,7 @@ class Citations:
         self._latest: dict[Hashable, _Read] = {}
         self._earlier: list[_Read] = []
         self._refused: set[str] = set()
+        self._warned = False
 
     def add(self, source: Hashable, shown: str, receipt: str) -> None:
         last = self._latest.pop(source, None)
@@ -36,9 +38,6 @@ class Citations:
         self._earlier = [read for read in self._earlier if read.receipt not in self._refused]
         self._refused.discard(receipt)
         self._trim()
-
-    def add_answer(self, action: str, receipt: str) -> None:
-        self._latest[action] = _Read(action, "", receipt, time.time())
 
     def refused(self, receipts: Sequence[str]) -> None:
         """One of these is stale. From the next read on, none is cited that has been read again."""
@@ -59,3 +58,9 @@ class Citations:
             first: dict[Hashable, int] = {}
             later = (i for i, read in enumerate(earlier) if first.setdefault(read.source, i) != i)
             del earlier[next(later, 0)]
+            if not self._warned:
+                self._warned = True
+                logging.getLogger("unpick").warning(
+                    "A session has no room to cite all that it has read again, so a repair will not ask about"
+                    " writes that rest on the oldest. Begin unrelated work with a new session."
+                )

@@ -159,6 +159,11 @@ class Session:
             if refused.problem == "unavailable":
                 apply(None)
             raise
+        except BaseException as failure:
+            # An interrupt or a signal's timeout leaves the outcome unknown. A row that is no JSON was never sent.
+            if not isinstance(failure, TypeError | ValueError):
+                apply(None)
+            raise
         apply(saved.action)
         return saved
 
@@ -174,5 +179,5 @@ class Session:
                 self._citations.refused(cited)
             raise
         if "receipt" in saved:
-            self._citations.add_answer(saved["action"], saved["receipt"])
+            self._citations.add(_json.dumps(request), saved["action"], saved["receipt"])
         return Saved(saved["action"], saved.get("answer"))

@@ -51,7 +51,7 @@ final class Calls {
     open.add(result);
     long deadline = System.nanoTime() + patience.toNanos();
     link.run(() -> attempt(call, deadline, nodes.size(), false, result));
-    return result.whenComplete((_, _) -> open.remove(result));
+    return result.whenComplete((_, _) -> open.remove(result)).copy();
   }
 
   private void attempt(

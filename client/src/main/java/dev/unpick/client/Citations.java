@@ -1,7 +1,6 @@
 package dev.unpick.client;
 
 import dev.unpick.client.wire.Batches;
-import dev.unpick.model.ActionId;
 import dev.unpick.model.Limits;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +28,7 @@ final class Citations {
   private final Map<Object, Read> latest = new LinkedHashMap<>();
   private final List<Read> earlier = new ArrayList<>();
   private final Set<String> refused = new HashSet<>();
+  private boolean warned;
 
   void add(Object source, String shown, String receipt) {
     Read last = latest.remove(source);
@@ -40,10 +40,6 @@ final class Citations {
     earlier.removeIf(read -> refused.contains(read.receipt()));
     refused.remove(receipt);
     trim(0);
-  }
-
-  void addAnswer(ActionId action, String receipt) {
-    latest.put(action, new Read(action, "", receipt, Instant.now()));
   }
 
   /** One of these is stale. From the next read on, none is cited that has been read again. */
@@ -85,6 +81,15 @@ final class Citations {
         index++;
       }
       earlier.remove(index < earlier.size() ? index : 0);
+      if (!warned) {
+        warned = true;
+        System.getLogger(Session.class.getName())
+            .log(
+                System.Logger.Level.WARNING,
+                "A session has no room to cite all that it has read again, so a repair will not ask"
+                    + " about writes that rest on the oldest. Begin unrelated work with a new"
+                    + " session.");
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.unpick.client;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,9 @@ final class RowCopy {
   private List<ObjectNode> possible;
 
   private boolean edited;
+
+  /** The saves of it that have no answer yet. */
+  final List<Request.Edit> underway = new ArrayList<>();
 
   RowCopy(Request.Get read, ObjectNode fields) {
     this.read = read;
@@ -41,7 +45,12 @@ final class RowCopy {
   }
 
   List<String> left() {
-    return edited ? possible.stream().map(Json::write).toList() : List.of();
+    if (!edited && underway.isEmpty()) {
+      return List.of();
+    }
+    Stream<ObjectNode> coming =
+        underway.stream().map(it -> after(possible.getLast(), it, selection()));
+    return Stream.concat(possible.stream(), coming).distinct().map(Json::write).toList();
   }
 
   /**

@@ -46,7 +46,7 @@ public final class Session {
     Request.Change change = request.change();
     Optional<RowCopy> base = baseOf(request);
     if (change instanceof Request.Edit save && base.isPresent()) {
-      change = withLeft(save, base.get());
+      change = begin(save, base.get());
     }
     List<String> replaced = base.map(RowCopy::selection).orElse(List.of());
     return client
@@ -54,14 +54,16 @@ public final class Session {
         .whenComplete(
             (saved, failure) -> {
               if (failure == null) {
-                remember(saved);
+                remember(request, saved);
                 apply(request, replaced, saved.action());
               } else if (is(failure, Problem.UNAVAILABLE)) {
                 apply(request, replaced, null);
               } else if (is(failure, Problem.STALE_RECEIPT)) {
                 refused(cited);
               }
-            });
+              base.ifPresent(copy -> end((Request.Edit) request.change(), copy));
+            })
+        .copy(); // A caller that ends the future itself, as with a timeout, would skip all that.
   }
 
   public List<String> receipts() {
@@ -90,9 +92,10 @@ public final class Session {
     }
   }
 
-  private synchronized void remember(Saved saved) {
+  private synchronized void remember(Request.Write request, Saved saved) {
     if (saved.receipt() != null) {
-      citations.addAnswer(saved.action(), saved.receipt());
+      citations.add(
+          List.of(request.service(), request.change()), saved.action().toString(), saved.receipt());
     }
   }
 
@@ -105,9 +108,14 @@ public final class Session {
         : Optional.empty();
   }
 
-  private synchronized Request.Edit withLeft(Request.Edit save, RowCopy base) {
-    return new Request.Edit(
-        save.op(), save.table(), save.key(), save.fields(), save.clear(), base.left());
+  private synchronized Request.Edit begin(Request.Edit save, RowCopy base) {
+    List<String> left = base.left();
+    base.underway.add(save);
+    return new Request.Edit(save.op(), save.table(), save.key(), save.fields(), save.clear(), left);
+  }
+
+  private synchronized void end(Request.Edit save, RowCopy base) {
+    base.underway.remove(save);
   }
 
   /** Only a save shows the caller's copy of the row. Other edits leave that copy as it was. */

@@ -15,7 +15,9 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.Grants;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
@@ -214,6 +216,20 @@ class ClientTest {
       await(session.write(Request.save("shop", "items", "loop", row.put("price", price))));
     }
     assertThat(read("shop", "items", "loop").path("price").asInt()).isEqualTo(260);
+  }
+
+  @Test
+  void aSessionCitesEachOfManyValuesThatItHasReadOfOneRow() {
+    Session session = client.session(staff);
+    var receipts = new ArrayList<String>();
+    for (int price = 0; price <= Limits.RECEIPTS; price++) {
+      await(
+          client.write(
+              staff, Request.upsert("shop", "items", "polled", json("{'price':" + price + "}"))));
+      receipts.add(await(session.get(Request.get("shop", "items", "polled"))).receipt());
+    }
+
+    KnownBug.stillBreaks(() -> assertThat(session.receipts()).hasSameSizeAs(receipts));
   }
 
   @Test

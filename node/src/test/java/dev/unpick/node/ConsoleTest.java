@@ -165,12 +165,12 @@ class ConsoleTest {
       browser.click("pricer");
       browser.clickInRow("99.00", "shop · direct edit");
       browser.click("Change its input…");
-      browser.type("fields.amount", "1.20");
+      browser.type("fields.price", "1.20");
       browser.click("Add to the amendments");
       browser.sees("Amend actions");
       assertThat(browser.run("return document.querySelector('textarea').value"))
           .asString()
-          .endsWith("\"input\":{\"fields\":{\"amount\":1.20}}}\n");
+          .endsWith("\"input\":{\"fields\":{\"price\":1.20}}}\n");
       browser.type("reason", "the new price");
       browser.click("Draft a plan");
       browser.sees("Amend 1 action", "The plan is ready", "amount 99.00→1.20");

@@ -1,6 +1,5 @@
 package dev.unpick.cli.data;
 
-
 import dev.unpick.cli.access.StateFolder;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.Limits;

@@ -207,8 +207,9 @@ final class MirroredTable {
         select greatest(0, (select max(_copy) from %s), (
           select max(substring(conname from '^copied_after_([0-9]+)$')::integer)
           from pg_constraint where conrelid = to_regclass(?)))
-        """;
-    return Integer.parseInt(sql.texts(query.formatted(qualified), qualified).getFirst());
+        """
+            .formatted(qualified);
+    return Integer.parseInt(sql.texts(query, qualified).getFirst());
   }
 
   /** The statement that ends a copy. */
@@ -223,16 +224,9 @@ final class MirroredTable {
         select _key from %s mirrored where _copy <> ? and _key > ? and not exists (
           select from %s where service = ? and name = ? || mirrored._key collate "default")
         order by _key limit ?
-        """;
-    return sql
-        .texts(
-            query.formatted(qualified, RefusedRows.TABLE),
-            copy,
-            storable(after),
-            service,
-            table + " ",
-            most)
-        .stream()
+        """
+            .formatted(qualified, RefusedRows.TABLE);
+    return sql.texts(query, copy, storable(after), service, table + " ", most).stream()
         .map(key -> new FeedPage.Row(table, original(key), null))
         .toList();
   }

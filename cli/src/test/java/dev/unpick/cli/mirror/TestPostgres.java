@@ -38,8 +38,8 @@ final class TestPostgres {
 
   private void offerTls() throws IOException {
     String names =
-        "{name: pg, tls: true, replicas: 1, jars: [{path: .}], services: [{name: a}], nodes: [{name: n, port:"
-            + " 1024}]}";
+        "{name: pg, tls: true, replicas: 1, jars: [{path: .}], services: [{name: a}], nodes:"
+            + " [{name: n, port: 1024}]}";
     Cluster cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), names));
     Certificates.issue(cluster, false);
     TlsFiles files = cluster.tlsFiles(cluster.nodeOrThrow("n"));

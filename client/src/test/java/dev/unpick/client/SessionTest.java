@@ -1,0 +1,88 @@
+package dev.unpick.client;
+
+import static dev.unpick.client.UnpickClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.wire.Topology;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SessionTest {
+  private static final Request.Write ASK =
+      new Request.Write("shop", new Request.Invoke("price", "{}"), "", List.of());
+
+  private final FakeNode node = new FakeNode();
+  private final UnpickClient client;
+  private final Session session;
+
+  SessionTest() throws IOException {
+    var urls = List.of(node.url());
+    node.topology =
+        new Topology(Map.of("shop", new Topology.Service(1, 1, Map.of())), List.of(urls, urls));
+    client = UnpickClient.connect(urls, "token");
+    session = client.session("token");
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    node.close();
+  }
+
+  private CompletableFuture<Saved> save(int count) {
+    ObjectNode row = Json.read("{\"count\":" + count + "}", ObjectNode.class);
+    return session.write(Request.save("shop", "items", "tea", row));
+  }
+
+  private void answerWith(String action, String receipt) {
+    node.answer =
+        _ -> "\"action\":\"%s\",\"answer\":1,\"receipt\":\"%s\"".formatted(action, receipt);
+  }
+
+  @Test
+  void aSaveThatItsCallerGaveUpOnCounts_beforeItsAnswerAndAfter() throws InterruptedException {
+    node.answer = _ -> "\"fields\":{\"count\":1},\"receipt\":\"read\"";
+    await(session.get(Request.get("shop", "items", "tea")));
+    node.received.clear();
+    var gate = new CompletableFuture<Boolean>();
+    node.answer =
+        request ->
+            gate.join() && request.path("fields").path("count").asInt() == 2
+                ? FakeNode.SAVED + ",\"receipt\":\"saved\""
+                : FakeNode.refusal(Problem.REJECTED);
+
+    save(2).cancel(true);
+    var meanwhile = save(1);
+    gate.complete(true);
+
+    assertThatThrownBy(() -> await(meanwhile)).isInstanceOf(RefusedException.class);
+    assertThat(node.received)
+        .anyMatch(it -> it.path("left").toString().equals("[{\"count\":1},{\"count\":2}]"));
+    while (!session.receipts().contains("saved")) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void askingAgainAfterAStaleReceiptReplacesTheAnswer() {
+    answerWith("1-1", "stale");
+    await(session.write(ASK));
+    node.answer = _ -> FakeNode.refusal(Problem.STALE_RECEIPT);
+    assertThatThrownBy(() -> await(save(1))).isInstanceOf(RefusedException.class);
+
+    answerWith("1-2", "fresh");
+    await(session.write(ASK));
+
+    assertThat(session.receipts()).containsExactly("fresh");
+  }
+}
