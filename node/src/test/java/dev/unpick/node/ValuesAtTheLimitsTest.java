@@ -3,6 +3,7 @@ package dev.unpick.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.UnpickClient;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.node.auth.Role;
@@ -12,7 +13,9 @@ import dev.unpick.sdk.Service;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 class ValuesAtTheLimitsTest {
   record Nest(String key, BigDecimal number, @Nullable Nest inner) {}
 
+  record Said(String key, String text) {}
+
+  private static final Endpoint<Said> SAY = new Endpoint<>("sales", "say", Said.class, "key");
   private static final Endpoint<Nest> ECHO = new Endpoint<>("sales", "echo", Nest.class, "key");
 
   private static String nest(BigDecimal number, int depth) {
@@ -83,6 +89,57 @@ class ValuesAtTheLimitsTest {
           assertThat(history.body()).contains("7".repeat(50));
         }
       }
+    }
+  }
+
+  @Test
+  void soIsATextAtTheLimitOfItsSize_andTheJavaClientReadsIt(@TempDir Path folder) throws Exception {
+    var services =
+        List.of(
+            Service.named("shop").tables(Shop.ITEMS).build(),
+            Service.named("sales").handler(Handler.answering(SAY, 1, (_, in) -> in)).build());
+    try (var shop = new ShopCluster(folder, 3, "").start(services);
+        UnpickClient client = shop.client()) {
+      String admin = shop.token("admin", Role.OPERATOR);
+      var random = new SplittableRandom(1);
+      var taken = new ArrayList<String>();
+      for (int round = 0; round < 12; round++) {
+        String letter = List.of("a", "\u00e9", "\u20ac", "\"").get(random.nextInt(4));
+        int room = Limits.INPUT_CHARS - Json.write(new Said("k", "")).length() + round % 4 - 2;
+        int each = Json.write(letter).length() - 2;
+        String input =
+            Json.write(new Said("k", letter.repeat(room / each) + "x".repeat(room % each)));
+
+        var echo =
+            shop.send(
+                round % 3,
+                admin,
+                "POST",
+                "/v1/invoke",
+                "{\"service\":\"sales\",\"handler\":\"say\",\"input\":%s}".formatted(input));
+
+        boolean fits = input.length() <= Limits.INPUT_CHARS;
+        assertThat(echo.body().contains(fits ? input : "too-large")).as("round %s", round).isTrue();
+        if (fits) {
+          taken.add(input);
+        }
+      }
+      assertThat(taken).hasSize(9);
+      for (int node = 0; node < 3; node++) {
+        var history = shop.send(node, admin, "GET", "/v1/export/history?service=sales", "");
+        assertThat(taken.stream().filter(history.body()::contains).count()).isPositive();
+      }
+      Said said = Json.read(taken.getLast(), Said.class);
+      JsonNode answer =
+          client
+              .call(
+                  admin,
+                  "POST",
+                  "/v1/invoke",
+                  Map.of("service", "sales", "handler", "say", "input", said),
+                  JsonNode.class)
+              .join();
+      assertThat(answer.findValue("text").asText().equals(said.text)).isTrue();
     }
   }
 }

@@ -26,6 +26,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -375,6 +376,28 @@ final class EffectsThroughDeploymentsTest {
     unpick.as("ann").upsert(wider, "tea", Map.of("note", "black"));
     assertThat(unpick.as("ann").readRow(wider, "tea").fields())
         .hasToString("{\"price\":100,\"note\":\"black\"}");
+  }
+
+  private static Service withFields(String... names) {
+    Table wider = Table.of("shop", "menu");
+    wider.integer("price");
+    wider.text("receipt");
+    Arrays.stream(names).forEach(wider::text);
+    return Service.named("shop").tables(wider, Table.of("shop", names[0] + "s")).build();
+  }
+
+  @Test
+  void aReleaseThatWasNeverActiveTakesNoPlaceForItsFieldsAndTables_butOneThatWasDoes() {
+    var unpick = start(shop(pay("bank", "pay")));
+    Group group = beginDeploying(unpick, withFields("colur"));
+    group.lagBehind(null);
+
+    Service mended = withFields("colour");
+    unpick.deploy(mended, ledger);
+
+    unpick.as("ann").upsert(mended.tables().getFirst(), "tea", Map.of("colour", "green"));
+    assertThatThrownBy(() -> unpick.deploy(withFields("color"), ledger))
+        .hasMessageContaining("only at the end");
   }
 
   @ParameterizedTest

@@ -204,4 +204,32 @@ final class PostingsTest {
     assertThat(question().id()).startsWith("row-missing");
     assertThatThrownBy(() -> olga.decide(order)).hasMessageContaining("[keep, undo]");
   }
+
+  @Test
+  void aCallThatItMadeIsNotTakenBackTwice() {
+    var pass = new Endpoint<>("ledger", "pass", Entry.class, "key");
+    var passed = EffectKind.into(pass, "passed").reversedBy(it -> new Entry(it.key, -it.amount));
+    var relay =
+        TestCluster.of(
+            Service.named("shop")
+                .effect(passed)
+                .handler(Handler.of(charge, 1, (on, in) -> on.effect("it", passed, in.key, in)))
+                .build(),
+            Service.named("ledger")
+                .tables(account)
+                .handler(Handler.of(pass, 1, (on, in) -> on.call("it", post, in)))
+                .handler(Handler.of(post, 1, this::post))
+                .build());
+    relay.as("bot").call(post, new Entry("bob", 100));
+    relay.as("till").call(charge, new Entry("bob", -99));
+    relay.revoke("bot");
+    Inspection ann = relay.cluster().inspector(Viewer.operator("ann"));
+    DecisionGroup asked = ann.decisionGroups(new DecisionFilter(null, null, null)).getFirst();
+    ann.decide(DecisionOrder.ofGroup("undo", "He had no funds", asked.id()));
+    relay.settle();
+
+    relay.revoke("till");
+
+    KnownBug.stillBreaks(() -> assertThat(relay.get(balance, "bob")).isIn(null, 0L));
+  }
 }

@@ -1,6 +1,7 @@
 package dev.unpick.core.history;
 
 import dev.unpick.core.state.Clock;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
@@ -13,13 +14,13 @@ import dev.unpick.sdk.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The layout that a partition's data was written with. Tables and fields are stored by number, so a
  * leader first checks that its service only adds to it. During a rolling deployment the stored
- * layout may be ahead of the leader's own.
+ * layout may be ahead of the leader's own. What no active release has had holds no data, so another
+ * jar may put something else in its place.
  */
 public final class Schema {
   private static final char TAG = 's';
@@ -29,12 +30,23 @@ public final class Schema {
   private final long[] counters;
   private final long[] texts;
   private final AddedFields addedFields;
+  private final Register<Stored> register;
+  private final List<Integer> ownSizes;
 
   record Layout(String name, boolean scannable, List<Column> fields) {}
 
   record Column(String name, Field.Type type) {}
 
-  record Stored(String place, List<Layout> tables) {}
+  /**
+   * As it is stored.
+   *
+   * @param used for each table that an active release has had, how many fields; null for all
+   */
+  record Stored(String place, List<Layout> tables, @Nullable List<Integer> used) {
+    List<Integer> inUse() {
+      return used == null ? sizes(tables) : used;
+    }
+  }
 
   /**
    * Why no leader with this code could start on a store, or null if one could. On the store's
@@ -44,7 +56,7 @@ public final class Schema {
     byte[] stored = store.get(Spaces.META, Staging.tagged(TAG, new byte[0]));
     try {
       if (stored != null) {
-        var _ = merge(service, CODEC.decode(stored).tables);
+        var _ = merge(service, CODEC.decode(stored));
       }
       return null;
     } catch (IllegalStateException e) {
@@ -52,21 +64,33 @@ public final class Schema {
     }
   }
 
-  private static List<Layout> merge(Deployment service, List<Layout> stored) {
-    List<Layout> loaded = service.service().tables().stream().map(Schema::layout).toList();
-    return longer(stored, loaded, (old, own) -> merge(service, old, own));
+  private static List<Layout> layouts(Deployment service) {
+    return service.service().tables().stream().map(Schema::layout).toList();
+  }
+
+  private static List<Layout> merge(Deployment service, Stored stored) {
+    List<Integer> used = stored.inUse();
+    return longer(
+        stored.tables,
+        layouts(service),
+        (table, old, own) ->
+            table < used.size()
+                ? merge(service, old, own, used.get(table))
+                : new Layout(
+                    own.name, own.scannable, longer(old.fields, own.fields, (_, _, it) -> it)));
   }
 
   public Schema(Staging staging, Catalog catalog, int partition, Clock clock) {
     Deployment service = catalog.ofPartition(partition);
     String place = catalog.groupName(partition) + " of " + service.partitions();
-    var register = staging.register(Spaces.META, TAG, CODEC, new Stored(place, List.of()));
+    register = staging.register(Spaces.META, TAG, CODEC, new Stored(place, List.of(), null));
     if (!register.get().place.equals(place)) {
       throw new IllegalStateException(
           "Group %d holds partition %s, but the cluster file makes it %s. Add services only at the end, and keep their partition counts"
               .formatted(partition, register.get().place, place));
     }
-    tables = merge(service, register.get().tables);
+    tables = merge(service, register.get());
+    ownSizes = sizes(layouts(service));
     counters = masksOf(Set.of(Field.Type.COUNTER));
     texts = masksOf(Set.of(Field.Type.TEXT, Field.Type.BYTES));
     var added = staging.register(Spaces.META, 'n', Codec.json(AddedFields.class), AddedFields.NONE);
@@ -75,8 +99,21 @@ public final class Schema {
       added.set(addedFields);
     }
     if (staging.store().lastBatch() == 0 || !tables.equals(register.get().tables)) {
-      register.set(new Stored(place, tables));
+      register.set(new Stored(place, tables, register.get().inUse()));
     }
+  }
+
+  /** The leader's own release is the active one. */
+  public void activated() {
+    Stored stored = register.get();
+    List<Integer> used = longer(stored.inUse(), ownSizes, (_, one, other) -> Math.max(one, other));
+    if (!used.equals(stored.inUse())) {
+      register.set(new Stored(stored.place, stored.tables, used));
+    }
+  }
+
+  private static List<Integer> sizes(List<Layout> tables) {
+    return tables.stream().map(table -> table.fields.size()).toList();
   }
 
   private AddedFields grown(AddedFields earlier, List<Layout> stored, long clock) {
@@ -101,7 +138,7 @@ public final class Schema {
         table.fields().stream().map(field -> new Column(field.name(), field.type())).toList());
   }
 
-  private static Layout merge(Deployment service, Layout stored, Layout own) {
+  private static Layout merge(Deployment service, Layout stored, Layout own, int used) {
     String where = service.name() + "." + stored.name;
     same(
         where,
@@ -110,7 +147,7 @@ public final class Schema {
     return new Layout(
         stored.name,
         stored.scannable,
-        longer(stored.fields, own.fields, (a, b) -> same(where, a, b)));
+        longer(stored.fields, own.fields, (field, a, b) -> field < used ? same(where, a, b) : b));
   }
 
   private static <T> T same(String where, T stored, T own) {
@@ -122,10 +159,14 @@ public final class Schema {
     return stored;
   }
 
-  private static <T> List<T> longer(List<T> stored, List<T> own, BiFunction<T, T, T> merge) {
+  private interface Merge<T> {
+    T apply(int index, T stored, T own);
+  }
+
+  private static <T> List<T> longer(List<T> stored, List<T> own, Merge<T> merge) {
     var merged = new ArrayList<>(stored.size() > own.size() ? stored : own);
     for (int i = 0; i < Math.min(stored.size(), own.size()); i++) {
-      merged.set(i, merge.apply(stored.get(i), own.get(i)));
+      merged.set(i, merge.apply(i, stored.get(i), own.get(i)));
     }
     return merged;
   }

@@ -4,6 +4,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.Codec;
@@ -12,11 +13,13 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,9 @@ final class Book {
   static final int LISTINGS = Spaces.OUTBOX + 2;
   static final int NETTING = Spaces.OUTBOX + 3;
   static final int OFFERS = Spaces.OUTBOX + 4;
+
+  private static final Comparator<EffectId> ORDER =
+      Comparator.comparing((EffectId id) -> id.action().position()).thenComparing(EffectId::name);
 
   private record Queue(Stage stage, int lane) {
     static Queue of(Stage stage, int lane) {
@@ -45,6 +51,10 @@ final class Book {
 
   private final EffectSets<Long> answeredByRepair;
   private final EffectSets<Queue> queues;
+
+  /** Settled, but with a person's word that they are to be left. It holds no history. */
+  private final EffectSets<Boolean> left;
+
   private final Register<Map<Long, Long>> slowResults;
   private final EffectSets<String> recipients;
   private final EffectSets<String> corrections;
@@ -71,6 +81,7 @@ final class Book {
                 (out, all) -> out.map(all, Encoder::number, Encoder::number),
                 in -> in.map(Decoder::number, Decoder::number)),
             Map.of());
+    left = new EffectSets<>(staging, QUEUES, 'L', partition, (_, _) -> {});
     recipients = new EffectSets<>(staging, QUEUES, 'r', partition, Encoder::text);
     corrections = new EffectSets<>(staging, QUEUES, 'c', partition, Encoder::text);
     timers = new Timelines<>(staging, QUEUES, 't', (_, _) -> {}, EntryCodec.ID);
@@ -113,6 +124,11 @@ final class Book {
     boolean needless =
         entry.implied && entry.operations == 1 && entry.result == null && entry.release == null;
     entries.put(entry.id, needless ? null : entry);
+    if (entry.stage == Stage.SETTLED && entry.isLeftAlone()) {
+      left.add(true, entry.id);
+    } else if (!entry.decisions.isEmpty() || entry.movedBy != 0) {
+      left.remove(true, entry.id);
+    }
     if (!entry.decisions.isEmpty() && !entry.listings.isEmpty()) {
       answered.put(entry.id, entry);
       entry.listings.forEach(listing -> answeredByRepair.add(listing.repair(), entry.id));
@@ -224,6 +240,18 @@ final class Book {
 
   List<EffectId> page(Stage stage, int lane, @Nullable EffectId after, int limit) {
     return queues.page(Queue.of(stage, lane), after, limit);
+  }
+
+  /** A page of the effects that wait for a person, or that one has left. */
+  List<EffectId> withPeople(@Nullable EffectId after, int limit) {
+    var start = new EffectId(new ActionId(partition, Position.before(expiredBefore.get())), "");
+    EffectId from = after == null || ORDER.compare(after, start) < 0 ? start : after;
+    return Stream.concat(
+            page(Stage.PARKED, 0, after, limit).stream(), left.page(true, from, limit).stream())
+        .sorted(ORDER)
+        .distinct()
+        .limit(limit)
+        .toList();
   }
 
   int size(Stage stage, int lane, int limit) {

@@ -223,6 +223,11 @@ final class Entry {
     return chars + (held == null ? 0 : held.payload().length());
   }
 
+  /** Whether a person's last word on it was to leave its receiver as it is. */
+  boolean isLeftAlone() {
+    return left || question == Cause.LEFT_BEFORE;
+  }
+
   boolean isRight() {
     return Objects.equals(held, wanted);
   }

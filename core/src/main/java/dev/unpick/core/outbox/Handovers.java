@@ -6,6 +6,7 @@ import dev.unpick.core.outbox.Rounds.Round;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,12 @@ final class Handovers {
       return null;
     }
     Run.Effect had = had(entry, byPayload);
-    return entry.left || fits(had, wanted(entry, round), byPayload) ? null : had;
+    boolean isCurrent = !entry.left && entry.listing(round.repair) != null;
+    if (had == null && entry.operation == null && entry.question == Cause.LEFT_BEFORE) {
+      // It has only a person's word against sending what it once wanted.
+      had = byPayload || isCurrent ? entry.listings.getLast().subject() : null;
+    }
+    return (entry.left && !byPayload) || fits(had, wanted(entry, round), byPayload) ? null : had;
   }
 
   /** What an entry wants and does not have, if anything. */
@@ -103,11 +109,19 @@ final class Handovers {
     Entry taker = book.find(match.taker());
     boolean withResult = taker != null && Results.servesBoth(giver, taker);
     Entry holding = strip(giver);
+    if (holding.held == null && holding.operation == null) {
+      holding.question = Cause.LEFT_BEFORE;
+      giver.question = giver.wanted == null ? null : giver.question;
+    }
+    giver.left &= !giver.isRight();
     if (withResult) {
       holding.result = giver.result;
       giver.result = null;
     }
-    giver.moved = "What was sent has passed to " + match.taker();
+    giver.moved =
+        (holding.question == null ? "What was sent" : "The word to leave it")
+            + " has passed to "
+            + match.taker();
     giver.movedBy = round.repair;
     reconciler.reconcile(giver, now);
     return holding;
@@ -116,6 +130,14 @@ final class Handovers {
   void take(Handover handover, Round round, long now) {
     Entry holding = handover.holding();
     Entry taker = book.findOrDelivered(handover.taker());
+    if (holding.held == null && holding.operation == null) {
+      if (taker.stage != Stage.SETTLED) {
+        taker.question = Objects.requireNonNullElse(taker.question, Cause.LEFT_BEFORE);
+        taker.movedBy = round.repair;
+        reconciler.reconcile(taker, now);
+      }
+      return;
+    }
     // A person may have settled the taker's question since it was offered.
     if (need(taker, round, round.byPayload) == null
         || taker.stage == Stage.SETTLED

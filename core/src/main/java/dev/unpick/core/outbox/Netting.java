@@ -99,7 +99,7 @@ final class Netting {
     }
     List<EffectId> page =
         parked
-            ? book.page(Stage.PARKED, 0, round.cursor, PAGE)
+            ? book.withPeople(round.cursor, PAGE)
             : listings.page(round.repair, round.cursor, PAGE);
     for (EffectId id : page) {
       Entry entry = book.findOrDelivered(id);

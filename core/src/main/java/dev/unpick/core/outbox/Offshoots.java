@@ -43,7 +43,7 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
   void reopen(Entry origin, long repair, long now) {
     book.save(origin);
     for (Entry offshoot : family().offshootsOf(origin)) {
-      if (offshoot.held == null || (offshoot.isRight() && offshoot.operation == null)) {
+      if (offshoot.operation == null && (offshoot.held == null || offshoot.isRight())) {
         continue;
       }
       if (reconciler.isCorrected(offshoot) && !origin.spares.contains(offshoot.id.name())) {

@@ -3,6 +3,7 @@ package dev.unpick.core.partition;
 import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Executor;
 import dev.unpick.core.exec.Patches;
+import dev.unpick.core.history.Schema;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
@@ -24,13 +25,21 @@ public final class Deployments {
   private final int partition;
   private final Executor executor;
   private final Clock clock;
+  private final Schema schema;
   private final Register<Releases> releases;
   private final Register<Patches> patches;
   private final boolean knowsEveryPartition;
   private Code code;
   private boolean pending;
 
-  Deployments(Staging staging, Catalog catalog, int partition, Executor executor, Clock clock) {
+  Deployments(
+      Staging staging,
+      Catalog catalog,
+      int partition,
+      Executor executor,
+      Clock clock,
+      Schema schema) {
+    this.schema = schema;
     this.catalog = catalog;
     this.partition = partition;
     this.executor = executor;
@@ -43,6 +52,9 @@ public final class Deployments {
     code = new Code(releases.get(), catalog, partition, executor).with(patches.get());
     Activation active = releases.get().active();
     pending = !active.equals(loadedAt(active.clock()));
+    if (!pending) {
+      schema.activated();
+    }
 
     Register<Long> mostPartitions = staging.register(Spaces.META, 'N', Codec.NUMBER, 0L);
     if (mostPartitions.get() < catalog.partitionCount()) {
@@ -106,6 +118,7 @@ public final class Deployments {
       releases.set(releases.get().plus(loadedAt(clock.tick(now))));
       code = new Code(releases.get(), catalog, partition, executor).with(patches.get());
       pending = false;
+      schema.activated();
     }
   }
 

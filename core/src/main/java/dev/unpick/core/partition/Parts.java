@@ -74,7 +74,7 @@ public record Parts(
         new Serials(staging, service, id, clock),
         new Listings(staging, history.revisions()),
         executor,
-        new Deployments(staging, catalog, id, executor, clock),
+        new Deployments(staging, catalog, id, executor, clock, schema),
         post,
         new Links<>(staging, Spaces.PACKETS, 0, post, Delivery.CODEC),
         new WaitingCalls(staging),

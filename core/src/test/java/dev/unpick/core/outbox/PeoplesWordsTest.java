@@ -308,4 +308,69 @@ class PeoplesWordsTest {
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.verdicts.getLast().input()).contains("T0");
   }
+
+  @Test
+  void aBookingThatWasLeftIsAskedAboutWhenARepairOnlyMovesIt() {
+    EffectId giver = rig.request(effect(CHARGE, "ann", "10"));
+    rig.answer(rig.next(), REFUSED);
+    say("LEAVE");
+    EffectId taker = rig.request(null);
+
+    rig.repair(giver, null);
+    rig.revise(taker, effect(CHARGE, "ann", "10"));
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.view(taker).cause()).isEqualTo(Cause.LEFT_BEFORE);
+  }
+
+  @Test
+  void alsoIfItGoesInOneRepairAndComesInAnother() {
+    EffectId giver = rig.request(effect(CHARGE, "ann", "10"));
+    rig.answer(rig.next(), REFUSED);
+    say("LEAVE");
+    rig.repair(giver, null);
+    rig.soon();
+
+    rig.repair(rig.request(null), effect(CHARGE, "ann", "10"));
+
+    assertThat(rig.soon()).isEmpty();
+    say("SEND");
+    assertThat(text(rig.next().payload())).isEqualTo("10");
+  }
+
+  @Test
+  void whatWasLeftStandingServesAnotherActionThatNeedsTheSame() {
+    EffectId giver = rig.delivered(effect(CHARGE, "ann", "10"));
+    rig.repair(giver, null);
+    Attempt refund = rig.next();
+    rig.answer(refund, REFUSED);
+    say("LEAVE");
+    EffectId taker = rig.request(null);
+
+    rig.repair(taker, effect(CHARGE, "ann", "10"));
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+    rig.repair(taker, null);
+    assertThat(rig.next().amends()).isEqualTo(refund.amends());
+  }
+
+  @Test
+  void aPaymentInDoubtThatWasSetAsideAndLeftIsNotMadeAgain() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "20"));
+    rig.repair(id, effect(CHARGE, "ann", "10"));
+    rig.answer(rig.next(), REFUSED);
+    say("LEAVE");
+    say("SEND");
+    rig.answer(rig.next(), NO_ANSWER);
+    rig.answer(rig.next(), REFUSED);
+    rig.repair(id, effect(CHARGE, "ann", "20"));
+    rig.soon();
+    say("LEAVE");
+
+    rig.repair(id, effect(CHARGE, "ann", "10"));
+
+    assertThat(rig.soon()).map(it -> text(it.payload())).containsExactly("-20");
+    assertThat(rig.view(id).cause()).isEqualTo(Cause.OUTCOME_UNKNOWN);
+  }
 }
