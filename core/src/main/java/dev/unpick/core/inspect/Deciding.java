@@ -6,6 +6,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
+import dev.unpick.model.Quota;
 import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
@@ -237,7 +238,7 @@ final class Deciding {
     int most = Math.clamp(MOST_INPUT_CHARS / Math.max(1, changes().length()), 1, MOST_VERDICTS);
     List<Query.Open> taken = chosen.subList(0, Math.min(chosen.size(), most));
     if (patch != null) {
-      taken = find(selection, taken.stream().map(Query.Open::id).toList(), patch);
+      taken = fitting(find(selection, taken.stream().map(Query.Open::id).toList(), patch));
     }
     taken.forEach(open -> GroupKey.parse(open.group()).require(order.choice(), open.id()));
     return submit(taken, chosen.size() - taken.size(), this::notOpen);
@@ -255,13 +256,23 @@ final class Deciding {
         spared);
   }
 
+  /** The first ones, as far as one order has room for their own changes. */
+  private static List<Query.Open> fitting(List<Query.Open> all) {
+    var room = Quota.ofBytes(MOST_INPUT_CHARS);
+    int count = 0;
+    for (; count < all.size() && !room.isSpent(); count++) {
+      room.spend(Objects.requireNonNullElse(all.get(count).changes(), "").length());
+    }
+    return all.subList(0, count);
+  }
+
   private Ruling.Verdict verdict(Query.Open open, String changes) {
     ActionId action = ActionId.parse(open.id());
     return switch (order.choice()) {
       case "keep" -> new Ruling.Verdict(action, Ruling.Choice.KEEP, "", open.seen());
       case "undo" -> new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0);
       case "run" -> Ruling.Verdict.run(action, open.seen());
-      default -> new Ruling.Verdict(action, Ruling.Choice.EDIT, changes, 0);
+      default -> new Ruling.Verdict(action, Ruling.Choice.EDIT, Objects.requireNonNullElse(open.changes(), changes), 0);
     };
   }
 

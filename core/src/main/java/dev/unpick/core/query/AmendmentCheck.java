@@ -77,7 +77,7 @@ final class AmendmentCheck {
     ObjectNode changes = Json.MAPPER.createObjectNode();
     new Replacements(parts, true)
         .check(stored, input, members -> change(members, amendment, keepWhole, changes));
-    return Json.write(changes);
+    return Changes.withListsOf(input, changes);
   }
 
   /**

@@ -8,6 +8,8 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.Json;
+import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.PastRuns;
 import dev.unpick.model.history.Reads;
@@ -129,8 +131,10 @@ final class OpenDecisions {
     boolean onActiveCode =
         patch.isEmpty() && cause != Doubt.Cause.TOO_DEEP && cause != Doubt.Cause.CODE_UNKEPT;
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
+    String changes = patch.isEmpty() ? null : Changes.withListsOf(touch.after().input(), patch);
     return new Query.Open(
-        open.id(), open.clock(), codeClock, open.onlyAskedBy(), open.askedBy(), open.group());
+        open.id(), open.clock(), codeClock, open.onlyAskedBy(), open.askedBy(), open.group(),
+        Json.write(patch).equals(changes) ? null : changes);
   }
 
   Query.Decisions show(List<String> ids) {

@@ -241,6 +241,12 @@ final class Orders {
     if (!changes.isObject() || !old.isContainerNode() || (old.isArray() && changes.isEmpty())) {
       return changes;
     }
+    if (old.isArray() && changes.has("was")) {
+      if (changes.get("was").size() != old.size()) {
+        throw new IllegalStateException("The oracle cannot follow an item to another place");
+      }
+      return changed(old, ((ObjectNode) changes.deepCopy()).without("was"));
+    }
     for (var change : changes.properties()) {
       if (old instanceof ObjectNode members) {
         members.set(change.getKey(), changed(old.path(change.getKey()), change.getValue()));

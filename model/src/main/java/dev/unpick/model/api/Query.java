@@ -246,8 +246,13 @@ public sealed interface Query extends Command {
    *     otherwise 0, as for a draft or an outside effect
    * @param askedBy the repair that raised it, or 0
    * @param group the id of its group, which says what may be chosen
+   * @param changes the patch as its verdict takes it, if that differs from the one that was given
    */
-  record Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, String group) {
+  record Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, String group, @Nullable String changes) {
+    public Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, String group) {
+      this(id, clock, seen, onlyAskedBy, askedBy, group, null);
+    }
+
     /** In place of a repair, for a live call that failed. */
     public static final long ASKED_LIVE = -1;
 

@@ -4,14 +4,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Changes to some members of an input, as an object that is merged into it. An object whose names
  * are all places in a list changes those items, so {@code {"lines":{"0":{"price":4}}}} leaves the
- * other lines alone. Anything else replaces what is there.
+ * other lines alone. Its member {@code was} has the list that the places are in, since an item may
+ * move. Anything else replaces what is there.
  */
 public final class Changes {
+  private static final String WAS = "was";
+
   private Changes() {}
 
   public static String apply(String input, String changes) {
@@ -26,21 +30,57 @@ public final class Changes {
       }
       return members;
     }
+    if (old instanceof ArrayNode items && changes.get(WAS) instanceof ArrayNode was) {
+      return mergeItems(items, was, changes);
+    }
     if (old instanceof ArrayNode items && namesPlaces(changes, items.size())) {
-      for (var change : changes.properties()) {
-        int place = Integer.parseInt(change.getKey());
-        items.set(place, merge(items.get(place), change.getValue()));
-      }
-      return items;
+      return mergeItems(items, items, changes);
     }
     return changes.deepCopy();
   }
 
+  /** If an item is not to be found, the result is no list, and so fits no handler. */
+  private static JsonNode mergeItems(ArrayNode items, ArrayNode was, JsonNode changes) {
+    var found = new TreeMap<Integer, JsonNode>();
+    for (var change : changes.properties()) {
+      if (!change.getKey().equals(WAS)) {
+        int place =
+            isPlace(change.getKey(), was.size())
+                ? Places.find(was, Integer.parseInt(change.getKey()), items, change.getValue())
+                : Places.NONE;
+        if (place == Places.NONE || found.put(place, change.getValue()) != null) {
+          return ((ObjectNode) changes.deepCopy()).set("is", items);
+        }
+      }
+    }
+    found.forEach((place, change) -> items.set(place, merge(items.get(place), change)));
+    return items;
+  }
+
+  /** The changes, with each list whose items they name as their author saw it in an input. */
+  public static String withListsOf(String input, JsonNode changes) {
+    JsonNode anchored = changes.deepCopy();
+    anchor(Json.read(input, JsonNode.class), anchored);
+    return Json.write(anchored);
+  }
+
+  private static void anchor(JsonNode old, JsonNode changes) {
+    if (old.isObject()) {
+      changes.properties().forEach(each -> anchor(old.path(each.getKey()), each.getValue()));
+    } else if (old.isArray() && namesPlaces(changes, old.size())) {
+      changes
+          .properties()
+          .forEach(each -> anchor(old.get(Integer.parseInt(each.getKey())), each.getValue()));
+      ((ObjectNode) changes).set(WAS, old);
+    }
+  }
+
   private static boolean namesPlaces(JsonNode changes, int size) {
     return !changes.properties().isEmpty()
-        && changes.properties().stream()
-            .allMatch(
-                each ->
-                    each.getKey().matches("[0-9]{1,9}") && Integer.parseInt(each.getKey()) < size);
+        && changes.properties().stream().allMatch(each -> isPlace(each.getKey(), size));
+  }
+
+  private static boolean isPlace(String name, int size) {
+    return name.matches("[0-9]{1,9}") && Integer.parseInt(name) < size;
   }
 }

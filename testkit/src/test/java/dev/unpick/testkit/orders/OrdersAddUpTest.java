@@ -60,6 +60,20 @@ final class OrdersAddUpTest {
   }
 
   @Test
+  void aChangeToAnItemFollowsItToAnotherPlace() {
+    var lines = List.of(new Depot.Line(1), new Depot.Line(20), new Depot.Line(300));
+    ActionId charge =
+        unpick.as("till").call(Depot.CHARGE, new Depot.Charge("ann", 0, "", lines)).action();
+    RepairView plan =
+        depot.plan(null, new Amendment(charge, null, null, Map.of("lines.1.extra", "40")));
+    unpick.amend(Depot.change(charge, "lines", lines.subList(1, 3)));
+
+    unpick.apply(plan);
+
+    depot.assertOwed(340);
+  }
+
+  @Test
   void aChangeThatNoLongerFitsIsAskedAbout() {
     var lines = List.of(new Depot.Line(1), new Depot.Line(2));
     ActionId charge =

@@ -1,0 +1,63 @@
+package dev.unpick.model.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Finds an item again in a list that may have changed. Items have no identity but their values. */
+final class Places {
+  static final int NONE = -1;
+
+  private Places() {}
+
+  /**
+   * Where the item of a place is now, or {@link #NONE} if that is not certain.
+   *
+   * @param change what is to be merged into it. The members that this names may differ
+   */
+  static int find(ArrayNode was, int place, ArrayNode now, JsonNode change) {
+    JsonNode item = was.get(place);
+    if (was.size() == now.size() && !mayHaveMoved(was, place, now)) {
+      return place;
+    }
+    int same = only(was, item, now, UnaryOperator.identity());
+    return same != NONE || !item.isObject()
+        ? same
+        : only(was, item, now, each -> without(each, change));
+  }
+
+  /** Whether another place has changed, and now looks more like the item than its own does. */
+  private static boolean mayHaveMoved(ArrayNode was, int place, ArrayNode now) {
+    JsonNode item = was.get(place);
+    long own = likeness(item, now.get(place));
+    return IntStream.range(0, now.size())
+        .anyMatch(at -> likeness(item, now.get(at)) > own && !now.get(at).equals(was.get(at)));
+  }
+
+  private static long likeness(JsonNode one, JsonNode other) {
+    return one.equals(other)
+        ? Long.MAX_VALUE
+        : one.properties().stream()
+            .filter(member -> member.getValue().equals(other.get(member.getKey())))
+            .count();
+  }
+
+  /** The place of the one item that looks like it, if it had no twin either. */
+  private static int only(ArrayNode was, JsonNode item, ArrayNode now, UnaryOperator<JsonNode> look) {
+    JsonNode sought = look.apply(item);
+    int[] places =
+        IntStream.range(0, now.size()).filter(at -> look.apply(now.get(at)).equals(sought)).toArray();
+    long twins = IntStream.range(0, was.size()).filter(at -> look.apply(was.get(at)).equals(sought)).count();
+    return places.length == 1 && twins == 1 ? places[0] : NONE;
+  }
+
+  private static JsonNode without(JsonNode item, JsonNode change) {
+    JsonNode rest = item.deepCopy();
+    if (rest instanceof ObjectNode members) {
+      change.properties().forEach(member -> members.remove(member.getKey()));
+    }
+    return rest;
+  }
+}
