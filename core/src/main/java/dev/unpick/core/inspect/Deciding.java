@@ -272,7 +272,9 @@ final class Deciding {
       case "keep" -> new Ruling.Verdict(action, Ruling.Choice.KEEP, "", open.seen());
       case "undo" -> new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0);
       case "run" -> Ruling.Verdict.run(action, open.seen());
-      default -> new Ruling.Verdict(action, Ruling.Choice.EDIT, Objects.requireNonNullElse(open.changes(), changes), 0);
+      default ->
+          new Ruling.Verdict(
+              action, Ruling.Choice.EDIT, Objects.requireNonNullElse(open.changes(), changes), 0);
     };
   }
 

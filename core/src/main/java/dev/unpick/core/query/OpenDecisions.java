@@ -5,10 +5,10 @@ import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.replay.KeptWrites;
 import dev.unpick.core.upgrade.EarlierFailures;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
-import dev.unpick.model.Json;
 import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.PastRuns;
@@ -133,7 +133,12 @@ final class OpenDecisions {
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
     String changes = patch.isEmpty() ? null : Changes.withListsOf(touch.after().input(), patch);
     return new Query.Open(
-        open.id(), open.clock(), codeClock, open.onlyAskedBy(), open.askedBy(), open.group(),
+        open.id(),
+        open.clock(),
+        codeClock,
+        open.onlyAskedBy(),
+        open.askedBy(),
+        open.group(),
         Json.write(patch).equals(changes) ? null : changes);
   }
 

@@ -248,7 +248,14 @@ public sealed interface Query extends Command {
    * @param group the id of its group, which says what may be chosen
    * @param changes the patch as its verdict takes it, if that differs from the one that was given
    */
-  record Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, String group, @Nullable String changes) {
+  record Open(
+      String id,
+      long clock,
+      long seen,
+      long onlyAskedBy,
+      long askedBy,
+      String group,
+      @Nullable String changes) {
     public Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, String group) {
       this(id, clock, seen, onlyAskedBy, askedBy, group, null);
     }

@@ -45,11 +45,15 @@ final class Places {
   }
 
   /** The place of the one item that looks like it, if it had no twin either. */
-  private static int only(ArrayNode was, JsonNode item, ArrayNode now, UnaryOperator<JsonNode> look) {
+  private static int only(
+      ArrayNode was, JsonNode item, ArrayNode now, UnaryOperator<JsonNode> look) {
     JsonNode sought = look.apply(item);
     int[] places =
-        IntStream.range(0, now.size()).filter(at -> look.apply(now.get(at)).equals(sought)).toArray();
-    long twins = IntStream.range(0, was.size()).filter(at -> look.apply(was.get(at)).equals(sought)).count();
+        IntStream.range(0, now.size())
+            .filter(at -> look.apply(now.get(at)).equals(sought))
+            .toArray();
+    long twins =
+        IntStream.range(0, was.size()).filter(at -> look.apply(was.get(at)).equals(sought)).count();
     return places.length == 1 && twins == 1 ? places[0] : NONE;
   }
 
