@@ -5,4 +5,5 @@
 - **Cause.** Only direct calls of some methods were metered.
 - **Fix.** The predicates and the other splits are metered. `MethodReferences` turns a reference to any rewritten method into a call in the same class.
 - **Test.** `ServiceJarTest.endlessCodeIsStoppedAndTheNextHandlerRuns`.
-- **Costs and what failed.** A `Scanner`, reflection or a `synchronized` deadlock can still hang a handler. A call that does so is tried by each leader in turn.
+- **A `Scanner`** matches in a buffer of its own, so `MeteredScanner` peeks at what is ahead and rehearses each match on metered text. That matches everything twice, and a delimiter is tried on all the text at once.
+- **Costs and what failed.** Reflection or a `synchronized` deadlock can still hang a handler. A call that does so is tried by each leader in turn.

@@ -18,5 +18,12 @@
 
 The last two are limits: a fix of another amount through a fact, and a top-up, are recorded just like a delivery and a sale.
 
+| Seed 1, one run each, on a busy machine | Before | After |
+|---|---|---|
+| `demo --rate 1500`: questions about fixes by hand | 50 | 51 |
+| `lab bench night --history 0 --scale 0.3 --rate 2500`: the same, of all decisions | 74 of 730 | 77 of 738 |
+| Its log bytes for each repaired action | 837 | 919 |
+| Its repair, in CPU and in wall seconds | 67 and 14 | 66 and 22 |
+
 **Cost.** One more posting for each add that is no fact's. History from before 0.4.0 has none, so there a repair reads a counter's later adds until it meets one in the right direction.
 Two tests had demanded that no sale is asked about, which was the bug. They now demand that only the first is.

@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -13,7 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A call of a fact that was acknowledged, and still waited when its author was revoked. */
+/** A call of a fact that was acknowledged, and still waited when a repair reached it. */
 final class ReinstatedFactTest {
   record Goods(String key) {}
 
@@ -26,6 +27,39 @@ final class ReinstatedFactTest {
 
   private void receive(Context context, Goods in) {
     context.row(bin, in.key()).upsert().add(worth, context.lookUp(rate, "tea").get(each));
+  }
+
+  @Test
+  void oneWhoseInputARepairChangesIsRecordedAsSent_andAskedAbout() {
+    record Sum(String key, long amount) {}
+    var pay = new Endpoint<>("store", "pay", Sum.class, "key");
+    Service tariff = Service.named("tariff").tables(rate).build();
+    Service van =
+        Service.named("van")
+            .handler(
+                Handler.of(
+                    deliver,
+                    1,
+                    (it, in) ->
+                        it.call("it", pay, new Sum(in.key(), it.lookUp(rate, "tea").get(each)))))
+            .build();
+    Handler<Sum> payment =
+        Handler.of(pay, 1, (it, in) -> it.row(bin, in.key()).upsert().add(worth, in.amount()));
+    var unpick = TestCluster.of(tariff, van, Service.named("store").tables(bin).build());
+    unpick.as("ann").insert(rate, "tea", Map.of("each", 3));
+    unpick.as("bot").set(each, "tea", 999L);
+    unpick.settleAfterEachWrite(false);
+    unpick.as("scanner").call(deliver, new Goods("a"));
+    RepairView repair = unpick.startRevoking("bot");
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    unpick.deploy(tariff, van, Service.named("store").tables(bin).handler(payment.fact()).build());
+    unpick.finish(repair);
+
+    assertThat(unpick.get(worth, "a")).isEqualTo(999);
+    assertThat(unpick.decisions())
+        .extracting(it -> it.doubt().cause())
+        .containsExactly(Doubt.Cause.FACT_CHANGED);
   }
 
   @Test

@@ -32,12 +32,6 @@ final class Replacements {
   void check(Touch touch, ObjectNode patch) {
     Action action = touch.action();
     if (patch.isEmpty()) {
-      if (DecisionCause.of(OpenDecisions.doubt(touch).cause()).options().stream()
-          .noneMatch(option -> option.choice().equals("run"))) {
-        throw new IllegalArgumentException(
-            "run is not among the choices for %s"
-                .formatted(new ActionId(parts.id(), action.position())));
-      }
       requireOpenToDecider(action);
     } else {
       check(touch.revised(), touch.after().input(), input -> Changes.merge(input, patch));

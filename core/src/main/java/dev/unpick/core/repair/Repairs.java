@@ -330,10 +330,21 @@ public final class Repairs {
       Message.Amendment amendment =
           each.correctsCalls() ? each.amendments().latestFor(delivery) : null;
       if (amendment != null) {
-        return new Correction(each.isFinal(amendment.position()), amendment.input());
+        boolean isFinal = each.isFinal(amendment.position());
+        return isFinal && amendment.input() != null && isFact(delivery)
+            ? null
+            : new Correction(isFinal, amendment.input());
       }
     }
     return null;
+  }
+
+  /**
+   * It runs as it was sent, and is then asked about. Its results stay, so it infects nothing anew.
+   */
+  private boolean isFact(Delivery delivery) {
+    String sent = delivery.inputUnlessWithdrawn();
+    return sent != null && parts.code().forCall(delivery.handler(), sent, delivery.key()).isFact();
   }
 
   /** A call has run and left its lane. */

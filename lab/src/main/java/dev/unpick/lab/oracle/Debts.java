@@ -60,6 +60,9 @@ final class Debts {
   /** Where a first run last set each counter that a revised action has written. */
   private final Map<Amount, Position> sets = new HashMap<>();
 
+  /** The same for replays, past which a repair does not look. */
+  private final Map<Amount, Position> replayedSets = new HashMap<>();
+
   Debts(Rulings rulings, Deployed deployed) {
     this.rulings = rulings;
     this.deployed = deployed;
@@ -99,15 +102,28 @@ final class Debts {
         changes(subject, run).forEach(amount -> sets.putIfAbsent(amount.counter(), Position.START));
       }
     }
-    for (Write write : sets.isEmpty() ? List.<Write>of() : first.writes()) {
+    if (!sets.isEmpty()) {
+      noteSets(subject, first, sets);
+      subject.recorded().revisions().forEach(each -> noteSets(subject, each.run(), replayedSets));
+    }
+  }
+
+  private void noteSets(Subject subject, Run run, Map<Amount, Position> noted) {
+    for (Write write : run.writes()) {
       for (int cell :
           write.setMask() == 0 ? List.<Integer>of() : deployed.counters(subject, write.row())) {
-        if (write.sets(cell)) {
-          sets.replace(
-              new Amount(subject.partition(), write.row(), cell, 0), subject.id().position());
+        var counter = new Amount(subject.partition(), write.row(), cell, 0);
+        if (write.sets(cell) && sets.containsKey(counter)) {
+          noted.put(counter, subject.id().position());
         }
       }
     }
+  }
+
+  /** Whether a change at a position reaches a counter's later readers, whichever runs count. */
+  boolean isNeverSetSince(Amount amount, Position position) {
+    return isUnsetSince(amount, position)
+        && !position.isBefore(replayedSets.getOrDefault(amount.counter(), Position.START));
   }
 
   /** Whether nobody has set a counter since a position. */

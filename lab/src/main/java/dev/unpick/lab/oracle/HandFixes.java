@@ -124,7 +124,11 @@ final class HandFixes {
 
   private boolean isBack(Subject subject, @Nullable Debt debt) {
     Cause cause = debt == null ? null : causeOf(subject, debt);
-    return debt != null && cause != null && cause.broughtBack && reaches(subject, debt);
+    return debt != null
+        && cause != null
+        && cause.broughtBack
+        && debts.isNeverSetSince(
+            new Amount(subject.partition(), debt.row(), debt.cell(), 0), debt.at());
   }
 
   private boolean isOwed(Subject subject, @Nullable Debt debt, List<Amount> repeated) {

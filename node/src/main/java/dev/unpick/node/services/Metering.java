@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,17 +68,21 @@ final class Metering {
           Opcode.Kind.THROW_EXCEPTION);
 
   private static final ClassDesc METERED_JDK = ClassDesc.of(MeteredJdk.class.getName());
+  private static final ClassDesc METERED_SCANNER = ClassDesc.of(MeteredScanner.class.getName());
+  private static final String SCANNER = "java/util/Scanner";
   private static final Set<String> REPLACED_IN =
       Set.of(
           "java/lang/String",
           "java/lang/Thread",
           "java/net/URL",
+          SCANNER,
           "java/util/concurrent/CompletableFuture",
           "java/util/concurrent/TimeUnit",
           "java/util/regex/Matcher",
           "java/util/regex/Pattern");
   private static final Set<String> REPLACEMENTS =
-      Arrays.stream(MeteredJdk.class.getDeclaredMethods())
+      Stream.of(MeteredJdk.class, MeteredScanner.class)
+          .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
           .map(
               method ->
                   method.getName()
@@ -289,7 +294,10 @@ final class Metering {
               ? Waits.interruptibleFor(call)
               : null;
       if (isReplaced(call)) {
-        code.invokestatic(METERED_JDK, name, type);
+        code.invokestatic(
+            call.owner().asInternalName().equals(SCANNER) ? METERED_SCANNER : METERED_JDK,
+            name,
+            type);
       } else if (REFUSED.matcher(nameOf(call)).matches()) {
         code.ldc(owner.replace('/', '.'))
             .invokestatic(

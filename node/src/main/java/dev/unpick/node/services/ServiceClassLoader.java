@@ -27,6 +27,7 @@ final class ServiceClassLoader extends URLClassLoader {
           FixedOrder.class.getName(),
           Fuel.class.getName(),
           MeteredJdk.class.getName(),
+          MeteredScanner.class.getName(),
           OutsideState.class.getName(),
           Waits.class.getName());
 

@@ -76,7 +76,12 @@ class ServiceJarTest {
         "predicate",
         "whole",
         "pieces",
-        "referred"
+        "referred",
+        "token",
+        "line",
+        "horizon",
+        "skip",
+        "delimiter"
       })
   void endlessCodeIsStoppedAndTheNextHandlerRuns(String handler) {
     assertThatThrownBy(() -> run(handler))
@@ -96,6 +101,7 @@ class ServiceJarTest {
   @Test
   void meteredPatternsAnswerAsTheJdksDo() {
     assertThat(run("patterns")).isEqualTo(Unruly.patterns());
+    assertThat(run("scanners")).isEqualTo(Unruly.scanners());
   }
 
   @Test

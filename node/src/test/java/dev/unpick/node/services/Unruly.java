@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Scanner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -57,6 +58,12 @@ public final class Unruly implements ServiceProvider {
     bodies.put("whole", () -> Pattern.compile("\\s*\\s+").asMatchPredicate().test(BLANKS));
     bodies.put("pieces", () -> Pattern.compile("\\s+$").splitAsStream(BLANKS).count());
     bodies.put("referred", () -> Stream.of("\\s*\\s+").anyMatch(BLANKS::matches));
+    bodies.put("token", () -> new Scanner(BLANKS).useDelimiter(",").hasNext("\\s*\\s+"));
+    bodies.put("line", () -> new Scanner(BLANKS).findInLine("\\s+$"));
+    bodies.put("horizon", () -> new Scanner(BLANKS).findWithinHorizon("\\s+$", 0));
+    bodies.put("skip", () -> new Scanner(BLANKS).skip("\\s*\\s+$"));
+    bodies.put("delimiter", () -> new Scanner(BLANKS).useDelimiter("\\s+$").next());
+    bodies.put("scanners", Unruly::scanners);
     bodies.put("patterns", Unruly::patterns);
     bodies.put("sleep", Unruly::sleep);
     bodies.put("queue", () -> swallowing(() -> new LinkedBlockingQueue<>().take()));
@@ -86,6 +93,26 @@ public final class Unruly implements ServiceProvider {
               }
             }));
     return List.of(service.build());
+  }
+
+  static Object scanners() {
+    var seen = new ArrayList<Object>();
+    var text = new Scanner("id: 12 tea\n\n7;cake,jam,\n" + "key=1\n".repeat(2000));
+    seen.add(text.skip("id:").hasNext("\\d+"));
+    seen.add(text.next("(\\d)(\\d)") + text.match().group(2));
+    seen.add(text.findInLine("\\d") + text.nextLine());
+    seen.add(
+        text.findInLine("\\d")
+            + text.findWithinHorizon("\\d", 1)
+            + text.findWithinHorizon("\\d", 0));
+    seen.add(text.useDelimiter("[;,]\\s*").next() + text.next());
+    while (text.findWithinHorizon("(\\w+)=(\\d)", 0) != null) {
+      seen.add(text.match().group(1));
+    }
+    seen.add(text.hasNext("x") + " " + text.hasNextLine() + " " + text.findInLine("x"));
+    seen.add(new Scanner("a1b2").findAll("\\d").map(MatchResult::group).toList());
+    seen.add(new Scanner("").useDelimiter(", *").hasNext());
+    return seen;
   }
 
   static Object patterns() {

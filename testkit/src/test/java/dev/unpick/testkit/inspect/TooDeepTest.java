@@ -121,7 +121,8 @@ final class TooDeepTest {
         DecisionOrder.of(
             "run", "why not", List.of(test.decisions().getFirst().action().toString()));
 
-    assertThatThrownBy(() -> inspector.decide(order)).hasMessageContaining("too deep");
+    assertThatThrownBy(() -> inspector.decide(order))
+        .hasMessageContaining("are [keep, undo, replace]");
     assertThat(test.decisions()).hasSize(1);
   }
 }

@@ -2,10 +2,14 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.Decision;
 import dev.unpick.testkit.TestCluster;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -231,8 +235,30 @@ final class FixByHandTest {
     depot.charge("supplier", 30);
     ActionId fix = spoilAndFix();
 
-    unpick.revoke("supplier", "bot");
+    RepairView repair =
+        depot.withhold(
+            () ->
+                unpick.order(
+                    new Control.Revoke(
+                        unpick.author(), List.of(always("supplier"), always("bot")), false)));
 
     assertAskedAbout(fix);
+    unpick.stop(repair);
+    assertAskedAbout();
+  }
+
+  private static Ruling.Revoke always(String principal) {
+    return new Ruling.Revoke(principal, 0, Long.MAX_VALUE);
+  }
+
+  @Test
+  void soIsTheTopUpOfAChargeThatItsPriceHadMadeTooLow() {
+    depot.price("bot", 7);
+    depot.place();
+    depot.charge("clerk", 63);
+
+    unpick.revoke("bot");
+
+    KnownBug.stillBreaks(() -> assertThat(depot.owed() == 70 || !depot.asked().isEmpty()).isTrue());
   }
 }
