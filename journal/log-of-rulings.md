@@ -21,7 +21,8 @@ What about a run that a later repair made meanwhile? The run that there would ha
 - Voiding all later runs is exact if one repair came between. With more, it can bring back a value that a standing revocation had removed, and charge it again.
 - Voiding none leaves a stopped amendment's value in place.
 
-So later runs are void if there is only one, or if the stopped repair let the action succeed at all. Any other is *reworked* (`Rework`): its handler runs again on what
+The first version voided later runs if there was only one, or if the stopped repair had let the action succeed at all. Testers found four ways round those rules.
+Now a later run is *reworked* (`Rework`): its handler runs again on what
 that run saw, under the orders that still hold. `EarlierWorld` swaps the values that came from the taken-back repair:
 
 - A value that the published revision still has is as it is now, since a take-back changes nothing else. That also finds a run which only read the repair's values.

@@ -89,6 +89,7 @@ public record Directive(
    * @param changed the revocations that it adds or ends
    * @param patches those that it makes or ends. Null for none
    * @param takenBack the repairs whose runs no longer count. Null for none
+   * @param revokesToo set if that is because it revokes their author
    * @param redo null unless it also does earlier repairs again, whose rulings then come first
    */
   public record Brief(
@@ -101,6 +102,7 @@ public record Directive(
       List<VerdictLog.Entry> verdicts,
       @Nullable List<Ruling> patches,
       @Nullable List<Long> takenBack,
+      @Nullable Boolean revokesToo,
       @Nullable Redo redo) {
     public int first() {
       return from == null ? 0 : from;

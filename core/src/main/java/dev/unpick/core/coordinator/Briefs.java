@@ -50,6 +50,14 @@ final class Briefs {
     return last;
   }
 
+  /** Whether it voids some repairs, and is more than their take-back. */
+  private boolean revokesToo() {
+    return withRedone().anyMatch(each -> !each.voids.isEmpty())
+        && withRedone()
+            .anyMatch(
+                each -> !each.rulings.isEmpty() && each.rulingsOf(Ruling.TakeBack.class).isEmpty());
+  }
+
   private Directive.Brief make(int partition, int from) {
     RevocationDelta delta = docket.deltaOf(repair);
     Revocations after = docket.revocations().current().with(delta.after());
@@ -88,6 +96,7 @@ final class Briefs {
         own,
         patchesOf(repair),
         withRedone().flatMap(each -> each.voids.stream()).toList(),
+        revokesToo() ? true : null,
         repair.redo == null
             ? null
             : new Directive.Redo(
@@ -151,11 +160,7 @@ final class Briefs {
   }
 
   /** A principal gives no order while it is blocked, so any after a revocation's came later. */
-  private boolean isAfterUnblocking(Authority order, PrincipalState.InForce revocation) {
-    if (revocation.revocation().lastClock() == null) {
-      return false;
-    }
-    Repair maker = docket.find(revocation.repair());
-    return maker == null || maker.createdMicros < order.atMicros();
+  private static boolean isAfterUnblocking(Authority order, PrincipalState.InForce revocation) {
+    return revocation.revocation().lastClock() != null && revocation.repair() <= order.lastRepair();
   }
 }

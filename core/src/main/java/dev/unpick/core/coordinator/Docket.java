@@ -142,16 +142,21 @@ final class Docket {
             .toList();
     revocations.append(blocked);
     repair.blockVersion = blocked.isEmpty() ? 0 : revocations.version();
-    if (deltaOf(repair).changed().stream()
-            .anyMatch(revocation -> revocation.earliestMicros() < books.horizon)
-        || repair.rulingsOf(Ruling.OnHandler.class).stream()
-            .anyMatch(each -> each.patch().sinceMicros() < books.horizon)) {
-      repair.expiredBeforeMicros = books.horizon;
-    }
+    noteExpiry(repair, deltaOf(repair));
     books.open.add(repair.id);
     open.put(repair.id, repair);
     save(repair);
     return repair;
+  }
+
+  /** What it ends or brings back can change while it waits, so this is asked again at its end. */
+  private void noteExpiry(Repair repair, RevocationDelta delta) {
+    long horizon = books().horizon;
+    if (delta.changed().stream().anyMatch(revocation -> revocation.earliestMicros() < horizon)
+        || repair.rulingsOf(Ruling.OnHandler.class).stream()
+            .anyMatch(each -> each.patch().sinceMicros() < horizon)) {
+      repair.expiredBeforeMicros = horizon;
+    }
   }
 
   /** A principal's decisions and amendments come and go with its requests. */
@@ -164,15 +169,23 @@ final class Docket {
         if (other.discarded || (other.doneMicros != 0 && other.doneMicros < books().horizon)) {
           continue;
         }
-        reviews.addAll(
-            Verdicts.recalls(
-                other,
-                Ruling.Choice.REVIEW,
-                order ->
-                    order != null
-                        && order.names().contains(name)
-                        && (!(ruling instanceof Ruling.Revoke range)
-                            || range.spans(order.atMicros()))));
+        Predicate<@Nullable Authority> isCovered =
+            order ->
+                order != null
+                    && order.names().contains(name)
+                    && (!(ruling instanceof Ruling.Revoke range) || range.spans(order.atMicros()));
+        List<Ruling.Recall> recalls = Verdicts.recalls(other, Ruling.Choice.REVIEW, isCovered);
+        reviews.addAll(recalls);
+        if (!recalls.isEmpty() && other.earliestClock < books().horizon) {
+          repair.expiredBeforeMicros = books().horizon;
+        }
+        if (ruling instanceof Ruling.Revoke range
+            && range.only() == null
+            && other.hasOnlyVerdicts()
+            && !repair.voids.contains(id)
+            && Verdicts.recalls(other, Ruling.Choice.REVIEW, isCovered.negate()).isEmpty()) {
+          repair.voids.add(id); // All that it changed goes back, as if it were reopened.
+        }
       }
     }
     repair.rulings.addAll(reviews);
@@ -245,6 +258,7 @@ final class Docket {
   void finish(Repair repair, List<RepairView.Share> shares, long now) {
     Books books = amend();
     RevocationDelta delta = deltaOf(repair);
+    noteExpiry(repair, delta);
     revocations.append(delta.after());
     delta.keepEndedIn(reinstated);
     books.lastDone = repair.epoch;

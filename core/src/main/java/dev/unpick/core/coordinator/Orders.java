@@ -94,10 +94,14 @@ final class Orders {
 
   /** Otherwise a revoked operator could discard its own repair, or reinstate itself. */
   private void requireUnrevoked(Control.Author author) {
-    require(
-        !docket.stateOf(author.principal()).isBlocked(),
-        Problem.REVOKED,
-        author.principal() + " is revoked. Another operator must give this order");
+    List<String> names = Authority.withDelegators(author.principal());
+    names.addAll(Objects.requireNonNullElse(author.via(), List.of()));
+    for (String name : names) {
+      require(
+          !docket.stateOf(name).isBlocked(),
+          Problem.REVOKED,
+          name + " is revoked. Another operator must give this order");
+    }
   }
 
   Repair findOrThrow(long id) {
@@ -423,6 +427,7 @@ final class Orders {
       repair.earliestClock = Math.min(repair.earliestClock, verdict.action().position().clock());
     }
     answers.note(repair, repair.orders.size() - 1, verdicts);
+    repair.lastRepairs.put(repair.orders.size() - 1, docket.books().lastRepair);
     docket.deciders().add(repair);
   }
 

@@ -82,6 +82,9 @@ final class Repair {
   /** By the place of an order, the grants that it was given through. */
   TreeMap<Integer, List<String>> via = new TreeMap<>();
 
+  /** By the place of an order that gave verdicts, the last repair that there was then. */
+  TreeMap<Integer, Long> lastRepairs = new TreeMap<>();
+
   /** More amendments are on their way. */
   boolean incomplete;
 
@@ -165,7 +168,10 @@ final class Repair {
     RepairView.Order order = orderOf(ruling);
     return order == null
         ? null
-        : Authority.of(order, via.getOrDefault(orderNumberOf(ruling), List.of()));
+        : Authority.of(
+            order,
+            via.getOrDefault(orderNumberOf(ruling), List.of()),
+            lastRepairs.getOrDefault(orderNumberOf(ruling), id));
   }
 
   void record(String command, Control.Author author, long now) {

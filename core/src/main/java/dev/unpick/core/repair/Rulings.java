@@ -58,7 +58,7 @@ final class Rulings {
             'b',
             Codec.json(Directive.Brief.class),
             new Directive.Brief(
-                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null));
+                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null, null));
     verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
     verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
     index();
@@ -113,6 +113,7 @@ final class Rulings {
             List.of(),
             next.patches(),
             next.takenBack(),
+            next.revokesToo(),
             next.redo()));
     index();
   }
@@ -193,6 +194,7 @@ final class Rulings {
             verdictCount.get() > 0,
             takenBack,
             recoders,
+            given.revokesToo() != null,
             ends || !takenBack.isEmpty() || (given.redo() != null && given.redo().reinstates()));
   }
 

@@ -43,7 +43,8 @@ final class EarlierWorld implements Source {
   EarlierWorld(Hearing hearing, Revision seen, int index, boolean mayRest) {
     now = hearing.source;
     this.seen = seen;
-    published = mayRest ? hearing.published : null;
+    // Where it revokes too, what the repair changes may be no taken-back repair's doing.
+    published = (mayRest && !hearing.setting.rulings().revokesToo()) ? hearing.published : null;
     Set<Long> takenBack = hearing.setting.rulings().takenBack();
     Run first = hearing.action.run();
     Revision before =
@@ -76,6 +77,10 @@ final class EarlierWorld implements Source {
     return value;
   }
 
+  private boolean isAsSeen() {
+    return published == null && steps.isEmpty();
+  }
+
   private <T> T read(Function<Reads, @Nullable T> in, Supplier<T> current) {
     return then(revision -> in.apply(revision.run().reads()), current);
   }
@@ -83,7 +88,7 @@ final class EarlierWorld implements Source {
   /** The input from its parent, given the one that it is offered now. */
   String offered(String current) {
     String text = Objects.requireNonNull(seen.offered());
-    if (published == null || !(members(text) instanceof ObjectNode old)) {
+    if (isAsSeen() || !(members(text) instanceof ObjectNode old)) {
       return text;
     }
     JsonNode latest = members(current);
@@ -106,7 +111,7 @@ final class EarlierWorld implements Source {
   /** Whether the run would have seen anything else. */
   boolean differs() {
     Reads reads = seen.run().reads();
-    return published != null
+    return !isAsSeen()
         && !(reads.rows().stream()
                 .allMatch(read -> are(read.mask(), read.values(), cell -> cell(read.row(), cell)))
             && reads.guards().stream()

@@ -75,11 +75,6 @@ final class Hearing {
             .anyMatch(each -> own.contains(each.madeBy()) || own.contains(each.endedBy()));
   }
 
-  /** The repairs whose orders to run a fact are carried out anew. None, if it is in question. */
-  List<Long> voidedRuns() {
-    return published.isExecuted() ? past.voids() : List.of();
-  }
-
   /** Its last run may have come to hold again, which the reads of other code cannot tell. */
   boolean runsLaterCode() {
     return ruled.codeClock() != 0;

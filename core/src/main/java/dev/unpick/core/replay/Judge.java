@@ -132,9 +132,7 @@ final class Judge {
   /** A verdict that repeats an earlier repair's looks no different, but lets a fact run again. */
   private boolean isOrderedSince(Revision drafted) {
     Doubt doubt = drafted.doubt();
-    return doubt != null
-        && doubt.cause() == Doubt.Cause.FACT_CHANGED
-        && orders.givesInput(hearing.voidedRuns());
+    return doubt != null && doubt.cause() == Doubt.Cause.FACT_CHANGED && orders.givesInput();
   }
 
   /** A call that moves may come to have fewer replay-only calls above it. */

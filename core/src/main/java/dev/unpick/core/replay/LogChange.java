@@ -56,10 +56,10 @@ record LogChange(List<VerdictLog.Entry> given, VerdictLog before, VerdictLog aft
         && after.beyond(before).anyMatch(entry -> entry.verdict().choice() != Ruling.Choice.KEEP);
   }
 
-  /** Whether the action has an input from this very repair, or from one whose run is now void. */
-  boolean givesInput(List<Long> voids) {
+  /** Whether this very repair gives it an input. One that only comes back was for other reads. */
+  boolean givesInput() {
     return after.inForce().stream()
         .filter(entry -> entry.verdict().lasts() && !entry.verdict().input().isEmpty())
-        .anyMatch(entry -> !before.inForce().contains(entry) || voids.contains(entry.repair()));
+        .anyMatch(given::contains);
   }
 }

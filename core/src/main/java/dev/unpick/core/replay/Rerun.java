@@ -96,7 +96,7 @@ final class Rerun {
     }
     if (program.isFact()
         && (last.isDone() || neverHappened(last))
-        && !orders.givesInput(hearing.voidedRuns())
+        && !orders.givesInput()
         && !isGivenCode(plain, input)) {
       if (last.isDone()) {
         return doubts.keepingLastRun(
@@ -198,13 +198,7 @@ final class Rerun {
 
   /** A fact is run again for a patch. Any other code may run it only on what it saw. */
   private boolean isGivenCode(Run last, String input) {
-    boolean ordered =
-        past.voids().isEmpty()
-            ? hearing.isRecoded()
-            : patches.stream()
-                .anyMatch(
-                    each -> each.endedBy() == 0 && hearing.voidedRuns().contains(each.madeBy()));
-    return ordered
+    return (past.voids().isEmpty() && hearing.isRecoded())
         || (!patches.isEmpty()
             && last.input().equals(input)
             && source.firstChange(last.reads()) == null);

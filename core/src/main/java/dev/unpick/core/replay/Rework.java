@@ -2,6 +2,7 @@ package dev.unpick.core.replay;
 
 import dev.unpick.core.exec.Program;
 import dev.unpick.model.Cells;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.PastRuns;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
@@ -82,13 +83,17 @@ final class Rework {
       if (!rests && !recodes()) {
         return past;
       }
-      Run run = mayRun ? run(input, ruled, world) : null;
+      Program program = hearing.load(input);
+      if (program instanceof Program.Missing) {
+        return past;
+      }
+      Run run = mayRun ? run(program, input, ruled, world) : null;
       if (run != null && run.isDone()) {
         return rests || !Outcomes.results(run).equals(Outcomes.results(last.run()))
             ? past.with(Revision.of(last.repair(), offeredThen, log, run))
             : past;
       }
-      if (!rests || (run != null && run.status() == Run.Status.FAILED)) {
+      if (!rests) {
         return past;
       }
       past = past.without(last);
@@ -113,7 +118,8 @@ final class Rework {
    * A run can read a repair's values though that never touched the action. No fact is redone so.
    */
   private boolean mayRestUnseen(Revision last) {
-    return revisions.stream().noneMatch(this::isTakenBack)
+    return !hearing.setting.rulings().revokesToo()
+        && revisions.stream().noneMatch(this::isTakenBack)
         && !hearing.load(last.run().input()).isFact();
   }
 
@@ -129,15 +135,20 @@ final class Rework {
     if (ruled.isCancelled() || ruled.isReplaced()) {
       return !ruled.isCancelled();
     }
-    boolean onlyByOrder =
-        last.verdicts().sum().isReplaced()
-            && hearing.patches.isEmpty()
-            && hearing.load(last.run().input()).isFact();
-    return !onlyByOrder && world.shows(hearing.action.run().reads().citations());
+    Ruled then = last.verdicts().sum();
+    boolean lostItsLeave = (then.isReplaced() || then.run() != null) && ruled.run() == null;
+    return !(lostItsLeave && needsLeave(last))
+        && world.shows(hearing.action.run().reads().citations());
   }
 
-  private Run run(String input, Ruled ruled, EarlierWorld world) {
-    Program program = hearing.load(input);
+  /** Whether no repair runs it on other values unless somebody says so. */
+  private boolean needsLeave(Revision last) {
+    return (hearing.patches.isEmpty() && hearing.load(last.run().input()).isFact())
+        || (hearing.action.origin() instanceof Origin.Called call && hearing.isTooDeep(call))
+        || hearing.setting.code().needsStandIn(hearing.action);
+  }
+
+  private Run run(Program program, String input, Ruled ruled, EarlierWorld world) {
     Run run = hearing.setting.executor().run(hearing.action, input, program, world);
     hearing.source.pauseIfGuessed();
     hearing.view.bench.executions++;

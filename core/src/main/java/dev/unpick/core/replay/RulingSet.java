@@ -18,6 +18,7 @@ import java.util.Set;
  *
  * @param takenBack the repairs whose runs no longer count. It is only asked, and has no order
  * @param recoders the repairs whose patches it makes or ends. It is only asked too
+ * @param revokesToo that is because it revokes their author, so it may change more than they did
  * @param bringsBack it ends a revocation or takes a repair back
  */
 public record RulingSet(
@@ -27,6 +28,7 @@ public record RulingSet(
     boolean hasVerdicts,
     Set<Long> takenBack,
     Set<Long> recoders,
+    boolean revokesToo,
     boolean bringsBack) {
   /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
   public static final char VERDICTS = 'v';

@@ -62,11 +62,6 @@ final class Fallback {
         && (ran(found) || !found.awaitsDecision());
   }
 
-  /** Those of the newly void whose orders run a fact again. None do if it was in question. */
-  Set<Long> rerun() {
-    return ran(subject.earlier().standing()) ? newlyVoid : Set.of();
-  }
-
   static boolean ran(Revision revision) {
     Doubt doubt = revision.doubt();
     return !revision.run().isCancelled()

@@ -18,8 +18,6 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -313,17 +311,7 @@ final class Judge {
   /** Whoever replaces a fact's input vouches for it as the world then is, but not for ever. */
   private boolean isNewlyReplaced(Subject subject) {
     Revision latest = subject.recorded().latest();
-    if (latest == null) {
-      return false;
-    }
-    var repairs = new HashSet<>(new Fallback(subject, rulings).rerun());
-    repairs.add(latest.repair());
-    // To stop a reopening is to give the amendments again.
-    long again = rulings.verdicts.takenBackBy(rulings.verdicts.takenBackBy(latest.repair()));
-    if (rulings.verdicts.amends(again, subject.id())) {
-      repairs.add(again);
-    }
-    return orders(subject).hasInputFrom(repairs);
+    return latest != null && orders(subject).hasInputFrom(latest.repair());
   }
 
   /** A patch runs a fact again. So does its end, or any repair that leaves all that it saw. */
@@ -333,9 +321,7 @@ final class Judge {
     if (patches.lastOrder() != 0 && stands(subject, fallback.run(false), input)) {
       return true;
     }
-    return (fallback.newlyVoid.isEmpty() || isRecodedSince(subject))
-        ? isRecoded(subject)
-        : !Collections.disjoint(patches.makers(), fallback.rerun());
+    return (fallback.newlyVoid.isEmpty() || isRecodedSince(subject)) && isRecoded(subject);
   }
 
   private @Nullable Cause causeAfterRunning(Subject subject, Run last, Run run, String input) {

@@ -124,9 +124,8 @@ final class Orders {
                   .allMatch(order -> seen.contains(order.verdict.seen())));
     }
 
-    /** Whether one of some repairs gave it an input. */
-    boolean hasInputFrom(Set<Long> repairs) {
-      return last(order -> order.givesInput() && repairs.contains(order.repair)) >= 0;
+    boolean hasInputFrom(long repair) {
+      return last(order -> order.givesInput() && order.repair == repair) >= 0;
     }
   }
 
@@ -229,12 +228,6 @@ final class Orders {
     Ruling.TakeBack back = takeBacks.get(repair);
     return back != null
         && (back.stopped() || (back.left() == 0 && !withOtherRulings.contains(back.repair())));
-  }
-
-  /** Whether a repair gave an action other input by an amendment. */
-  boolean amends(long repair, ActionId action) {
-    return given.getOrDefault(moves.homeOf(action), List.of()).stream()
-        .anyMatch(order -> order.repair == repair && order.amendment && order.reruns());
   }
 
   private static JsonNode changed(JsonNode old, JsonNode changes) {

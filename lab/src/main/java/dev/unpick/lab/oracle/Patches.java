@@ -6,7 +6,6 @@ import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The patches of the repairs that are done, and what they mean for one action. */
@@ -16,11 +15,10 @@ final class Patches {
    *
    * @param inForce the one that gives it its code, if any
    * @param lastOrder of the last repair that made or ended one of them, or 0 if there is none
-   * @param makers the repairs that made those that have not ended
    */
-  record Naming(Ruling.@Nullable Patch inForce, long lastOrder, Set<Long> makers) {}
+  record Naming(Ruling.@Nullable Patch inForce, long lastOrder) {}
 
-  private static final Naming NONE = new Naming(null, 0, Set.of());
+  private static final Naming NONE = new Naming(null, 0);
 
   /** Like a revocation, it is made and ended only for the clock values that had not expired. */
   private record Made(
@@ -59,7 +57,7 @@ final class Patches {
         new HashSet<>(
             List.of(action.version(), codeClock == 0 ? 0 : deployed.versionAt(subject, codeClock)));
     Ruling.Patch inForce = null;
-    var makers = new HashSet<Long>();
+
     long lastOrder = 0;
     for (Made made : all) {
       Ruling.Patch patch = made.patch;
@@ -73,12 +71,11 @@ final class Patches {
         boolean ended = clock >= made.untilClock;
         if (!ended) {
           versions.add(patch.to());
-          makers.add(made.repair);
         }
         lastOrder = Math.max(lastOrder, ended ? made.endOrder : made.order);
         inForce = ended || codeClock > patch.lastClock() ? inForce : patch;
       }
     }
-    return new Naming(inForce, lastOrder, makers);
+    return new Naming(inForce, lastOrder);
   }
 }

@@ -24,9 +24,7 @@ public record PastRuns(
 
   /**
    * For a repair that takes others back. Their runs are void, and what they had made void counts
-   * again. Later runs are void if such a repair had let the action succeed at all. So is that of a
-   * single later repair, since the action is now judged as that would have. Any others count, or
-   * are reworked: to go back behind them could bring back a value that they removed.
+   * again. A later repair's run is reworked if it rests on them.
    *
    * @param ended the repairs whose verdict to run it, or to change its input, no longer holds
    * @param restored those whose verdict holds again
@@ -42,21 +40,12 @@ public record PastRuns(
             ? List.of()
             : revised.revisions();
     var voids = new LinkedHashSet<Long>();
-    boolean resting = false;
-    boolean succeeded = revised.action().run().isDone();
-    for (int index = 0; index < all.size(); index++) {
-      Revision revision = all.get(index);
-      boolean succeeds = revision.isExecuted() && revision.run().isDone();
-      if (ended.contains(revision.repair()) || takenBack.contains(revision.repair())) {
-        voids.add(revision.repair());
-        resting |= revision.isExecuted() && ((succeeds && !succeeded) || index == all.size() - 2);
-      } else if (resting) {
-        voids.add(revision.repair());
-        voids.addAll(revision.voids());
-      } else if (!revision.isExecuted() && revision.voids().stream().anyMatch(restored::contains)) {
+    for (Revision revision : all) {
+      if (ended.contains(revision.repair())
+          || takenBack.contains(revision.repair())
+          || (!revision.isExecuted() && revision.voids().stream().anyMatch(restored::contains))) {
         voids.add(revision.repair());
       }
-      succeeded = succeeds;
     }
     return new PastRuns(revised, offered, List.copyOf(voids), null);
   }

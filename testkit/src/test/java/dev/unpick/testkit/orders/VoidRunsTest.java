@@ -13,6 +13,7 @@ import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Taking an order back ends its own runs, and leaves what standing repairs have done. */
@@ -250,5 +251,37 @@ final class VoidRunsTest {
     assertThat(requireNonNull(archive.revised(charge.position())).revisions())
         .allSatisfy(revision -> assertThat(revision.voids()).doesNotHaveDuplicates());
     depot.assertOwed(5);
+  }
+
+  @Test
+  void revokingAnAmendersAuthorEndsTheRunsThatItCausedElsewhere() {
+    ActionId price = unpick.as("clerk").set(Depot.PRICE, "ann", Depot.UNLUCKY).action();
+    depot.place();
+    var raise = Amendment.replace(price, Depot.members("fields", Map.of("price", 999_998)));
+    var order = new AmendmentOrder(List.of(raise), "a test", null, null);
+    unpick.apply(depot.operator.amend(new Control.Author("rogue", "a test", ""), order));
+    depot.assertOwed(999_998);
+
+    unpick.revoke("rogue");
+
+    depot.assertOwed(0);
+    assertThat(depot.asked()).containsExactly("call-failed");
+  }
+
+  @Test
+  void anAmendmentThatComesBackRunsNoFactOnOtherValues() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("bot", 999);
+    var note = List.of(Depot.change(depot.place(), "note", "second"));
+    var order = new AmendmentOrder(note, "a test", null, null);
+    unpick.apply(depot.operator.amend(new Control.Author("colleague", "a test", ""), order));
+    unpick.revoke("bot");
+    unpick.revoke("colleague");
+
+    unpick.reinstate("colleague");
+
+    assertThat(depot.card()).containsExactly(999L);
+    assertThat(depot.note()).isEqualTo("second");
+    assertThat(depot.asked()).containsExactly("fact-changed");
   }
 }
