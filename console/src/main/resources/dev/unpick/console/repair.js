@@ -38,7 +38,7 @@ function apply({ repair, actions, outsideCount }) {
     type: "number",
     min: 0,
     required: true,
-    value: Math.ceil(outsideCount * 1.1) + 10,
+    value: outsideCount + Math.floor(outsideCount / 10) + 20,
   });
   const raises = repair.state === "needs-approval";
   const body = [
