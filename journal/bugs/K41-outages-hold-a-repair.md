@@ -21,3 +21,20 @@ We took the outside check's run for the case of busy keys, and it still failed. 
 **Fix.** [The coordinator passes them on](../never-up-together.md). That run's repair then ended after five turns, in 80 s.
 
 **Tests.** `OutagesTest.aRepairEndsThoughServicesThatOweEachOtherMessagesAreNeverUpTogether`, `TakingTurnsTest`, and the simulator's `TURNS`.
+
+## A service that is down and was never touched
+
+**Open.** `OutagesTest.aServiceThatIsDownAndWasNeverTouchedHoldsUpNoRepair` is expected to fail.
+
+**Why the frontier must wait.** West goes down. In east, the agent then sets a price, and is revoked. Take two histories.
+
+1. West has nothing of the agent's.
+2. Just before it went down, and after its last report, west took a write of the agent's that cleared a flag. A clerk's request then found the flag clear, and called nobody.
+   With the flag set, it would have called east and set that price.
+
+Every group that is up has the same bytes in both, and the right price differs. Publishing the first answer would show, in the second history, a value that
+is neither the recorded nor the repaired one, and replay and compensate its readers twice. Nothing that east has seen rules this out, since the call was never made, and a handler
+declares no callees. Nor would a question help: no person can see into a service that is down.
+
+**What could be done in part.** Reports could carry a filter of all principals that have acted in the partition. The frontier could then go as far as the last report of one that the agent had
+never used. That is a new stored structure on the live path, which old stores lack. It would end no repair, and publish no key with an action after the outage began, so none that is in use. It was not built.

@@ -1,11 +1,16 @@
-# Writes to a hot row wait about as long as its damage took to write
+# Writes to a hot row waited about as long as its damage took to write
 
 **Found.** A known issue, which an outside check by a model ran on real nodes. Writes waited 17 and 38 s.
 
 **Cause.** Where two partitions work a row out from each other's, the replay costs a commit for each hop, as the writes did. It cannot gain
-on them, so a wide fence must stop them until it has caught up.
+on them, so a wide fence stopped them all until it had caught up.
 
-**Fix.** None, and none was tried. Letting the writes in would make the repair endless. Only a faster replay of chains of look-ups would
-mend it, as scouts do for chains of calls, and that is speed work.
+**Fix.** We had thought that letting writes in must make the repair endless. It does not, if the repair pays for them. `Trickle` lets one request through for every eight
+that the partition has replayed, so all of them together add at most a seventh. Counting replayed actions was wrong on paper: a request that makes eight calls would pay for the next.
+Nothing passes while the frontier stands still, since partitions that take turns need their keys left alone.
 
-**Test.** `HotRowTest`, which is expected to fail.
+**Test.** `HotRowTest`. Its longest wait is 0.7 s of simulated time. In one run of the outside check's script, on a busy machine, a write waited 0.3 s in a repair of 48 s.
+That script still fails for its [rejected request](K46-rejections-wait.md), which waited 27 s.
+
+**Cost, and what is left.** Such a repair is up to a seventh longer. Passes go to whoever asks first. Writers that together offer more than an eighth of the replay's speed are
+refused for the rest, and calls wait as before. Only a quicker replay of chains of look-ups would mend that.

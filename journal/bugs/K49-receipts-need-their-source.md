@@ -10,5 +10,9 @@ of needs no check. That can stay in memory, since a new leader covers only reads
 
 **Test.** `OutagesTest.aRepairThatLeftATableAloneLetsItsReceiptsBeCitedWhileTheirSourceIsDown`.
 
-**Cost, and what is left.** After a repair that changed any row of the table, or a change of leader, the source is still asked. Going by row
-would mean keeping every repair's notices for a receipt's 24 hours, and was not tried. The test after that one is expected to fail.
+**By row.** That first fix went by table, so one repaired row still made all others need their source. So did a notice that was forgotten during a long
+repair. Both marks are now kept by a hash of the row, in 16,384 slots, and never above their table's (`RowMarks`). A collision costs only a check.
+The next two tests show it.
+
+**Cost.** Up to 256 KB for a leader that has had notices. The source is still asked after a change of either leader, since an older receipt may be from a history that a
+restore has forgotten, and for more and more rows as repairs fill the slots.

@@ -3,7 +3,6 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
@@ -93,7 +92,6 @@ final class HotRowTest {
     }
 
     assertThat(unpick.get(values.get(steps % 2), "hot")).isEqualTo(steps);
-    KnownBug.stillBreaks(
-        () -> assertThat(Collections.max(waits)).isLessThan(Duration.ofSeconds(5)));
+    assertThat(Collections.max(waits)).isLessThan(Duration.ofSeconds(5));
   }
 }

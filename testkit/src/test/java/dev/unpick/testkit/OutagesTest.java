@@ -133,13 +133,16 @@ final class OutagesTest {
   }
 
   /** Cites a read of west's row, which is from before a repair, once west is down. */
-  private Reply citeAfterRevoking(String principal) {
+  private Reply citeAfterRevoking(String principal, Duration planned) {
     Table west = shops.get(1).tab;
     Actor ann = unpick.as("ann");
     unpick.as("bot").insert(west, "other", Map.of("price", 9));
     ann.cite(ann.readRow(west, "a").receipt()).set(east.total, "a", 1L);
     Receipt receipt = ann.readRow(west, "a").receipt();
-    unpick.revoke(principal);
+    RepairView plan = unpick.plan(principal);
+    unpick.cluster().timeline().runFor(planned);
+    unpick.as("ann").set(east.total, "a", 2L);
+    unpick.apply(plan);
     groups.get(1).stop(0);
 
     var replies = new ArrayList<Reply>();
@@ -153,13 +156,16 @@ final class OutagesTest {
 
   @Test
   void aRepairThatLeftATableAloneLetsItsReceiptsBeCitedWhileTheirSourceIsDown() {
-    assertThat(citeAfterRevoking("idle")).isInstanceOf(Reply.Done.class);
+    assertThat(citeAfterRevoking("idle", Duration.ZERO)).isInstanceOf(Reply.Done.class);
   }
 
   @Test
   void aRepairOfAnotherRowLetsAReceiptBeCitedWhileItsSourceIsDown() {
-    Reply reply = citeAfterRevoking("bot");
+    assertThat(citeAfterRevoking("bot", Duration.ZERO)).isInstanceOf(Reply.Done.class);
+  }
 
-    KnownBug.stillBreaks(() -> assertThat(reply).isInstanceOf(Reply.Done.class));
+  @Test
+  void alsoIfThatRepairsNoticeWasForgottenWhileItWasOpen() {
+    assertThat(citeAfterRevoking("bot", Duration.ofSeconds(10))).isInstanceOf(Reply.Done.class);
   }
 }

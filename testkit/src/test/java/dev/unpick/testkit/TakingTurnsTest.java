@@ -153,6 +153,7 @@ final class TakingTurnsTest {
     runFor(TURN);
 
     deliverOldCopies();
+    assertThat(shop.posted()).isEqualTo("asw");
     sell("bcd");
 
     assertBothHold("aswbcd");
@@ -180,6 +181,29 @@ final class TakingTurnsTest {
     assertBothHold("aswbcde");
     unpick.apply(plan);
     assertBothHold("assbcde");
+  }
+
+  @Test
+  void norForLostOnesThatWentDirectly() {
+    RepairView plan = unpick.plan("bot");
+    sell("b");
+    runFor(TURN);
+    Group.Point point = shop.till.point();
+    Network.Hold unreported = unpick.cluster().network().hold((_, to) -> to == Catalog.COORDINATOR);
+    sell("xy");
+    shop.till.goBackTo(point);
+    unreported.drop();
+
+    for (String items : List.of("cde", "f")) {
+      tillsTurn(items);
+      ledgersTurn();
+    }
+    shop.till.start();
+
+    unpick.advance(Duration.ofMinutes(1));
+    assertBothHold("aswbcdef");
+    unpick.apply(plan);
+    assertBothHold("assbcdef");
   }
 
   static IntStream seeds() {

@@ -44,10 +44,13 @@ public final class Coverage {
   private final ArrayDeque<Ended> ended = new ArrayDeque<>();
 
   /**
-   * By source and table, the last epoch that told of a change. Earlier leaders may have heard more,
-   * but nothing about the reads that this one has come to cover.
+   * The last epoch that told of a change to a row. Earlier leaders may have heard more, but nothing
+   * about the reads that this one has come to cover.
    */
-  private final Map<Long, Long> noticedIn = new HashMap<>();
+  private final RowMarks noticedIn = new RowMarks();
+
+  /** The source's clock up to which a row's reads have been {@linkplain #giveUp given up}. */
+  private final RowMarks givenUp = new RowMarks();
 
   private record RemoteRow(int source, RowRef row) {}
 
@@ -74,7 +77,8 @@ public final class Coverage {
 
   /** Null until the source has certainly registered this partition as a reader of the table. */
   public @Nullable Long since(int source, RowRef row) {
-    return since.get(table(source, row));
+    Long from = since.get(table(source, row));
+    return from == null ? null : Math.max(from, givenUp.of(table(source, row), row));
   }
 
   /** The source has checked a receipt at a time on its clock, and owes notices from then on. */
@@ -93,12 +97,12 @@ public final class Coverage {
   }
 
   public void noticed(int source, RowRef row, long epoch) {
-    noticedIn.merge(table(source, row), epoch, Math::max);
+    noticedIn.raise(table(source, row), row, epoch);
   }
 
-  /** Whether an epoch after one has told of a change to a row's table. */
+  /** Whether an epoch after one has told of a change to a row, or may have. */
   public boolean isNoticedAfter(int source, RowRef row, long epoch) {
-    return noticedIn.getOrDefault(table(source, row), 0L) > epoch;
+    return noticedIn.of(table(source, row), row) > epoch;
   }
 
   /** A receipt is being checked. Only a notice can tell of a change after its source's answer. */
@@ -126,7 +130,7 @@ public final class Coverage {
       return false;
     }
     if (from != null && from < point.clock()) {
-      since.put(table(source, row), point.clock());
+      givenUp.raise(table(source, row), row, point.clock());
     }
     return true;
   }

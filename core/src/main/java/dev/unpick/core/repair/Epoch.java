@@ -51,6 +51,7 @@ public final class Epoch {
   private final Register<Position> frontier;
   private final Register<Long> horizon;
   private final Growth growth = new Growth();
+  private final Trickle trickle = new Trickle();
   private final Jobs jobs;
   private final Rulings rulings;
   private final Tallies tallies;
@@ -127,7 +128,7 @@ public final class Epoch {
         new JobContexts(parts, space, number, rulings, remote, handFixes, applying, alone);
     var said = new Hearsay(parts, space, number, remote, contexts, allotment);
     notices = new Notices(parts, messenger, tallies, drafts, queue, sweeps, said);
-    fence = new Fence(parts, space, keys, frontier);
+    fence = new Fence(parts, space, keys, frontier, trickle);
     var signs = new ChainSigns();
     var pace = new Pace(parts.settings().sliceSteps());
     var guesses = new Guesses(parts, space, queue, drafts, signs);
@@ -141,7 +142,7 @@ public final class Epoch {
     var findings =
         new Findings(
             parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
-            handFixes);
+            handFixes, trickle);
     recheck =
         new Recheck(parts, space, drafts, queue, messenger, notices, findings, guesses, horizon);
     arrivals = new Arrivals(parts, space, number, messenger.links(), amendments, notices, recheck);
@@ -257,6 +258,7 @@ public final class Epoch {
     }
     if (frontier.get().isBefore(drive.frontier())) {
       frontier.setLazily(drive.frontier());
+      trickle.frontierMoved(now);
       news |= arrivals.frontierAt(drive.frontier());
     }
     if (drive.applying() && isActive()) {

@@ -11,6 +11,7 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -41,6 +42,7 @@ final class Fence {
   private final History history;
   private final Clock clock;
   private final OpenKeys keys;
+  private final Trickle trickle;
   private final Register<Position> frontier;
 
   /** The clock when it was widened. It is stored, or each new leader would let the waiting in. */
@@ -59,7 +61,8 @@ final class Fence {
 
   private record Switched(long cells, Position last) {}
 
-  Fence(Parts parts, int space, OpenKeys keys, Register<Position> frontier) {
+  Fence(Parts parts, int space, OpenKeys keys, Register<Position> frontier, Trickle trickle) {
+    this.trickle = trickle;
     history = parts.history();
     clock = parts.clock();
     this.keys = keys;
@@ -90,12 +93,13 @@ final class Fence {
    *
    * @param amended it is a call with an amendment that is not final yet
    */
-  boolean stops(Action action, Taint taint, boolean amended, long now) {
+  boolean stops(Action action, Run run, Taint taint, boolean amended, long now) {
     boolean request = action.origin() instanceof Origin.Request;
     boolean narrow = (taint.delaysSwitch() || amended) && isFrontierNear();
     boolean wide =
         (taint.isWrong() || amended || (request && taint.isCirculating())) && isWide(now);
-    boolean stops = taint.meetsSwitch() || narrow || wide;
+    boolean stops =
+        taint.meetsSwitch() || narrow || (wide && !(request && run.isDone() && trickle.pass(now)));
     if (stops && fenced.add(action.key())) {
       count.setLazily(count.get() + 1);
       if (fenced.size() > MAX_FENCED_KEYS) {

@@ -28,6 +28,7 @@ final class Findings {
   private final Scouting scouting;
   private final ReplaySerials serials;
   private final HandFixes handFixes;
+  private final Trickle trickle;
 
   Findings(
       Parts parts,
@@ -40,7 +41,9 @@ final class Findings {
       Messenger messenger,
       Scouting scouting,
       ReplaySerials serials,
-      HandFixes handFixes) {
+      HandFixes handFixes,
+      Trickle trickle) {
+    this.trickle = trickle;
     this.handFixes = handFixes;
     this.serials = serials;
     this.parts = parts;
@@ -58,6 +61,7 @@ final class Findings {
   void take(Visits visits, long executions) {
     tallies.countExecutions(executions);
     visits.counts().forEach(tallies::count);
+    trickle.earn(visits.requests());
     visits.forEachRedrafted(drafts::put);
     visits.forEachJudged(scouting::visited);
   }

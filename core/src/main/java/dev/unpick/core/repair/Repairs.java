@@ -284,7 +284,7 @@ public final class Repairs {
       return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
     }
     boolean waits =
-        epoch.fence().stops(action, taint, amended, now)
+        epoch.fence().stops(action, run, taint, amended, now)
             || (action.origin() instanceof Origin.Request
                 && !run.isDone()
                 && taint.mayHaveFailed(key -> Retrial.failsToo(parts, key, run, again)));

@@ -4,6 +4,7 @@ import dev.unpick.core.history.Listings;
 import dev.unpick.model.Position;
 import dev.unpick.model.Positions;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Status;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class Visits {
   private final List<Position> waiting = new ArrayList<>(0);
   private final Positions listed = new Positions(2, 256);
   private final Map<String, Counts> counts = new HashMap<>();
+  private long requests;
 
   /** By how many the drafts of one handler's actions have changed. */
   public static final class Counts {
@@ -67,6 +69,9 @@ public final class Visits {
     Counts own = counts.computeIfAbsent(action.handler(), _ -> new Counts());
     own.add(old, -1);
     own.add(now, 1);
+    if (action.origin() instanceof Origin.Request) {
+      requests += (now == null ? 0 : 1) - (old == null ? 0 : 1);
+    }
   }
 
   /** Tells of each position, and whether its visit was complete. */
@@ -81,6 +86,11 @@ public final class Visits {
     for (int index = 0; index < listed.size(); index++) {
       lister.list(listed.get(index), listed.word(index, LISTING), listed.word(index, ADDRESS));
     }
+  }
+
+  /** By how many the requests that have a draft have changed. */
+  public long requests() {
+    return requests;
   }
 
   /** By handler. */
