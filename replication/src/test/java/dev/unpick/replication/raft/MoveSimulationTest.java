@@ -134,8 +134,48 @@ class MoveSimulationTest {
     finishMove();
   }
 
-  @Test
-  void blankReplicasFoundNothingWhileANodeThatMayHoldTheGroupIsSilent() throws IOException {
+  /** Every folder is replaced, with its copy or, for one node, with nothing. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aBackupFromAnyStepOfAMoveRestoresAllThatItHad(long seed) throws IOException {
+    found(seed);
+    beginRandomMove();
+    workOnTheMove();
+    List<String> before = List.copyOf(cluster.history);
+    List<String> running = List.copyOf(cluster.replicas.keySet());
+    for (String name : running) {
+      cluster.kill(name);
+      FileUtils.copyDirectory(cluster.folder(name).toFile(), root.resolve("old-" + name).toFile());
+    }
+    for (String name : running) {
+      cluster.start(name, placed);
+    }
+    finishMove();
+    write(3);
+
+    String lacking = shuffled(NODES).getFirst();
+    for (String name : List.copyOf(cluster.replicas.keySet())) {
+      stop(name);
+      FileUtils.deleteDirectory(cluster.folder(name).toFile());
+      if (running.contains(name) && !name.equals(lacking)) {
+        Files.move(root.resolve("old-" + name), cluster.folder(name));
+      }
+    }
+    cluster.goBackTo(before.size());
+    for (String name : shuffled(NODES)) {
+      if (placed.contains(name) || running.contains(name)) {
+        cluster.start(name, placed);
+        network.runFor(network.random.nextInt(3000));
+        for (Replica leader : cluster.leaders()) {
+          var _ = leader.write();
+        }
+      }
+    }
+    finishMove();
+    assertThat(leader().state).startsWith(before.toArray(String[]::new));
+  }
+
+  @Test void blankReplicasFoundNothingWhileANodeThatMayHoldTheGroupIsSilent() throws IOException {
     found(1);
     names("bc").forEach(cluster::kill);
     wipe("a");

@@ -108,8 +108,7 @@ final class SimulatedCluster implements AutoCloseable {
   /** Goes on without the stopped replicas. Entries after the first so many may be lost. */
   void resume(int keptEntries) {
     int applied = replicas.values().stream().mapToInt(it -> it.state.size()).max().orElse(0);
-    history.subList(Math.max(keptEntries, applied), history.size()).clear();
-    forgetTerms();
+    goBackTo(Math.max(keptEntries, applied));
     var census = new Census();
     replicas.values().forEach(replica -> census.add(replica.log.status()));
     Resumption order = census.resumption(network.now());
@@ -120,7 +119,10 @@ final class SimulatedCluster implements AutoCloseable {
     }
   }
 
-  /** Each lineage counts its own. */
+  /** Entries after the first so many may be lost. */
+void goBackTo(int keptEntries) { history.subList(keptEntries, history.size()).clear(); forgetTerms(); }
+
+/** Each lineage counts its own. */
   void forgetTerms() {
     leaders.clear();
   }
