@@ -26,7 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** On real replicas, one group loses writes that the others remember. Calls and revocations follow. */
+/**
+ * On real replicas, one group loses writes that the others remember. Calls and revocations follow.
+ */
 @Timeout(300)
 class GoingBackTest {
   private static final List<String> NODES = List.of("n1", "n2", "n3");
@@ -57,7 +59,9 @@ class GoingBackTest {
               .tables(POSTINGS)
               .handler(
                   Handler.of(
-                      POST, 1, (context, sale) -> add(context.row(POSTINGS, sale.item()), POSTED, sale)))
+                      POST,
+                      1,
+                      (context, sale) -> add(context.row(POSTINGS, sale.item()), POSTED, sale)))
               .build());
 
   enum Way {
@@ -121,14 +125,18 @@ class GoingBackTest {
       String path = "/v1/admin/groups/" + group + "/resume";
       String order = "{\"gone\": [\"n1\", \"n2\"], \"reason\": \"A fire\"}";
       // It is refused until the replica has opened.
-      while (shop.send(2, shop.token("admin", Role.OPERATOR), "POST", path, order).statusCode() != 200) {
+      while (shop.send(2, shop.token("admin", Role.OPERATOR), "POST", path, order).statusCode()
+          != 200) {
         Thread.sleep(50);
       }
     }
   }
 
   private void sell(String principal, long count) {
-    await(client.session(shop.token(principal, Role.AGENT)).write(Request.invoke(SELL, new Sale("tea", count))));
+    await(
+        client
+            .session(shop.token(principal, Role.AGENT))
+            .write(Request.invoke(SELL, new Sale("tea", count))));
   }
 
   private void revoke(String principal) {
@@ -139,7 +147,8 @@ class GoingBackTest {
   }
 
   private void awaitTotals(long total) {
-    StoredCluster.await("both totals to be " + total, () -> totalOf("shop") == total && totalOf("sales") == total);
+    StoredCluster.await(
+        "both totals to be " + total, () -> totalOf("shop") == total && totalOf("sales") == total);
   }
 
   private long totalOf(String service) {

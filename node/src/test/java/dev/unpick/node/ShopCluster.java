@@ -121,9 +121,12 @@ final class ShopCluster implements AutoCloseable {
   }
 
   /** Does not wait for its replicas. */
-  void start(String name) throws IOException { start(name, Shop.SERVICES); }
+  void start(String name) throws IOException {
+    start(name, Shop.SERVICES);
+  }
 
- void start(String name, List<Service> services) throws IOException { running.put(name, Node.start(cluster, name, services, () -> {}));
+  void start(String name, List<Service> services) throws IOException {
+    running.put(name, Node.start(cluster, name, services, () -> {}));
   }
 
   void stop(String name) {

@@ -12,9 +12,6 @@ import dev.unpick.replication.disk.ReplicaDisk;
 import dev.unpick.replication.snapshot.Seal;
 import dev.unpick.replication.snapshot.SnapshotFetch;
 import io.microraft.model.log.LogEntry;
-import io.microraft.model.message.PreVoteRequest;
-import io.microraft.model.message.RaftMessage;
-import io.microraft.model.message.VoteRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -63,11 +60,7 @@ final class RaftGroup implements ReplicatedLog {
   private final Snapshotter snapshotter;
   private final MarkSerials serials;
   private final DiskProver prover;
-  private @Nullable Followers followers;
-
-  /** The term that the listener has been told this replica leads in, or zero. */
-  private long servingTerm;
-
+  private final Leading leading;
   private boolean mayBlock;
   private volatile LogStatus status;
 
@@ -100,6 +93,17 @@ final class RaftGroup implements ReplicatedLog {
     snapshotter =
         new Snapshotter(
             name, host, lock, consensus, writes, applier, found.snapshots(), fetch, listener);
+    leading =
+        new Leading(
+            name,
+            lock,
+            consensus,
+            elections,
+            handover,
+            membership,
+            applier,
+            listener,
+            () -> new Followers(host, lock, consensus, writes, disk, snapshotter::toOffer));
     serials = new MarkSerials(host, disk);
     prover =
         new DiskProver(
@@ -141,9 +145,7 @@ final class RaftGroup implements ReplicatedLog {
           snapshotter.tick();
           writes.tick();
           applier.tick();
-          if (followers != null) {
-            followers.tick();
-          }
+          leading.tick();
           handover.tick();
           membership.tick();
         });
@@ -209,14 +211,7 @@ final class RaftGroup implements ReplicatedLog {
   @Override
   public CompletableFuture<Boolean> confirmLeadership(long term) {
     CompletableFuture<Boolean> confirmed = promises.make(it -> it.complete(false));
-    lock.step(
-        () -> {
-          if (followers != null && followers.term() == term) {
-            followers.confirm(confirmed);
-          } else {
-            lock.then(() -> confirmed.complete(false));
-          }
-        });
+    lock.step(() -> leading.confirm(term, confirmed));
     return confirmed;
   }
 
@@ -390,15 +385,15 @@ final class RaftGroup implements ReplicatedLog {
     LogStatus now = describe();
     var confirmed = new CompletableFuture<Boolean>();
     var _ = confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes, known)));
-    if (ask.confirm() && followers != null) {
-      followers.confirm(confirmed);
+    if (ask.confirm()) {
+      leading.confirm(now.term(), confirmed);
     } else {
       lock.then(() -> confirmed.complete(false));
     }
   }
 
   private void replicate(long term, Payload payload, Proposals.Slot slot, int bytes) {
-    if (servingTerm != term || term == 0) {
+    if (!leading.serves(term)) {
       lock.then(() -> slot.fail("This replica does not lead in that term"));
       return;
     }
@@ -417,88 +412,18 @@ final class RaftGroup implements ReplicatedLog {
 
   private void committed(LogEntry entry) {
     applier.add(entry);
-    long term = entry.getTerm();
-    if (Model.TERM_START.equals(entry.getOperation())
-        && consensus.leads()
-        && term == consensus.term()
-        && !handover.isUnderWay()) {
-      servingTerm = term;
-      LOG.info("{}: leading in term {}", name, term);
-      applier.call(() -> listener.leadershipStarted(term));
-    }
+    leading.committed(entry);
   }
 
   /** Follows up on whatever a step has changed. */
   private void settle() throws IOException {
     prover.check();
-    followRole();
-    if (followers != null) {
-      followers.countOwnDisk();
-      if (servingTerm != 0) {
-        membership.advance(followers);
-      }
-      if (handover.advance(followers)) {
-        stopServing();
-      }
-    } else {
-      membership.follow();
-    }
-    passAll();
-    if (followers != null) {
-      followers.recallSpared(handover.isUnderWay());
-      passAll();
-    }
-    long needed = applier.applied().index();
-    writes.release(followers == null ? needed : Math.min(needed, followers.leastMatchIndex()));
+    leading.settle();
+    writes.release(Math.min(applier.applied().index(), leading.leastMatchIndex()));
     applier.start(false);
     writes.start(mayBlock);
     mayBlock = false;
     publish(describe());
-  }
-
-  private void followRole() {
-    if (followers != null && !followers.isCurrent()) {
-      followers.end();
-      followers = null;
-      stopServing();
-    }
-    if (followers == null && consensus.leads()) {
-      followers = new Followers(host, lock, consensus, writes, disk, snapshotter::toOffer);
-    }
-  }
-
-  private void stopServing() {
-    if (servingTerm != 0) {
-      servingTerm = 0;
-      LOG.info("{}: no longer leading", name);
-      applier.call(listener::leadershipEnded);
-    }
-  }
-
-  private void passAll() {
-    for (Consensus.Said said; (said = consensus.nextSaid()) != null; ) {
-      pass(said.peer(), said.message());
-    }
-  }
-
-  private void pass(String peer, RaftMessage message) {
-    switch (message) {
-      case PreVoteRequest ask ->
-          elections.pass(
-              peer,
-              new Message.AskVote(
-                  ask.getTerm(), true, new Position(ask.getLastLogTerm(), ask.getLastLogIndex())));
-      case VoteRequest ask ->
-          elections.pass(
-              peer,
-              new Message.AskVote(
-                  ask.getTerm(), false, new Position(ask.getLastLogTerm(), ask.getLastLogIndex())));
-      default -> {
-        if (followers != null && followers.term() == message.getTerm()) {
-          followers.pass(peer, message);
-        }
-      }
-    }
   }
 
   private LogStatus describe() {

@@ -175,7 +175,8 @@ class MoveSimulationTest {
     assertThat(leader().state).startsWith(before.toArray(String[]::new));
   }
 
-  @Test void blankReplicasFoundNothingWhileANodeThatMayHoldTheGroupIsSilent() throws IOException {
+  @Test
+  void blankReplicasFoundNothingWhileANodeThatMayHoldTheGroupIsSilent() throws IOException {
     found(1);
     names("bc").forEach(cluster::kill);
     wipe("a");

@@ -120,9 +120,12 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   /** Entries after the first so many may be lost. */
-void goBackTo(int keptEntries) { history.subList(keptEntries, history.size()).clear(); forgetTerms(); }
+  void goBackTo(int keptEntries) {
+    history.subList(keptEntries, history.size()).clear();
+    forgetTerms();
+  }
 
-/** Each lineage counts its own. */
+  /** Each lineage counts its own. */
   void forgetTerms() {
     leaders.clear();
   }
