@@ -25,5 +25,7 @@ The last two are limits: a fix of another amount through a fact, and a top-up, a
 | Its log bytes for each repaired action | 837 | 919 |
 | Its repair, in CPU and in wall seconds | 67 and 14 | 66 and 22 |
 
+TPC-C's payments are no facts, since they read. Its two repairs now ask about 57 and 73 of them, of 581 and 833 changed actions, where they asked nothing. One order answers a handler's group.
+
 **Cost.** One more posting for each add that is no fact's. History from before 0.4.0 has none, so there a repair reads a counter's later adds until it meets one in the right direction.
 Two tests had demanded that no sale is asked about, which was the bug. They now demand that only the first is.

@@ -8,6 +8,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Status;
 import dev.unpick.testkit.Actor;
@@ -194,7 +195,10 @@ final class BlockAndDraftTest extends ThreeDepots {
 
     RepairView repair = unpick.revoke("bot");
 
-    assertThat(unpick.decisions()).hasSize(50);
+    assertThat(unpick.decisions())
+        .filteredOn(decision -> decision.doubt().cause() == Doubt.Cause.NOW_REJECTED)
+        .hasSize(50);
+    assertThat(unpick.decisions()).as("with the counter's one about a fix by hand").hasSize(51);
     assertThat(executions(repair)).isEqualTo(50);
   }
 

@@ -3,6 +3,7 @@ package dev.unpick.lab.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.lab.protocol.Depot.Via;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.testkit.Conditions;
 import dev.unpick.testkit.Network;
@@ -20,7 +21,7 @@ final class PairingTest extends ThreeDepots {
     bot.set(east.value, "a", 0L);
     ann.call(east.forward, via(south));
     ann.call(south.reserve, via(north));
-    ann.call(north.restock, amount(3));
+    ActionId delivery = ann.call(north.restock, amount(3)).action();
     Network.Hold otherKey = cut(group(east), group(north));
     Network.Hold comeback = cut(group(east), group(south));
     RepairView repair = unpick.startRevoking("bot");
@@ -43,6 +44,6 @@ final class PairingTest extends ThreeDepots {
     group(north).restart();
     unpick.finish(repair);
 
-    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.decisions()).noneMatch(decision -> decision.action().equals(delivery));
   }
 }

@@ -12,6 +12,7 @@ import dev.unpick.examples.tpcc.Schema.Warehouse;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.sdk.Field;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Group;
@@ -90,7 +91,12 @@ class TpccRepairTest {
     MemoryCluster cluster = unpick.cluster();
     var stores = cluster.partitions().stream().map(Group::store).toList();
     Report report = Oracle.of(cluster.catalog(), stores, List.of(repair)).thoroughly().check();
-    assertThat(report.errors() + report.decisions()).as("%s", report).isZero();
+    assertThat(report.errors()).as("%s", report).isZero();
+    // A payment that follows an overcharge may be its refund, so each such balance is asked about.
+    assertThat(unpick.decisions())
+        .allMatch(each -> each.doubt().cause() == Doubt.Cause.FIXED_BY_HAND)
+        .allMatch(each -> each.doubt().subject().equals(Customer.BALANCE.toString()))
+        .hasSizeLessThan(80);
     assertThat(report.changedActions()).isGreaterThan(300);
     assertThat(damaged.brokenConditions()).isEmpty();
     for (Field<Long> field :
