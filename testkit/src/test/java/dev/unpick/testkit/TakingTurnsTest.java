@@ -27,7 +27,7 @@ final class TakingTurnsTest {
   private final TillAndLedger shop = new TillAndLedger();
   private final TestCluster unpick = shop.unpick;
 
-  /** Every parcel that the coordinator has delivered. */
+  /** Each delivers a parcel that was once left at the coordinator. */
   private final List<Runnable> copies = new ArrayList<>();
 
   private int requests;
@@ -42,10 +42,12 @@ final class TakingTurnsTest {
     network.setTap(
         (from, to, message) -> {
           for (Frame frame : Envelope.CODEC.decode(message).frames()) {
-            if (from == Catalog.COORDINATOR
-                && frame instanceof Frame.Relayed(RelayMessage.Carried _)) {
-              byte[] copy = Envelope.CODEC.encode(new Envelope(from, List.of(frame)));
-              copies.add(() -> network.send(from, to, copy));
+            if (to == Catalog.COORDINATOR
+                && frame instanceof Frame.Relayed(RelayMessage.Carried left)) {
+              Frame delivery =
+                  new Frame.Relayed(new RelayMessage.Carried(from, left.edition(), left.parcel()));
+              byte[] copy = Envelope.CODEC.encode(new Envelope(to, List.of(delivery)));
+              copies.add(() -> network.send(to, left.peer(), copy));
             }
           }
         });
@@ -140,14 +142,11 @@ final class TakingTurnsTest {
     runFor(TURN);
     Group.Point point = shop.till.point();
     tillsTurn("xy");
-    Network.Hold late =
-        unpick.cluster().network().hold((_, to) -> to == shop.ledger.number() && !copies.isEmpty());
-    ledgersTurn();
-    late.drop();
     assertThat(copies).isNotEmpty();
     shop.coordinator.restart();
     shop.till.goBackTo(point);
     shop.till.start();
+    shop.ledger.start();
     runFor(TURN);
     shop.ledger.restart();
     runFor(TURN);
