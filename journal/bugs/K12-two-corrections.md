@@ -10,4 +10,12 @@
 
 **Test.** `WhatCorrectionsWaitForTest.aVoidThatIsPendingForAWhileLeadsToOneCorrection_andHoldsNoOtherRepairs`. One case of `CorrectionsInAnOutageTest` demanded the early correction, and now demands the wait and its end.
 
-**Left.** Nobody can know which mails a result will change before its follow-up has run. So all of that repair's corrections wait, and the wait needs an end. A void that takes longer still leads to a second correction.
+**Left.** A void or an outage of over ten minutes can still lead to a second correction. Both are true, and no effect is corrected twice for one change.
+
+**Why it stays.** A rebooking's answer runs a handler, which may write anything, and so change any later mail. Take two repairs that are the same while the void is pending. In one the answer will change
+another mail to Ann, and in the other it will not. The first wants her correction held, and the second wants it sent. Nothing tells them apart before the answer comes.
+
+**Tried.** With no end to the wait, the expected failure passes. But every recipient of that repair then keeps a wrong mail for as long as one void takes, up to 45 days, and three tests that demand the correction fail:
+`aVoidThatStaysPendingIsWaitedForOnlySoLong`, `aVoidThatIsPutOffForADayHoldsNothing` and one case of `CorrectionsInAnOutageTest`. That is the worse bug, so it was not landed.
+
+**Considered.** A question after ten minutes has the same cost whenever nobody answers, and a person knows no more than Unpick does. Holding only the recipients that the result's own action wrote to misses those that it reaches through calls and readers, as with a mail service.

@@ -5,5 +5,6 @@
 - **Cause.** Equal 32-bit hashes were taken for equal requests, though the record has the input.
 - **Fix.** `Repeats` compares the handler and the recorded input.
 - **Test.** `RetypedRequestTest.anotherRequestWithTheSameHashIsNoRepeat`.
-- **Costs and what failed.** A `save` records only the fields that it changed. Those and the row must agree, and for its other fields the
-  hash still has the say. Recording them would change what is stored for every save.
+- **What failed.** A `save` records only the fields that it changed, so at first the hash still had the say for the rest. A save under a key now also records 144 bits of its SHA-256
+  (`SaveTest.anotherSaveWithTheSameHashIsNoRepeat`).
+- **Cost.** 25 bytes and one digest for each such save. A save from before the upgrade has none, and is recognised only if it would write the same again. Otherwise its retry gets `key-reused`.

@@ -10,4 +10,8 @@
 
 **Test.** `SmtpConnectorTest.aMailIsNotFinishedOnceItsSenderHasLostTheLead`.
 
-**Left.** A node that is paused between that check and the final dot still sends the mail when it wakes. No sender can rule that out.
+**The record.** The woken sender reports what it did, and that came out wrong in three ways. After `leave`, a correction that had arrived stayed `re-executed`, as did a wrong mail that never went. A wrong payment that had arrived was
+refunded unasked. After `lost`, the report of a step that had been dropped was ignored. Now the status is chosen again, `leave` holds, and a dropped step is kept aside (`WriteOffs`), so that its arrival asks a person (`not-lost`). `LateNewsTest` has each case.
+
+**Left.** A node that is paused between its last check and the final dot still sends the mail when it wakes. No sender can rule that out: the check and the write are two steps, a pause has no bound, and SMTP has no token that a server could refuse.
+To the recipient it is the same as a mail that the server had accepted and queued, which is what `outcome-unknown` warns of.

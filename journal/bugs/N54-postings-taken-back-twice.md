@@ -10,4 +10,8 @@
 
 **Test.** `PostingsTest.itCanBeKept_butNeitherUndoneNorAmended`.
 
-**Left.** A posting that an earlier release has already undone is still reversed if its sender changes.
+**Older records.** A reversal now names what it takes back. If a person has undone or amended that, the ledger refuses it on record, and a person is asked (`PostingsTest.oneThatAnEarlierReleaseLetSomebodyUndoIsNotReversedAsWell`).
+That costs one look-up in the index for each reversal.
+
+**Left.** Where an earlier release has both undone and reversed a posting, the ledger was wrong before the upgrade, and nobody is asked (`oneThatAnEarlierReleaseHasBothReversedAndUndoneIsAskedAbout`, which is the former expected failure, now demanding a question).
+It cannot be mended unasked: somebody may have made up for it, which the record does not show. A question needs a pass over old history and a new kind of doubt on an action that no repair has touched, which was not built.

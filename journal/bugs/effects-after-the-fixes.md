@@ -16,6 +16,4 @@
 | The check of keys refused a rollback | It looked only for a member with the old key's name | It refuses only if one request could fit both inputs | `EffectsThroughDeploymentsTest.aReleaseWhoseKeyAndInputBothDifferCanBeRolledBack` |
 | An answer 1,098 deep broke the list of decisions | Answers were not held to the limits | A member past them is not taken, so a person is asked | `DeliveryTest.aMemberOfAnAnswerThatIsPastTheLimitsIsNotTaken` |
 
-**Not fixed.** Once the version of a handler that took a posting has left the jar, nothing takes its reversal. That would need a live action of a
-release that is not active, which replays and the oracle have no way to name. A person is now asked at once, and told what to deploy:
-`EffectsThroughDeploymentsTest.aPostingIsReversedAfterItsHandlersVersionHasLeftTheJar`.
+[A posting whose handler's version had left the jar](N210-posting-after-its-version-left.md) has an account of its own.

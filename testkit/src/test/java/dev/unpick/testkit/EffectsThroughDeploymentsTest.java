@@ -234,6 +234,71 @@ final class EffectsThroughDeploymentsTest {
   }
 
   @Test
+  void soIsOneWhoseResultStillWaitsThen() {
+    var kind = pay("bank", "pay").onResult(paid);
+    var unpick =
+        start(
+            Service.named("shop")
+                .tables(menu)
+                .effect(kind)
+                .handler(
+                    Handler.of(sell, 1, (on, _) -> on.effect("it", kind, "r", new Pay("k", 1))))
+                .handler(
+                    Handler.of(
+                        paid,
+                        1,
+                        (on, _) ->
+                            on.row(menu, on.key())
+                                .upsert()
+                                .set(price, on.lookUp(account, "k").find(owed).orElse(0L))))
+                .build());
+    unpick.receivers().behave(kind, _ -> Outcome.done("{\"receipt\":\"R\",\"desk\":\"D\"}"));
+    unpick.cluster().group(2).stop(0);
+    sell(unpick, "ann");
+    var paidAt = new Endpoint<>("shop", "paid", PaidAt.class, "key");
+
+    Service next =
+        Service.named("shop")
+            .tables(menu)
+            .effect(pay("bank", "pay").onResult(paidAt))
+            .handler(
+                Handler.of(
+                    paidAt, 2, (on, in) -> on.row(menu, in.key).upsert().set(receipt, in.desk)))
+            .build();
+
+    unpick.cluster().deploy(new Catalog().withFingerprint(9).add(next, 1).add(ledger, 1));
+    unpick.cluster().group(1).restart();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+    unpick.cluster().group(2).start();
+    unpick.settle();
+
+    assertThat(unpick.get(receipt, "ann")).isEqualTo("D");
+  }
+
+  @Test
+  void aPostingThatHasMovedToAYoungerActionIsStillReversedByItsVersion() {
+    var kind = reversed(EffectKind.into(post, "posting"));
+    Service shop =
+        shop(
+            kind,
+            (on, amount) -> {
+              if (on.key().equals(amount == 100 ? "ann" : "bob")) {
+                on.effect("it", kind, "r", new Pay("k", 7));
+              }
+            });
+    var unpick = start(shop);
+    sell(unpick, "ann");
+    unpick.deploy(shop, Service.named("ledger").tables(account).build());
+    sell(unpick, "bob");
+    unpick.revoke("bot");
+    assertThat(unpick.get(owed, "k")).isEqualTo(7);
+
+    unpick.revoke("till");
+
+    assertThat(unpick.get(owed, "k")).isZero();
+  }
+
+  @Test
   void aPatchThatAddsAMemberToAPayloadStillCorrectsIt() {
     var unpick =
         start(

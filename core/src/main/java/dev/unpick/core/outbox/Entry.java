@@ -56,6 +56,22 @@ final class Entry {
           compensation);
     }
 
+    /** Of two corrections for one repair, only the second's failure leaves anything wrong. */
+    Listing correctedAgain(String key) {
+      return isOpen() && takenBack != null
+          ? new Listing(
+              repair,
+              status,
+              subject,
+              right,
+              takenBack,
+              takenBackOperation,
+              takenBackRelease,
+              takenBackAnswer,
+              key)
+          : this;
+    }
+
     boolean mayBeCompensated() {
       return isOpen() && takenBack == null;
     }

@@ -62,13 +62,10 @@ record Family(Book book, Reconciler reconciler) {
     return isIdle(offshoot) && offshoot.question != Cause.MAYBE_FAILED;
   }
 
-  /**
-   * Whether it has work that can be dropped. So can a doubt that was left, unless others share it.
-   */
+  /** Whether it has work, and that can be dropped. */
   boolean isIdle(Entry offshoot) {
-    Entry carrier = reconciler.carrierOf(offshoot);
     return offshoot.held != null
         && (offshoot.stage != Stage.SETTLED || offshoot.left)
-        && (!carrier.isUnderWay() || (offshoot.left && reconciler.groupOf(carrier).size() == 1));
+        && !reconciler.carrierOf(offshoot).isUnderWay();
   }
 }

@@ -50,9 +50,7 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
         followCorrection(origin, offshoot, now);
       } else if (offshoot.left || offshoot.stage == Stage.PARKED) {
         // Netting gives it to the origin if that wants it again. Otherwise a person is asked.
-        offshoot.question =
-            offshoot.left && offshoot.question == null ? Cause.LEFT_BEFORE : offshoot.question;
-        offshoot.left = false;
+        askAgainIfLeft(offshoot);
         offshoot.epoch = origin.epoch;
         listings.open(offshoot, repair, offshoot.subject());
         reconciler.reconcile(offshoot, now);
@@ -82,11 +80,22 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
     boolean isOne = family().isOneMessage(origin, offshoot);
     boolean isWithdrawn =
         origin.held == null && origin.operation == null && offshoot.wanted == null;
-    if (!((isOne || isWithdrawn) && takeOver(origin, offshoot, now)) && isOne) {
+    if ((isOne || isWithdrawn) && takeOver(origin, offshoot, now)) {
+      return;
+    }
+    if (isOne) {
       offshoot.wanted = origin.wanted;
       offshoot.wanted = offshoot.corrected();
-      reconciler.reconcile(offshoot, now);
     }
+    askAgainIfLeft(offshoot);
+    reconciler.reconcile(offshoot, now);
+  }
+
+  private static void askAgainIfLeft(Entry offshoot) {
+    if (offshoot.left && offshoot.question == null) {
+      offshoot.question = Cause.LEFT_BEFORE;
+    }
+    offshoot.left = false;
   }
 
   /** A recipient believes one thing, so the origin takes over what the failed correction missed. */

@@ -174,6 +174,7 @@ final class Reconciler {
     Entry origin = family.originOf(entry);
     var told = new Told(heldKey(entry), key, Objects.requireNonNull(entry.held), after, false);
     origin.told = Entry.plus(origin.told, told);
+    entry.listings = entry.listings.stream().map(it -> it.correctedAgain(key)).toList();
     book.save(origin);
     for (Entry other : family.offshootsOf(origin)) {
       boolean isShare = other.operation != null && carrierOf(other).id.equals(carrierOf(entry).id);

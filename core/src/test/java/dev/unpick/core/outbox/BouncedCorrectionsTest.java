@@ -85,6 +85,18 @@ class BouncedCorrectionsTest {
   }
 
   @Test
+  void aDoubtThatWasLeftIsAskedAboutAgainBeforeTheMailCountsAsRight() {
+    bounceAndResend(NO_ANSWER);
+    say(Resolution.LEAVE);
+    repairTo("30");
+    rig.soon();
+
+    say(Resolution.HAPPENED);
+
+    assertThat(deliverAll()).containsExactly("20>30");
+  }
+
+  @Test
   void aSecondBounceIsMadeUpForWithWhatIsRightByNow() {
     EffectId resent = bounceAndResend(DONE);
     repairTo("10");
@@ -113,6 +125,7 @@ class BouncedCorrectionsTest {
 
     private final Map<EffectId, Boolean> arrived = new HashMap<>();
     private final List<EffectView> bounced = new ArrayList<>();
+    private boolean hasLeft;
     private @Nullable String right = "30";
 
     Story(int seed) {
@@ -126,14 +139,20 @@ class BouncedCorrectionsTest {
         switch (random.nextInt(6)) {
           case 0 -> repair();
           case 2 -> reportBounces();
-          case 1 -> answerQuestions();
+          case 1 -> answerQuestions(true);
           default -> deliver(true);
         }
       }
-      for (int round = 0; round < 8; round++) {
-        reportBounces();
+      reportBounces();
+      if (hasLeft) {
+        // Two changes, so that whatever was left is asked about again.
+        repairTo("5");
         deliver(false);
-        answerQuestions();
+        repairTo(right);
+      }
+      for (int round = 0; round < 12; round++) {
+        deliver(false);
+        answerQuestions(false);
       }
       assertThat(rig.outbox.onTheirWay()).as("%s", trail).isEmpty();
       assertThat(believed.values())
@@ -195,7 +214,7 @@ class BouncedCorrectionsTest {
       bounced.clear();
     }
 
-    private void answerQuestions() {
+    private void answerQuestions(boolean mayLeave) {
       for (EffectView shown : rig.parked()) {
         EffectView asked = rig.outbox.awaiting(shown.id());
         if (asked != null) {
@@ -204,6 +223,8 @@ class BouncedCorrectionsTest {
               asked.cause() != Cause.OUTCOME_UNKNOWN
                   ? Resolution.SEND
                   : hasArrived ? Resolution.HAPPENED : Resolution.LOST;
+          word = mayLeave && random.nextInt(4) == 0 ? Resolution.LEAVE : word;
+          hasLeft |= word == Resolution.LEAVE;
           trail.add(word + " " + asked.id().name());
           rig.resolve(word, asked);
         }

@@ -460,4 +460,21 @@ class DeliveryTest {
 
     assertThat(rig.resultInputs).singleElement().asString().contains("T7");
   }
+
+  @Test
+  void anAnswerWaitsForTheCopyOfTheReleaseThatSentItsEffect() {
+    rig.request(effect(LABEL, "p1", "far"));
+    Attempt sent = rig.next();
+    rig.keepsFirstRelease = false;
+    rig.deploy(Rig.catalog(Rig.MAIL));
+
+    rig.answer(sent, Outcome.done("{\"tracking\":\"T0\"}"));
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.KIND_MISSING);
+    rig.keepsFirstRelease = true;
+    rig.restart();
+    rig.soon();
+
+    assertThat(rig.resultInputs).singleElement().asString().contains("T0");
+    assertThat(rig.parked()).isEmpty();
+  }
 }

@@ -271,10 +271,13 @@ final class Rig implements Outbox.Host {
   /** Makes another release the active one, and keeps the code of the first. */
   void deploy(Catalog next) {
     List<Service> first = catalog.services().stream().map(Deployment::service).toList();
-    catalog = next.withFingerprint(1).withKeptCode(_ -> first);
+    catalog = next.withFingerprint(1).withKeptCode(_ -> keepsFirstRelease ? first : null);
     releases = releases.plus(new Releases.Activation(++now, 1, 1, Map.of()));
     restart();
   }
+
+  /** Whether this node has a copy of the first release, once another is deployed. */
+  boolean keepsFirstRelease = true;
 
   /** Leaves entries as those of format 2 are read, in a store that has just been converted. */
   void upgrade(EffectId... ids) {

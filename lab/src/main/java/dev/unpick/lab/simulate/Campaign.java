@@ -75,8 +75,8 @@ final class Campaign {
   private void play(long seed) {
     Coverage coverage = Coverage.NONE;
     var runs = new ArrayList<>(Simulation.runsOf(seed));
-    if (runs.size() == 1) {
-      Feature.withChangingKinds(seed, runs.getFirst()).ifPresent(runs::add);
+    if (runs.size() == 1 && new Dice(seed, "kinds").percent(30)) {
+      runs.add(Feature.withChangingKinds(runs.getFirst()));
     }
     for (Set<Feature> features : runs) {
       try {

@@ -1,7 +1,6 @@
 package dev.unpick.lab.simulate;
 
 import java.util.EnumSet;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -94,10 +93,10 @@ enum Feature {
     return drawn;
   }
 
-  /** For some seeds, the features of one more run, in which deployments change kinds. */
-  static Optional<Set<Feature>> withChangingKinds(long seed, Set<Feature> drawn) {
+  /** The features of one more run, in which deployments change kinds. */
+  static Set<Feature> withChangingKinds(Set<Feature> drawn) {
     Set<Feature> more = EnumSet.of(CHANGING_KINDS, DEPLOYMENTS, EFFECTS, FLAKY_RECEIVERS);
     more.addAll(drawn);
-    return new Dice(seed, "kinds").percent(30) ? Optional.of(more) : Optional.empty();
+    return more;
   }
 }
