@@ -6,6 +6,8 @@
 - **Fix:** It also leads to the deleted keys in its range, which are kept for replays anyway. The simulator's check of `why` shared the gap, and now takes every key in the range that was ever written.
 - **Test:** `WhatRepairsLeaveTest.whyLeadsFromAScanToWhoDeletedARow`.
 
+It also ended at a ledger's posting or reversal, whose record held only a hash of its sender. A posting now records that action (`PostingsTest.whyLeadsFromItAndFromItsReversalToItsSender`), in about 11 more bytes.
+
 ## The gap in serial numbers
 
 A draft that has one input right and another still wrong can take a number, which is not handed back when a later draft needs none. That stays. Serial numbers are promised to be unique and

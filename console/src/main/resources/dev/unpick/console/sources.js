@@ -9,7 +9,7 @@ const HOW = {
   read: "read from ",
   cited: "its author read from ",
   called: "called by ",
-  requested: "answers an outside effect of ",
+  requested: "comes of an outside effect of ",
 };
 
 export const sourcesLink = (question) =>

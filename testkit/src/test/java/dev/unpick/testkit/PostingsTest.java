@@ -16,11 +16,13 @@ import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.Sources;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -63,6 +65,20 @@ final class PostingsTest {
 
   private DecisionGroup question() {
     return olga.decisionGroups(new DecisionFilter(null, null, null)).getFirst();
+  }
+
+  @Test
+  void whyLeadsFromItAndFromItsReversalToItsSender() {
+    ActionId charged = unpick.as("bot").call(charge, new Entry("ann", 99)).action();
+    unpick.revoke("bot");
+
+    Sources sources = olga.sources(new CellName("ledger", "account", "ann", "balance"));
+
+    assertThat(sources.steps())
+        .filteredOn(step -> step.link() == Sources.Link.REQUESTED)
+        .extracting(step -> step.action().id())
+        .containsOnly(charged)
+        .hasSizeGreaterThanOrEqualTo(2);
   }
 
   @Test

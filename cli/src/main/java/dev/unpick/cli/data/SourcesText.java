@@ -70,7 +70,7 @@ final class SourcesText {
           case READ -> "<- read from ";
           case CITED -> "<- its author read from ";
           case CALLED -> "<- called by ";
-          case REQUESTED -> "<- answers an outside effect of ";
+          case REQUESTED -> "<- comes of an outside effect of ";
         };
     return ChangeText.block(
         how + ChangeText.label(step.action()) + (first ? "" : " (as above)"), lines);

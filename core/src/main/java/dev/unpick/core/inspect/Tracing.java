@@ -47,7 +47,7 @@ final class Tracing {
         String which =
             repair == null ? "No published repair has" : "Repair " + repair.id() + " has not";
         String hint =
-            start.row() == null ? "" : ". A compensation is a new write, which its history shows";
+            start.row() == null ? "" : ". A compensation is a new write, which its sources show";
         throw new Refusal(Problem.NOT_FOUND, which + " changed " + subject + hint);
       }
       if (clue == null) {

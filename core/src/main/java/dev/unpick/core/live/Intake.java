@@ -45,12 +45,14 @@ final class Intake {
       String key = write.idempotencyKey();
       int fingerprint = key.isEmpty() ? 0 : (int) Hashes.of(Hashes.of(0, handler), input);
       boolean isSave = write instanceof Command.Edit it && it.edit().kind() == EditInput.Kind.SAVE;
+      Command.Posting posting = write instanceof Command.Invoke invoke ? invoke.posting() : null;
       return new Origin.Request(
           write.caller().principal(),
           write.caller().via(),
           key,
           fingerprint,
-          isSave && !key.isEmpty() ? Repeats.digest(input) : "");
+          isSave && !key.isEmpty() ? Repeats.digest(input) : "",
+          posting == null ? null : posting.sender());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.core.query;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -83,7 +84,15 @@ final class Writers {
   private List<Query.Lead> leads(Action action, Reads reads) {
     var leads = new ArrayList<Query.Lead>();
     switch (action.origin()) {
-      case Origin.Request _ -> {}
+      case Origin.Request request -> {
+        ActionId sender = request.sender();
+        if (sender != null) {
+          leads.add(
+              new Query.Lead(
+                  Sources.Link.REQUESTED,
+                  Query.Clue.action(sender.partition(), sender.position())));
+        }
+      }
       case Origin.Called call ->
           leads.add(
               new Query.Lead(Sources.Link.CALLED, Query.Clue.action(call.source(), call.parent())));

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -84,7 +85,7 @@ final class SourcesAreWhole implements Checker {
     Revised revised = Objects.requireNonNull(histories.get(id.partition() - 1).get(id.position()));
     var right = new HashSet<ActionId>();
     switch (revised.action().origin()) {
-      case Origin.Request _ -> {}
+      case Origin.Request request -> Optional.ofNullable(request.sender()).ifPresent(right::add);
       case Origin.Called call -> right.add(new ActionId(call.source(), call.parent()));
       case Origin.Result result -> right.add(new ActionId(id.partition(), result.action()));
     }

@@ -58,7 +58,8 @@ public record Attempt(
   public Command.Invoke invocation(Inside inside) {
     // What a reversal takes back may have been handed over by a much older action.
     var posting =
-        new Command.Posting(amends.isEmpty() ? effect.action().position().clock() : 0, amends);
+        new Command.Posting(
+            effect.action(), amends.isEmpty() ? effect.action().position().clock() : 0, amends);
     return new Command.Invoke(
         Caller.EFFECTS, key, inside.handler(), payload, List.of(), false, posting);
   }

@@ -73,7 +73,7 @@ public sealed interface Command
    * @param clock the versions that have been active since this clock value may take it
    * @param amends the keys of the postings that it takes back
    */
-  record Posting(long clock, List<String> amends) {}
+  record Posting(ActionId sender, long clock, List<String> amends) {}
 
   /**
    * A direct edit.

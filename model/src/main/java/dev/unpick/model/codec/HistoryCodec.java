@@ -91,12 +91,15 @@ public final class HistoryCodec {
   private static void writeOrigin(Encoder out, Origin origin) {
     switch (origin) {
       case Origin.Request r -> {
-        out.number(r.digest().isEmpty() ? 0 : 4)
+        ActionId sender = r.sender();
+        out.number(sender != null ? 5 : r.digest().isEmpty() ? 0 : 4)
             .text(r.principal())
             .list(r.via(), Encoder::text)
             .text(r.idempotencyKey())
             .signed(r.fingerprint());
-        if (!r.digest().isEmpty()) {
+        if (sender != null) {
+          out.number(sender.partition()).position(sender.position());
+        } else if (!r.digest().isEmpty()) {
           out.text(r.digest());
         }
       }
@@ -116,13 +119,14 @@ public final class HistoryCodec {
   private static Origin readOrigin(Decoder in) {
     int tag = in.count();
     return switch (tag) {
-      case 0, 4 ->
+      case 0, 4, 5 ->
           new Origin.Request(
               in.text(),
               in.list(Decoder::text),
               in.text(),
               (int) in.signed(),
-              tag == 0 ? "" : in.text());
+              tag == 4 ? in.text() : "",
+              tag == 5 ? new ActionId(in.count(), in.position()) : null);
       case 1, 3 ->
           new Origin.Called(
               in.count(),

@@ -1,5 +1,6 @@
 package dev.unpick.model.history;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import java.util.List;
@@ -14,12 +15,18 @@ public sealed interface Origin {
    * @param idempotencyKey empty if there was none
    * @param fingerprint the hash of the request as sent, for a key's reuse
    * @param digest of a save as sent, whose action records only what it changed; otherwise empty
+   * @param sender of a posting: the action whose effect it is, unless that was before release 0.4.0
    */
   record Request(
-      String principal, List<String> via, String idempotencyKey, int fingerprint, String digest)
+      String principal,
+      List<String> via,
+      String idempotencyKey,
+      int fingerprint,
+      String digest,
+      @Nullable ActionId sender)
       implements Origin {
     public Request(String principal, List<String> via, String idempotencyKey, int fingerprint) {
-      this(principal, via, idempotencyKey, fingerprint, "");
+      this(principal, via, idempotencyKey, fingerprint, "", null);
     }
 
     /** Whether an {@code into} effect is the client. */

@@ -22,7 +22,7 @@ public record Sources(List<Step> steps, List<Principal> principals, boolean comp
     READ,
     CITED,
     CALLED,
-    /** It requested the outside effect whose result the other took. */
+    /** It requested the outside effect that the other posted, took back, or took the result of. */
     REQUESTED;
 
     @JsonValue
