@@ -13,6 +13,8 @@ Otherwise the item is sought by its values. If there is not just one, the input 
 **Not chosen.** Asking whenever the list differs: an amended note would then no longer add up with a revoked price in the same line.
 An item that is replaced by another in its own place takes the change, as a member of the input itself would.
 
+**What failed.** The list was first part of what a retry had to repeat. A plan that had drafted the first try showed another, so the retry got `key-reused`.
+
 **Cost.** Such an order stores its lists, and they count towards its 4 Mi characters.
 
 **Tests.** `ChangesTest`, `OrdersAddUpTest.aChangeToAnItemFollowsItToAnotherPlace`.

@@ -129,7 +129,8 @@ public final class Coordinator implements Machine {
           case Control.Stop c -> List.of(orders.once(c, c.author(), () -> orders.stop(c, now)));
           case Control.Reopen c -> List.of(orders.once(c, c.author(), () -> orders.reopen(c, now)));
           case Control.Decide c -> List.of(orders.once(c, c.author(), () -> orders.decide(c, now)));
-          case Control.Amend c -> List.of(orders.once(c, c.author(), () -> orders.amend(c, now)));
+          case Control.Amend c ->
+              List.of(orders.once(c.asGiven(), c.author(), () -> orders.amend(c, now)));
           case Control.Patch c ->
               List.of(
                   orders.once(

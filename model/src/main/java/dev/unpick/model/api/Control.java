@@ -1,6 +1,7 @@
 package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Ruling;
 import java.time.Duration;
 import java.util.List;
@@ -156,7 +157,21 @@ public sealed interface Control extends Command {
    * @param more the plan cannot be applied until an order without this has followed
    */
   record Amend(Author author, @Nullable Long plan, List<Ruling.Verdict> verdicts, boolean more)
-      implements Control {}
+      implements Control {
+    /** What a retry has in common with it. */
+    public Amend asGiven() {
+      return new Amend(
+          author,
+          plan,
+          verdicts.stream()
+              .map(
+                  it ->
+                      new Ruling.Verdict(
+                          it.action(), it.choice(), Changes.withoutLists(it.input()), it.seen()))
+              .toList(),
+          more);
+    }
+  }
 
   /**
    * If {@code whole}, each ruling that stands for verdicts is followed by them, however many they

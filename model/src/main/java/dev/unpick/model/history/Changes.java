@@ -64,6 +64,26 @@ public final class Changes {
     return Json.write(anchored);
   }
 
+  /** The reverse, since a retry may see other lists. */
+  public static String withoutLists(String changes) {
+    if (!changes.contains(WAS)) {
+      return changes;
+    }
+    JsonNode plain = Json.read(changes, JsonNode.class);
+    unanchor(plain);
+    return Json.write(plain);
+  }
+
+  private static void unanchor(JsonNode changes) {
+    if (changes instanceof ObjectNode members) {
+      if (members.properties().stream()
+          .anyMatch(each -> isPlace(each.getKey(), Integer.MAX_VALUE))) {
+        members.remove(WAS);
+      }
+      members.forEach(Changes::unanchor);
+    }
+  }
+
   private static void anchor(JsonNode old, JsonNode changes) {
     if (old.isObject()) {
       changes.properties().forEach(each -> anchor(old.path(each.getKey()), each.getValue()));

@@ -3,6 +3,7 @@ package dev.unpick.testkit.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -17,6 +18,7 @@ import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +38,23 @@ final class RepeatedOrdersTest {
     unpick.revoke("bot");
 
     depot.assertOwed(0);
+  }
+
+  @Test
+  void aRetryOfAChangeToAListsItemFindsItsPlan_thoughThatHasChangedTheList() {
+    var lines = List.of(new Depot.Line(1), new Depot.Line(2));
+    ActionId charge =
+        unpick.as("till").call(Depot.CHARGE, new Depot.Charge("ann", 0, "", lines)).action();
+    RepairView plan = unpick.plan("nobody");
+    var change = new Amendment(charge, null, null, Map.of("lines.1.extra", "20"));
+    var order = new AmendmentOrder(List.of(change), "a test", plan.id(), null);
+    var author = new Control.Author("operator", "a test", "once");
+    depot.operator.amend(author, order);
+    unpick.settle();
+
+    RepairView again = depot.operator.amend(author, order);
+
+    assertThat(again.orders()).hasSize(2);
   }
 
   @Test
