@@ -47,12 +47,10 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
         continue;
       }
       if (reconciler.isCorrected(offshoot) && !origin.spares.contains(offshoot.id.name())) {
-        followCorrection(origin, offshoot, now);
+        followCorrection(origin, offshoot, repair, now);
       } else if (offshoot.left || offshoot.stage == Stage.PARKED) {
         // Netting gives it to the origin if that wants it again. Otherwise a person is asked.
-        askAgainIfLeft(offshoot);
-        offshoot.epoch = origin.epoch;
-        listings.open(offshoot, repair, offshoot.subject());
+        relist(origin, offshoot, repair);
         reconciler.reconcile(offshoot, now);
       }
     }
@@ -76,7 +74,7 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
     }
   }
 
-  private void followCorrection(Entry origin, Entry offshoot, long now) {
+  private void followCorrection(Entry origin, Entry offshoot, long repair, long now) {
     boolean isOne = family().isOneMessage(origin, offshoot);
     boolean isWithdrawn =
         origin.held == null && origin.operation == null && offshoot.wanted == null;
@@ -87,15 +85,19 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
       offshoot.wanted = origin.wanted;
       offshoot.wanted = offshoot.corrected();
     }
-    askAgainIfLeft(offshoot);
+    if (offshoot.left) {
+      relist(origin, offshoot, repair);
+    }
     reconciler.reconcile(offshoot, now);
   }
 
-  private static void askAgainIfLeft(Entry offshoot) {
+  private void relist(Entry origin, Entry offshoot, long repair) {
     if (offshoot.left && offshoot.question == null) {
       offshoot.question = Cause.LEFT_BEFORE;
     }
     offshoot.left = false;
+    offshoot.epoch = origin.epoch;
+    listings.open(offshoot, repair, offshoot.subject());
   }
 
   /** A recipient believes one thing, so the origin takes over what the failed correction missed. */
