@@ -45,17 +45,16 @@ record Family(Book book, Reconciler reconciler) {
     if (entry.linkedTo != null) {
       Entry origin = originOf(entry);
       return isOneMessage(origin, entry)
-          && !origin.left
-          && (!origin.isRight() || isUnderWay(origin));
+          && (isUnderWay(origin) || (!origin.left && !origin.isRight()));
     }
     return !entry.decisions.isEmpty()
         && offshootsOf(entry).stream()
             .anyMatch(it -> isOneMessage(entry, it) && (isUnderWay(it) || mayHandOver(it)));
   }
 
-  /** Whether a correction of it may yet arrive, or turn out to have, and nobody has left that. */
+  /** Whether a correction of it may yet arrive, or turn out to have. */
   boolean isUnderWay(Entry entry) {
-    return !entry.left && reconciler.carrierOf(entry).isUnderWay();
+    return reconciler.carrierOf(entry).isUnderWay();
   }
 
   boolean mayHandOver(Entry offshoot) {
@@ -66,6 +65,6 @@ record Family(Book book, Reconciler reconciler) {
   boolean isIdle(Entry offshoot) {
     return offshoot.held != null
         && (offshoot.stage != Stage.SETTLED || offshoot.left)
-        && !reconciler.carrierOf(offshoot).isUnderWay();
+        && !isUnderWay(offshoot);
   }
 }

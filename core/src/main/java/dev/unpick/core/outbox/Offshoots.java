@@ -62,6 +62,13 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
   /** Lets an entry go on that was behind another of its family, if it can by now. */
   void catchUp(Entry behind, long now) {
     Entry origin = family().originOf(behind);
+    // A doubt that was left has to end after all, since it decides what is to be said.
+    for (Entry other : Entry.plus(family().offshootsOf(origin), origin)) {
+      if (other.left && family().isOneMessage(behind, other) && family().isUnderWay(other)) {
+        other.left = false;
+        reconciler.reconcile(other, now);
+      }
+    }
     if (!origin.isRight()) {
       for (Entry offshoot : family().offshootsOf(origin)) {
         if (family().isOneMessage(origin, offshoot) && takeOver(origin, offshoot, now)) {

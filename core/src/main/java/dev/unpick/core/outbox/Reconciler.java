@@ -176,6 +176,15 @@ final class Reconciler {
     origin.told = Entry.plus(origin.told, told);
     entry.listings = entry.listings.stream().map(it -> it.correctedAgain(key)).toList();
     book.save(origin);
+    if (after == null && family.isOneMessage(origin, entry) && !family.isUnderWay(origin)) {
+      // Whatever is right by now is a new message, which only the origin sends.
+      entry.wanted = null;
+      if (origin.operation != null) {
+        abandon(carrierOf(origin), now);
+      }
+      origin.held = null;
+      reconcile(origin, now);
+    }
     for (Entry other : family.offshootsOf(origin)) {
       boolean isShare = other.operation != null && carrierOf(other).id.equals(carrierOf(entry).id);
       if (!isShare && family.isOneMessage(entry, other) && family.isIdle(other)) {

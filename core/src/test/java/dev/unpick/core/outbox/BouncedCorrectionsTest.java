@@ -123,7 +123,7 @@ class BouncedCorrectionsTest {
     /** By the key of each message, what its recipient was last told. */
     private final Map<String, String> believed = new HashMap<>();
 
-    private final Map<EffectId, Boolean> arrived = new HashMap<>();
+    private final Map<String, Boolean> arrived = new HashMap<>();
     private final List<EffectView> bounced = new ArrayList<>();
     private boolean hasLeft;
     private @Nullable String right = "30";
@@ -175,7 +175,11 @@ class BouncedCorrectionsTest {
         if (arrives) {
           believe(attempt);
         }
-        arrived.put(attempt.effect(), arrives);
+        if (luck == 2 || luck == 3) {
+          // A first message may pass to another effect while it is in doubt.
+          arrived.put(
+              attempt.amends().isEmpty() ? attempt.payload() : attempt.effect().name(), arrives);
+        }
         rig.answer(attempt, luck == 2 || luck == 3 ? NO_ANSWER : DONE);
         if (bounces) {
           noteBounce(attempt);
@@ -218,7 +222,9 @@ class BouncedCorrectionsTest {
       for (EffectView shown : rig.parked()) {
         EffectView asked = rig.outbox.awaiting(shown.id());
         if (asked != null) {
-          boolean hasArrived = arrived.getOrDefault(asked.id(), false);
+          boolean isFirst = asked.note().startsWith("Delivery unknown");
+          boolean hasArrived =
+              arrived.getOrDefault(isFirst ? asked.sent() : asked.id().name(), false);
           Resolution word =
               asked.cause() != Cause.OUTCOME_UNKNOWN
                   ? Resolution.SEND
