@@ -106,6 +106,7 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts) {
             && !open.exact()
             && open.row().equals(first.row())
             && open.cell() == cell
+            && added(was, cell) == add.amount()
             && (fates.get(add) == Fate.CANCELLED || fates.get(add) == Fate.CHANGED)) {
           Value right = Objects.requireNonNull(published.run().reads().cell(first.row(), cell));
           long left = sign * (knowingly ? right.count() - found - add.amount() : add.amount());

@@ -158,7 +158,11 @@ final class Debts {
       boolean gone =
           now.run().isCancelled()
               || (Fallback.ran(now) && addedTo(subject, first, now.run()) != first.added());
-      if (standsFor != null && !standsFor.exact() && first.isOn(standsFor) && gone) {
+      if (standsFor != null
+          && !standsFor.exact()
+          && first.isOn(standsFor)
+          && addedTo(subject, first, before.run()) == first.added()
+          && gone) {
         long right =
             Objects.requireNonNull(before.run().reads().cell(first.row(), first.cell())).count();
         long left = right - first.foundBy(subject.action()) - first.added();

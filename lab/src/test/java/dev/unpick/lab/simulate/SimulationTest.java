@@ -30,6 +30,12 @@ final class SimulationTest {
     assertThat(new Campaign(567183942671L, 1, 1).run(1, _ -> {}).failed()).isEmpty();
   }
 
+  /** In this seed a question is about a counter to which its action's replay adds nothing. */
+  @Test
+  void aQuestionIsPassedOnOnlyForAnAddThatItShowed() {
+    assertThat(new Campaign(1000850, 1, 1).run(1, _ -> {}).failed()).isEmpty();
+  }
+
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 1; seed <= 10; seed++) {
