@@ -128,6 +128,6 @@ The four planted faults of the disk rule and of moves were each caught.
 Segments and the mark are unchanged. Entries and seals have a new form, and `replication.upgrade` reads 0.3.0's as they are,
 so nothing is converted. The vote file's version rose only so that 0.3.0 refuses the folder. `EarlierReleaseTest` opens a group that 0.3.0 left after a move.
 `lab/upgrade/run` from 0.3.0 lost no write, but was not right: 1,342 `wrong_records`. The one that was opened differed only in where a prefix
-scan ends, which had changed the same day. It has not passed since.
+scan ends, which had changed the same day. It [passes now](bugs/K57-the-upgrade-check-had-no-pass.md).
 
 What it left is taken up in [the cost of an entry](cheap-entries.md).

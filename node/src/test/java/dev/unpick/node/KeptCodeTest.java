@@ -193,6 +193,19 @@ class KeptCodeTest {
     assertThat(kept.load(release)).extracting(Service::name).containsExactly("shop", "sales");
   }
 
+  @Test
+  void aCopyThatTheDiskCouldNotUnpackIsTriedAgain() throws IOException {
+    var jars = List.of(new Cluster.Jar(folder.resolve("classes"), Map.of("fee", "7")));
+    long release = Fingerprint.of(jars);
+    var kept = new KeptCode(folder.resolve("data"));
+    kept.keep(release, jars);
+    Path inTheWay = Files.createFile(kept.fileOf(release).resolveSibling("unpacked"));
+    assertThat(kept.load(release)).isNull();
+
+    Files.delete(inTheWay);
+    StoredCluster.await("it loads", () -> kept.load(release) != null);
+  }
+
   private ShopCluster startPayments(String key) throws IOException {
     build(Payments.class);
     var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {key: " + key + "}}]");

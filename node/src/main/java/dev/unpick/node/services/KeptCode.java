@@ -8,14 +8,17 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.replication.disk.Durable;
 import dev.unpick.sdk.Service;
+import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.file.Folders;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,12 +45,16 @@ public final class KeptCode {
 
   private static final String LAST_STARTED = "last-started";
 
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
   private record Contents(List<LinkedHashMap<String, String>> settings) {}
 
   private final Path folder;
 
   /** Empty for a release whose jars cannot be loaded. */
   private final Map<Long, Optional<List<Service>>> loaded = new ConcurrentHashMap<>();
+
+  private volatile long retryAtNanos = System.nanoTime();
 
   public KeptCode(Path data) {
     folder = data.resolve("code");
@@ -152,7 +159,7 @@ public final class KeptCode {
   @SuppressWarnings("NullableOptional") // Null is not cached, so a copy that comes later is found.
   private @Nullable Optional<List<Service>> open(long fingerprint) {
     Path file = fileOf(fingerprint);
-    if (!Files.exists(file)) {
+    if (!Files.exists(file) || System.nanoTime() - retryAtNanos < 0) {
       return null;
     }
     try {
@@ -166,7 +173,11 @@ public final class KeptCode {
             StandardCopyOption.REPLACE_EXISTING);
         return null;
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | UncheckedIOException | StoreException e) {
+      LOG.error("{} cannot be unpacked, and will be tried again", file, e);
+      retryAtNanos = System.nanoTime() + RETRY.toNanos();
+      return null;
+    } catch (RuntimeException e) {
       LOG.error("{} cannot be loaded. Repairs will ask about its actions until a restart", file, e);
       return Optional.empty();
     }

@@ -100,6 +100,15 @@ final class DiskProver {
     }
   }
 
+  /**
+   * A mark that is new to this replica counts once the node at that name's address has shown it.
+   */
+  void askedBy(String node, long serial) {
+    if (serial > serials.of(node)) {
+      ask(node);
+    }
+  }
+
   /** A leader that this replica has found, but does not follow yet. Any thread may ask. */
   @Nullable String sightedLeader() {
     return sightedLeader;
@@ -152,12 +161,14 @@ final class DiskProver {
   }
 
   private void ask(boolean everybody) {
+    gate.whomToAsk(own.get(), everybody).forEach(this::ask);
+  }
+
+  private void ask(String node) {
     boolean late = ticks > VOTE_LIFETIME_TICKS;
-    var question = new Message.AskStatus(gate.disk() == Disk.UNPROVEN, serials.all());
-    for (String node : gate.whomToAsk(own.get(), everybody)) {
-      if (asking.add(node)) {
-        lock.request(node, question, answer -> answered(node, answer, late));
-      }
+    var question = new Message.AskStatus(gate.disk() == Disk.UNPROVEN, serials.own());
+    if (asking.add(node)) {
+      lock.request(node, question, answer -> answered(node, answer, late));
     }
   }
 

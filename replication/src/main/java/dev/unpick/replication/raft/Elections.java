@@ -1,5 +1,6 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.Position;
 import dev.unpick.replication.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ final class Elections {
   private final Consensus consensus;
   private final WriteQueue writes;
   private final DiskGate gate;
+  private final MarkSerials serials;
   private final Applier applier;
   private int quietTicks;
   private boolean eager;
@@ -45,12 +47,14 @@ final class Elections {
       Consensus consensus,
       WriteQueue writes,
       DiskGate gate,
+      MarkSerials serials,
       Applier applier) {
     this.host = host;
     this.lock = lock;
     this.consensus = consensus;
     this.writes = writes;
     this.gate = gate;
+    this.serials = serials;
     this.applier = applier;
   }
 
@@ -125,6 +129,9 @@ final class Elections {
     if (!gate.mayVoteFor(ask.last())) {
       return DiskGate.UNPROVEN;
     }
+    if (ask.serial() < serials.of(peer)) {
+      return new Message.Refusal("Another machine has since taken that node's place");
+    }
     Message.Vote vote = consensus.vote(peer, ask);
     int order = consensus.last().compareTo(ask.last());
     if (ask.trial()) {
@@ -150,7 +157,8 @@ final class Elections {
   }
 
   /** Sends MicroRaft's request for a vote, once the candidate's own is on disk. */
-  void pass(String peer, Message.AskVote ask) {
+  void pass(String peer, long term, boolean trial, Position last) {
+    var ask = new Message.AskVote(term, trial, last, serials.own());
     writes.whenDurable(
         () -> {
           if (!ask.trial() && isCandidateIn(ask.term())) {

@@ -141,14 +141,13 @@ final class Leading {
     switch (message) {
       case PreVoteRequest ask ->
           elections.pass(
-              peer,
-              new Message.AskVote(
-                  ask.getTerm(), true, new Position(ask.getLastLogTerm(), ask.getLastLogIndex())));
+              peer, ask.getTerm(), true, new Position(ask.getLastLogTerm(), ask.getLastLogIndex()));
       case VoteRequest ask ->
           elections.pass(
               peer,
-              new Message.AskVote(
-                  ask.getTerm(), false, new Position(ask.getLastLogTerm(), ask.getLastLogIndex())));
+              ask.getTerm(),
+              false,
+              new Position(ask.getLastLogTerm(), ask.getLastLogIndex()));
       default -> {
         if (followers != null && followers.term() == message.getTerm()) {
           followers.pass(peer, message);

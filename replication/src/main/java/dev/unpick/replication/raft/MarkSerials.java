@@ -13,6 +13,9 @@ import java.util.Map;
  * before, and tells a majority of the others before it takes part. One that starts with a mark asks
  * enough of them to meet one that was told. The numbers are kept in the mark: a replica that loses
  * them is unproven, and learns them again with its floor.
+ *
+ * <p>A number is learnt only from an answer. So of two machines with one name, only the one at the
+ * cluster file's address ever has a new number accepted.
  */
 final class MarkSerials {
   private final Host host;
@@ -32,7 +35,15 @@ final class MarkSerials {
     return Map.copyOf(latest);
   }
 
-  /** Takes another replica's word about all but this one. */
+  long of(String node) {
+    return latest.getOrDefault(node, 0L);
+  }
+
+  long own() {
+    return of(host.self());
+  }
+
+  /** Takes the word of a replica that this one has dialled, about all but this one. */
   void learn(Map<String, Long> theirs) throws IOException {
     Map<String, Long> before = all();
     theirs.forEach(
@@ -48,7 +59,7 @@ final class MarkSerials {
 
   /** Positive if they know of a later mark of this replica, and zero if they know of this one. */
   int compareWithOwn(Map<String, Long> theirs) {
-    return Long.compare(theirs.getOrDefault(host.self(), 0L), latest.getOrDefault(host.self(), 0L));
+    return Long.compare(theirs.getOrDefault(host.self(), 0L), own());
   }
 
   void renewAbove(Map<String, Long> theirs) throws IOException {

@@ -35,8 +35,8 @@ sealed interface Message {
   /** Answers any request. The node has no replica of the group, running or not. */
   record Absent(boolean hasRun) implements Message {}
 
-  /** A trial is a pre-vote, which changes nothing. */
-  record AskVote(long term, boolean trial, Position last) implements Message {}
+  /** A trial is a pre-vote, which changes nothing. The serial is that of the candidate's mark. */
+  record AskVote(long term, boolean trial, Position last, long serial) implements Message {}
 
   record Vote(long term, boolean granted) implements Message {}
 
@@ -47,10 +47,10 @@ sealed interface Message {
   record ChangeMembers(List<String> wanted) implements Message {}
 
   /**
-   * Asks about a replica, and maybe that it have its leadership confirmed first. The question and
-   * its answer exchange {@link MarkSerials}.
+   * Asks about a replica, and maybe that it have its leadership confirmed first. The serial is that
+   * of the asker's mark, and the answer has all the {@link MarkSerials}.
    */
-  record AskStatus(boolean confirm, Map<String, Long> serials) implements Message {}
+  record AskStatus(boolean confirm, long serial) implements Message {}
 
   record Status(LogStatus status, boolean confirmedLeader, Map<String, Long> serials)
       implements Message {}

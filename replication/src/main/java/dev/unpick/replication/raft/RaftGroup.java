@@ -86,7 +86,8 @@ final class RaftGroup implements ReplicatedLog {
             found.snapshots().covered(),
             seal == null ? first : seal.members());
     consensus = new Consensus(name, host.self(), first, host.logWindow(), writes, this::committed);
-    elections = new Elections(host, lock, consensus, writes, gate, applier);
+    serials = new MarkSerials(host, disk);
+    elections = new Elections(host, lock, consensus, writes, gate, serials, applier);
     handover = new Handover(host.self(), lock, consensus, elections);
     membership = new Membership(host.self(), lock, consensus, handover);
     var fetch = new SnapshotFetch(name, listener, found.snapshots(), directory.resolve("fetching"));
@@ -104,7 +105,7 @@ final class RaftGroup implements ReplicatedLog {
             applier,
             listener,
             () -> new Followers(host, lock, consensus, writes, disk, snapshotter::toOffer));
-    serials = new MarkSerials(host, disk);
+
     prover =
         new DiskProver(
             name, lock, gate, consensus, elections, writes, disk, serials, this::describe);
@@ -168,7 +169,7 @@ final class RaftGroup implements ReplicatedLog {
           switch (request) {
             case Message.Append append -> whenDurable(response, append(peer, append));
             case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
-            case Message.AskStatus ask -> answerStatus(ask, response);
+            case Message.AskStatus ask -> answerStatus(peer, ask, response);
             case Message.ReadFile read -> snapshotter.serve(read, response::complete);
             case Message.ChangeMembers(List<String> wanted) ->
                 lock.then(
@@ -378,9 +379,8 @@ final class RaftGroup implements ReplicatedLog {
     writes.whenDurable(() -> lock.then(() -> response.complete(answer)));
   }
 
-  private void answerStatus(Message.AskStatus ask, Promises.Owed<Message> response)
-      throws IOException {
-    serials.learn(ask.serials());
+  private void answerStatus(String peer, Message.AskStatus ask, Promises.Owed<Message> response) {
+    prover.askedBy(peer, ask.serial());
     Map<String, Long> known = serials.all();
     LogStatus now = describe();
     var confirmed = new CompletableFuture<Boolean>();

@@ -69,12 +69,12 @@ final class Wire {
       }
       case Appended(long term, boolean matched, long index) ->
           flag(out.put((byte) 1).putLong(term), matched).putLong(index);
-      case AskVote(long term, boolean trial, Position last) ->
-          position(flag(out.put((byte) 2).putLong(term), trial), last);
+      case AskVote(long term, boolean trial, Position last, long serial) ->
+          position(flag(out.put((byte) 2).putLong(term), trial), last).putLong(serial);
       case Vote(long term, boolean granted) -> flag(out.put((byte) 3).putLong(term), granted);
       case TakeOver(long term, Position last) -> position(out.put((byte) 4).putLong(term), last);
-      case AskStatus(boolean confirm, Map<String, Long> serials) ->
-          serials(flag(out.put((byte) 5), confirm), serials);
+      case AskStatus(boolean confirm, long serial) ->
+          flag(out.put((byte) 5), confirm).putLong(serial);
       case Status(LogStatus status, boolean confirmed, Map<String, Long> serials) ->
           serials(flag(status(out.put((byte) 6), status), confirmed), serials);
       case ReadFile(long snapshot, String name, long offset) ->
@@ -97,10 +97,10 @@ final class Wire {
     return switch (tag) {
       case 0 -> new Append(in.getLong(), position(in), in.getLong(), flag(in), records(in));
       case 1 -> new Appended(in.getLong(), flag(in), in.getLong());
-      case 2 -> new AskVote(in.getLong(), flag(in), position(in));
+      case 2 -> new AskVote(in.getLong(), flag(in), position(in), in.getLong());
       case 3 -> new Vote(in.getLong(), flag(in));
       case 4 -> new TakeOver(in.getLong(), position(in));
-      case 5 -> new AskStatus(flag(in), serials(in));
+      case 5 -> new AskStatus(flag(in), in.getLong());
       case 6 -> new Status(status(in), flag(in), serials(in));
       case 7 -> new ReadFile(in.getLong(), text(in), in.getLong());
       case 8 -> new Chunk(bytes(in, in.getInt()));
@@ -126,7 +126,7 @@ final class Wire {
       }
       case InLineage(_, Message request) -> 1 + Long.BYTES + varyingBytes(request);
       case Chunk chunk -> chunk.bytes().length;
-      case AskStatus ask -> SERIAL_BYTES * ask.serials().size();
+
       case Status(LogStatus status, _, Map<String, Long> serials) ->
           TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size())
               + SERIAL_BYTES * serials.size();

@@ -400,6 +400,36 @@ class MoveSimulationTest {
     finishMove();
   }
 
+  /** The group is idle, so the old machine's log is as good as any. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMachineThatWasReplacedUnderTheSameNameNeverLeads(boolean rebooted) throws IOException {
+    found(1);
+    String leader = leader().name;
+    List<String> followers = names("abc".replace(leader, ""));
+    String replaced = followers.getFirst();
+    cluster.kill(replaced);
+    Files.move(cluster.folder(replaced), cluster.folder("old"));
+    Files.move(root.resolve("marks-" + replaced), root.resolve("marks-old"));
+    cluster.start("old", replaced, placed);
+    network.runFor(100);
+    // It runs on, frozen.
+    RaftGroup old = cluster.replicas.get("old").log;
+    network.frozen.add(old);
+    cluster.start(replaced, placed);
+    finishMove();
+    network.frozen.clear();
+    if (rebooted) {
+      cluster.cutPower("old");
+      cluster.start("old", replaced, placed);
+    }
+    network.runFor(2000);
+
+    List.of(leader, replaced).forEach(cluster::kill);
+    network.runFor(5000);
+    assertThat(cluster.leaders()).isEmpty();
+  }
+
   @Test
   void aNewcomerVotesOnlyOnceItHasTheLog_andARepeatedOrderWaitsForThat() throws IOException {
     found(1);

@@ -77,19 +77,24 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   void start(String name, List<String> firstMembers) throws IOException {
-    var replica = new Replica(name);
+    start(name, name, firstMembers);
+  }
+
+  /** If the machine has another name, the replica can dial the others, but nobody dials it. */
+  void start(String machine, String name, List<String> firstMembers) throws IOException {
+    var replica = new Replica(machine);
     replica.log =
         new RaftGroup(
             "test",
-            folder(name),
+            folder(machine),
             new Whereabouts.Fixed(
                 firstMembers,
                 nodes.stream().filter(it -> !firstMembers.contains(it)).toList(),
                 network.knowThatItHasRun.contains(name)),
             replica,
-            network.host(name, marks(name), logWindow, replica.sharedLog));
-    replicas.put(name, replica);
-    network.start(name, replica.log);
+            network.host(name, marks(machine), logWindow, replica.sharedLog));
+    replicas.put(machine, replica);
+    network.start(machine, replica.log);
   }
 
   void kill(String name) {

@@ -32,6 +32,7 @@ final class SimulatedNetwork {
 
   final Map<String, LargeAppends> largeAppends = new HashMap<>();
 
+  final Set<RaftGroup> frozen = new HashSet<>();
   final Set<String> knowThatItHasRun = new HashSet<>();
 
   boolean sharesSyncs;
@@ -184,7 +185,9 @@ final class SimulatedNetwork {
 
   private void tick(RaftGroup group) {
     if (!group.isClosed()) {
-      group.tick();
+      if (!frozen.contains(group)) {
+        group.tick();
+      }
       after(RaftGroup.TICK_MILLIS, () -> tick(group));
     }
   }

@@ -174,7 +174,7 @@ class SimulationTest {
     network
         .groups
         .get(voter)
-        .handle(candidate, new Message.AskVote(10, false, last), answer::complete);
+        .handle(candidate, new Message.AskVote(10, false, last, Long.MAX_VALUE), answer::complete);
     while (!answer.isDone()) {
       network.runFor(1);
     }
