@@ -31,7 +31,10 @@ final class Moves {
   /** By home, the records at all positions, that of the home first. */
   private final Map<ActionId, List<Revised>> records = new ConcurrentHashMap<>();
 
-  Moves(List<Store> stores) {
+  private final List<Store> stores;
+
+Moves(List<Store> stores) {
+this.stores = stores;
     IntStream.range(0, stores.size())
         .parallel()
         .forEach(index -> find(index + 1, stores.get(index)));
@@ -62,6 +65,11 @@ final class Moves {
             .map(Revised::never)
             .findFirst()
             .orElse(null);
+  }
+
+  @Nullable Action action(ActionId id) {
+    Revised found = at(id.position(), new Archive(stores.get(id.partition() - 1)));
+    return found == null ? null : found.action();
   }
 
   /** Where a call first ran. Any other action is its own home. */

@@ -1,5 +1,6 @@
 package dev.unpick.lab.oracle;
 
+import java.util.function.Function;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
@@ -49,7 +50,7 @@ public final class Oracle {
   private final Catalog catalog;
   private final List<Store> stores;
   private final List<RepairView> repairs;
-  private final Rulings rulings;
+  private Rulings rulings;
   private Consumer<Effect> effects = _ -> {};
   private BiFunction<Long, Long, Presence> presence = (_, _) -> Presence.LOADED;
   private Consumer<List<String>> firstErrors = _ -> {};
@@ -81,6 +82,12 @@ public final class Oracle {
   /** Shows a visitor each effect that was first requested or should now stand, in serial order. */
   public Oracle onEffect(Consumer<Effect> visitor) {
     effects = visitor;
+    return this;
+  }
+
+  /** Takes each repair's decisions and amendments from those who gave them, and not from its record. */
+  public Oracle withOrders(Function<RepairView, List<GivenOrder>> orders) {
+    rulings = new Rulings(catalog, repairs, rulings.moves, orders);
     return this;
   }
 

@@ -1,5 +1,12 @@
 package dev.unpick.lab.oracle;
 
+import org.jspecify.annotations.Nullable;
+import dev.unpick.model.history.Selector;
+import java.util.stream.Collectors;
+import java.util.function.BiPredicate;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -22,7 +29,28 @@ import java.util.function.Predicate;
  * repair was named, and none of the verdicts that the engine derives from that.
  */
 final class Orders {
-  private record Order(long repair, Ruling.Verdict verdict, boolean amendment) {
+  private static final class Order {
+    final long repair;
+    final GivenOrder given;
+    final Ruling.Verdict verdict;
+    final boolean amendment;
+
+    /** The answers that were given to its action while it was revoked. */
+    final List<Order> overruledBy = new ArrayList<>(0);
+
+    boolean revoked;
+
+    Order(long repair, GivenOrder given) {
+      this.repair = repair;
+      this.given = given;
+      verdict = given.verdict();
+      amendment = given.amendment();
+    }
+
+    boolean answers() {
+      return !amendment && !is(Choice.ANSWERED);
+    }
+
     boolean is(Choice choice) {
       return verdict.choice() == choice;
     }
@@ -145,30 +173,115 @@ final class Orders {
 
   private final Moves moves;
 
-  Orders(Moves moves) {
+  private final RevokedAuthors authors = new RevokedAuthors();
+  private final BiPredicate<@Nullable Selector, ActionId> selects;
+
+  /** By repair, those of its orders whose authors are known. */
+  private final Map<Long, List<Order>> signed = new LinkedHashMap<>();
+
+  private final Map<Long, Set<Long>> disowned = new HashMap<>();
+
+/** By action and repair, the repairs whose orders that one has ended or brought back. */
+  private final Map<ActionId, Map<Long, Set<Long>>> turned = new HashMap<>();
+
+  Orders(Moves moves, BiPredicate<@Nullable Selector, ActionId> selects) {
     this.moves = moves;
+    this.selects = selects;
+  }
+
+  /** Those that a repair has on its own record, which does not say who gave each. */
+  static List<GivenOrder> recordedIn(RepairView repair) {
+    var orders = new ArrayList<GivenOrder>();
+    long amendments = 0;
+    for (Ruling ruling : repair.rulings()) {
+      if (ruling instanceof Ruling.Amend page) {
+        amendments = page.actions();
+      } else if (ruling instanceof Ruling.Verdict verdict) {
+        orders.add(new GivenOrder(verdict, amendments-- > 0, List.of(), 0, 0));
+      }
+    }
+    return orders;
   }
 
   /** Call it for each repair that is done, in the order of publishing. */
-  void add(RepairView repair) {
-    long amendments = 0;
+  void add(RepairView repair, List<GivenOrder> orders) {
+    Map<Order, Boolean> stood = new LinkedHashMap<>();
+    signed.values().forEach(some -> some.forEach(order -> stood.put(order, stands(order))));
+    var named = new HashSet<String>();
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
-        case Ruling.Amend page -> amendments = page.actions();
         case Ruling.TakeBack back -> takeBack(repair, back);
-        case Ruling.OnPrincipal _, Ruling.OnHandler _ -> withOtherRulings.add(repair.id());
-        case Ruling.Verdict verdict -> {
-          var order = new Order(repair.id(), verdict, amendments-- > 0);
-          if (!Set.of(Choice.RETRY, Choice.TAKE_BACK, Choice.RESTORE, Choice.REVIEW)
-              .contains(verdict.choice())) {
-            given
-                .computeIfAbsent(moves.homeOf(verdict.action()), _ -> new ArrayList<>())
-                .add(order);
-          }
+        case Ruling.OnPrincipal ruled -> {
+          withOtherRulings.add(repair.id());
+          authors.add(repair.id(), ruled);
+          named.add(ruled.principal());
         }
+        case Ruling.OnHandler _ -> withOtherRulings.add(repair.id());
         default -> {}
       }
     }
+    for (Order order : stood.keySet()) {
+      if (!Collections.disjoint(named, order.given.names())
+          && order.verdict.action().position().clock() >= repair.expiredBeforeMicros()) {
+        order.revoked = isRevoked(order);
+      }
+    }
+    orders.forEach(each -> add(new Order(repair.id(), each)));
+    disowned.put(repair.id(), signed.keySet().stream().filter(other -> disowners(other).contains(repair.id())).collect(Collectors.toSet()));
+    stood.forEach(
+        (order, before) -> {
+          if (before != stands(order)) {
+            turned
+                .computeIfAbsent(moves.homeOf(order.verdict.action()), _ -> new HashMap<>())
+                .computeIfAbsent(repair.id(), _ -> new HashSet<>())
+                .add(order.repair);
+          }
+        });
+  }
+
+  private void add(Order order) {
+    if (Set.of(Choice.RETRY, Choice.TAKE_BACK, Choice.RESTORE, Choice.REVIEW)
+        .contains(order.verdict.choice())) {
+      return;
+    }
+    List<Order> all = given.computeIfAbsent(moves.homeOf(order.verdict.action()), _ -> new ArrayList<>());
+    for (Order earlier : all) {
+      if (earlier.revoked && earlier.answers() && order.answers()) {
+        earlier.overruledBy.add(order);
+      }
+    }
+    all.add(order);
+    if (!order.given.names().isEmpty()) {
+      order.revoked = isRevoked(order);
+      signed.computeIfAbsent(order.repair, _ -> new ArrayList<>()).add(order);
+    }
+  }
+
+  private boolean isRevoked(Order order) {
+    return !authors.revoking(order.given, only -> selects.test(only, order.verdict.action())).isEmpty();
+  }
+
+  /** The repairs whose orders about an action one has ended, or brought back. */
+  Set<Long> turnedBy(long repair, ActionId action) {
+    return turned.getOrDefault(moves.homeOf(action), Map.of()).getOrDefault(repair, Set.of());
+  }
+
+  /** The repairs that had nothing but orders which a repair revoked. */
+  Set<Long> disownedBy(long repair) {
+    return disowned.getOrDefault(repair, Set.of());
+  }
+
+  private List<Long> disowners(long repair) {
+    List<Order> orders = withOtherRulings.contains(repair) ? List.of() : signed.getOrDefault(repair, List.of());
+    var common = new ArrayList<Long>();
+    for (int index = 0; index < orders.size(); index++) {
+      List<Long> revoking = authors.revoking(orders.get(index).given, Objects::isNull);
+      if (index == 0) {
+        common.addAll(revoking);
+      }
+      common.retainAll(revoking);
+    }
+    return common;
   }
 
   private void takeBack(RepairView repair, Ruling.TakeBack back) {
@@ -179,8 +292,10 @@ final class Orders {
 
   private boolean stands(Order order) {
     long clock = order.verdict.action().position().clock();
-    return (order.reruns() && !order.amendment)
-        || takers.getOrDefault(order.repair, Set.of()).stream()
+    if (order.revoked || order.overruledBy.stream().anyMatch(this::stands)) {
+      return false;
+    }
+    return (order.reruns() && !order.amendment) || takers.getOrDefault(order.repair, Set.of()).stream()
             .allMatch(
                 taker -> takers.containsKey(taker) || clock < horizons.getOrDefault(taker, 0L));
   }
@@ -200,11 +315,7 @@ final class Orders {
     for (var back = takeBacks.get(repair); back != null; back = takeBacks.get(back.repair())) {
       repairs.add(back.repair());
     }
-    return given.getOrDefault(moves.homeOf(action), List.of()).stream()
-        .anyMatch(
-            order ->
-                order.repair == repair
-                    || (repairs.contains(order.repair) && (order.amendment || !order.reruns())));
+    return !turnedBy(repair, action).isEmpty() || given.getOrDefault(moves.homeOf(action), List.of()).stream().anyMatch(order -> order.repair == repair || (repairs.contains(order.repair) && (order.amendment || !order.reruns())));
   }
 
   /** The repair that one stops or reopens, or 0. */
@@ -219,8 +330,7 @@ final class Orders {
   long voiderOf(long repair) {
     return takers.getOrDefault(repair, Set.of()).stream()
         .filter(taker -> voidsAll(taker) && !takers.containsKey(taker))
-        .findAny()
-        .orElse(0L);
+        .findAny().or(() -> disowners(repair).stream().findFirst()).orElse(0L);
   }
 
   /** Whether none of the runs of the repair that this one takes back count any longer. */

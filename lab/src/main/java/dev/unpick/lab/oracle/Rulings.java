@@ -1,5 +1,7 @@
 package dev.unpick.lab.oracle;
 
+import java.util.stream.Stream;
+import java.util.function.Function;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
@@ -42,9 +44,16 @@ final class Rulings {
   private long lastOrderedMicros;
   private final Catalog catalog;
 
+  private final Function<RepairView, List<GivenOrder>> ordersOf;
+
   Rulings(Catalog catalog, List<RepairView> repairs, Moves moves) {
+    this(catalog, repairs, moves, Orders::recordedIn);
+  }
+
+  Rulings(Catalog catalog, List<RepairView> repairs, Moves moves, Function<RepairView, List<GivenOrder>> ordersOf) {
+    this.ordersOf = ordersOf;
     this.moves = moves;
-    verdicts = new Orders(moves);
+    verdicts = new Orders(moves, this::selects);
     this.catalog = catalog;
     for (RepairView repair : repairs) {
       if (repair.doneMicros() != 0
@@ -67,8 +76,8 @@ final class Rulings {
   }
 
   private void add(RepairView repair) {
-    verdicts.add(repair);
-    if (verdicts.voidsAll(repair.id())
+    verdicts.add(repair, ordersOf.apply(repair));
+    if (verdicts.voidsAll(repair.id()) || !verdicts.disownedBy(repair.id()).isEmpty()
         || repair.rulings().stream().anyMatch(Ruling.Reinstate.class::isInstance)) {
       bringingBack.add(repair.id());
     }
@@ -142,7 +151,7 @@ final class Rulings {
             && clock >= revocation.fromClock
             && clock < revocation.untilClock
             && clock <= revocation.unblockedAfter
-            && ((inRange && selects(revoke.only(), action)) || slippedIn)) {
+            && ((inRange && selects(revoke.only(), action.position().partition(), action)) || slippedIn)) {
           return true;
         }
       }
@@ -175,11 +184,16 @@ final class Rulings {
     return clocks == null ? null : clocks.get(action.position().partition());
   }
 
-  private boolean selects(@Nullable Selector only, Action request) {
+  private boolean selects(@Nullable Selector only, ActionId id) {
+    Action action = only == null ? null : moves.action(id);
+    return action == null || selects(only, id.partition(), action);
+  }
+
+  private boolean selects(@Nullable Selector only, int partition, Action request) {
     if (only == null) {
       return true;
     }
-    String service = catalog.ofPartition(request.position().partition()).name();
+    String service = catalog.ofPartition(partition).name();
     return Objects.requireNonNullElse(only.service(), service).equals(service)
         && Objects.requireNonNullElse(only.handler(), request.handler()).equals(request.handler())
         && request.key().startsWith(Objects.requireNonNullElse(only.keyPrefix(), ""));
@@ -187,8 +201,12 @@ final class Rulings {
 
   /** The place of the earliest repair whose work on an action another one takes back, if any. */
   long reachOf(long repair, ActionId action) {
-    long gone = verdicts.takenBackBy(repair);
-    return gone == 0 ? Long.MAX_VALUE : order(gone);
+    return Stream.of(Set.of(verdicts.takenBackBy(repair)), verdicts.turnedBy(repair, action), verdicts.disownedBy(repair))
+        .flatMap(Set::stream)
+        .filter(other -> other != 0)
+        .mapToLong(this::order)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   boolean bringsBack(long repair) {

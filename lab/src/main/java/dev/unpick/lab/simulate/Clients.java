@@ -26,7 +26,7 @@ final class Clients {
 
   static final String STAFF = "staff";
 
-  private static final List<Caller> CALLERS =
+  static final List<Caller> CALLERS =
       List.of(
           Caller.of("agent0"),
           Caller.of("agent1"),

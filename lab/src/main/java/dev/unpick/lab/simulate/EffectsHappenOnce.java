@@ -1,5 +1,10 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.api.EffectId;
+import java.util.Map;
+import java.util.ArrayList;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
@@ -22,7 +27,8 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private final MemoryCluster cluster;
   private final Replicas replicas;
   private final Repairs repairs;
-  private final OutsideAudit audit = new OutsideAudit();
+  private final List<Map.Entry<EffectId, Long>> words = new ArrayList<>();
+private final OutsideAudit audit = new OutsideAudit();
 
   EffectsHappenOnce(
       Application application,
@@ -52,6 +58,26 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
     }
   }
 
+  /** A person has said that an effect's receiver is to stay as it is. */
+  void left(Decision question) {
+    EffectId effect = EffectId.parse(question.id());
+    audit.resolved(effect);
+    if (question.repair() != 0) {
+      words.add(Map.entry(effect, question.repair()));
+    }
+  }
+
+  /** Who said so stays in its repair's listing, also once its action has expired. */
+  private void checkListed(EffectId effect, long repair) {
+    int partition = effect.action().partition();
+    require(
+        Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition)
+            .listed(repair, null, Integer.MAX_VALUE)
+            .stream()
+            .anyMatch(view -> view.id().equals(effect) && !view.decisions().isEmpty()),
+        () -> "Repair " + repair + " no longer says who left " + effect + repairs);
+  }
+
   @Override
   public void repairDone(RepairView repair) {
     OutsideAudit.Report report = audit();
@@ -61,6 +87,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   @Override
   public void ended() {
     changes.ended();
+words.forEach(word -> checkListed(word.getKey(), word.getValue()));
     OutsideAudit.Report report = audit();
     require(report.isClean(), () -> report.examples().getFirst() + "\n  " + report + repairs);
   }

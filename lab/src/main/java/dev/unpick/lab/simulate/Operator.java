@@ -43,13 +43,13 @@ final class Operator {
   private final Set<Feature> features;
   private final MemoryCluster cluster;
   private final Repairs repairs;
-  private final Clients clients;
+  private final Desk desk;
   private final LongSupplier fastestClock;
   private final Consumer<Control> observer;
   private final Set<String> revoked = new LinkedHashSet<>();
   private final Set<Long> triedToApply = new HashSet<>();
 
-  private final Set<ActionId> amended = new HashSet<>();
+  
   private int orders;
   private int waiting;
 
@@ -58,7 +58,7 @@ final class Operator {
       Set<Feature> features,
       MemoryCluster cluster,
       Repairs repairs,
-      Clients clients,
+      Desk desk,
       LongSupplier fastestClock,
       Consumer<Control> observer) {
     this.fastestClock = fastestClock;
@@ -67,7 +67,7 @@ final class Operator {
     this.features = features;
     this.cluster = cluster;
     this.repairs = repairs;
-    this.clients = clients;
+    this.desk = desk;
   }
 
   /** Gives a few orders in the coming time. */
@@ -91,8 +91,8 @@ final class Operator {
         .after(
             delayMicros,
             () -> {
-              waiting--;
               task.run();
+waiting--;
             });
   }
 
@@ -134,7 +134,10 @@ final class Operator {
   private void revoke() {
     var revocations = new ArrayList<Ruling.Revoke>();
     for (int i = dice.oneOf(1, 1, 2); i > 0; i--) {
-      String principal = Clients.SUSPECTS.get(dice.skewed(Clients.SUSPECTS.size()));
+      String principal =
+          features.contains(Feature.REVOKED_DECIDERS) && !revoked.isEmpty() && dice.percent(40)
+              ? Desk.DEPUTY
+              : Clients.SUSPECTS.get(dice.skewed(Clients.SUSPECTS.size()));
       long since = 0;
       long until = Long.MAX_VALUE;
       if (features.contains(Feature.TIME_RANGES) && dice.percent(70)) {
@@ -146,6 +149,27 @@ final class Operator {
     }
     boolean apply = appliesAtOnce();
     order(new Control.Revoke(author(), revocations, apply), repair -> follow(repair, apply));
+  }
+
+  /** Applies a revocation under a limit of no outside effects, and does no more about it. */
+  void revokeAndLeave() {
+    String principal = dice.pick(Clients.SUSPECTS);
+    revoked.add(principal);
+    var all = List.of(new Ruling.Revoke(principal, 0, Long.MAX_VALUE));
+    order(
+        new Control.Revoke(author(), all, false),
+        plan -> order(new Control.Apply(author(), plan.id(), 0L), _ -> {}));
+  }
+
+  /** Stops most of the repairs that wait for approval, and reopens some that are done. */
+  void regretOldOrders() {
+    for (RepairView repair : repairs.views()) {
+      if (repair.state() == RepairView.State.NEEDS_APPROVAL && dice.percent(70)) {
+        order(new Control.Stop(author(), repair.id()), _ -> {});
+      } else if (repair.state() == RepairView.State.DONE && dice.percent(20)) {
+        order(new Control.Reopen(author(), repair.id()), this::perhapsStop);
+      }
+    }
   }
 
   private @Nullable Selector selector() {
@@ -207,61 +231,25 @@ final class Operator {
   }
 
   private void decide(@Nullable Long plan) {
-    var verdicts = new LinkedHashMap<ActionId, Ruling.Verdict>();
-    var groups = new ArrayList<GroupKey>();
-    int eagerness = dice.oneOf(10, 50, 100);
-    for (Group partition : cluster.partitions()) {
-      new Archive(partition.store())
-          .revisedOrFailed()
-          .forEach(
-              revised -> {
-                boolean open = revised.standing().awaitsDecision();
-                if (dice.percent(open ? eagerness : 1)) {
-                  Ruling.Verdict verdict = verdict(partition.number(), revised);
-                  verdicts.put(verdict.action(), verdict);
-                  if (revised.standing().doubt() != null) {
-                    groups.add(groupOf(partition, revised.action(), revised.standing().doubt()));
-                  }
-                }
-              });
-    }
-    if (!clients.saved().isEmpty() && dice.percent(30)) {
-      ActionId any = dice.pick(clients.saved()).action();
-      verdicts.put(any, new Ruling.Verdict(any, Ruling.Choice.UNDO, "", 0));
-    }
-    if (!groups.isEmpty() && features.contains(Feature.PLANS) && dice.percent(25)) {
-      String group = dice.pick(groups).toString();
-      order(
-          new Control.Decide(author(), plan, List.copyOf(verdicts.values()), group, null),
-          repair -> follow(repair, plan != null));
-    } else if (!verdicts.isEmpty()) {
-      order(
-          new Control.Decide(author(), plan, List.copyOf(verdicts.values())), this::perhapsRegret);
+    for (Desk.Answer answer : desk.decide(plan)) {
+      RepairView repair = repairs.of(answer.repair()).view;
+      if (answer.cascades()) {
+        follow(repair, plan != null);
+      } else {
+        perhapsStop(repair);
+        perhapsReopen(repair);
+      }
     }
   }
 
   /** Sends a page of amendments, and then some more. */
   private void amend(@Nullable Long plan, int more, Consumer<RepairView> then) {
-    var page = new ArrayList<Ruling.Verdict>();
-    for (Group partition : cluster.partitions()) {
-      for (Action action : new Archive(partition.store()).actions(0, Integer.MAX_VALUE)) {
-        var id = new ActionId(partition.number(), action.position());
-        if (dice.percent(amended.contains(id) ? 40 : 2)) {
-          amended.add(id);
-          String input = action.run().isDone() && dice.percent(60) ? replacement(action) : null;
-          page.add(input == null ? Ruling.Verdict.cancel(id) : Ruling.Verdict.amend(id, input));
-        }
-      }
+    RepairView repair = desk.amend(plan, more > 0);
+    if (repair != null && more == 0) {
+      then.accept(repair);
+    } else if (repair != null) {
+      later(dice.around(20_000), () -> amend(repair.id(), more - 1, then));
     }
-    order(
-        new Control.Amend(author(), plan, page, more > 0),
-        repair -> {
-          if (more == 0) {
-            then.accept(repair);
-          } else {
-            later(dice.around(20_000), () -> amend(repair.id(), more - 1, then));
-          }
-        });
   }
 
   /**
@@ -304,17 +292,6 @@ final class Operator {
     }
   }
 
-  private GroupKey groupOf(Group partition, Action action, Doubt doubt) {
-    String service = cluster.catalog().ofPartition(partition.number()).name();
-    return new GroupKey(
-        DecisionCause.of(doubt.cause()), service, action.handler(), doubt.subject());
-  }
-
-  private void perhapsRegret(RepairView repair) {
-    perhapsStop(repair);
-    perhapsReopen(repair);
-  }
-
   private void perhapsReopen(RepairView repair) {
     for (int i = features.contains(Feature.STOPS) ? dice.oneOf(0, 0, 1, 2) : 0; i > 0; i--) {
       var reopen = new Control.Reopen(author(), repair.id());
@@ -322,51 +299,8 @@ final class Operator {
     }
   }
 
-  private Ruling.Verdict verdict(int partition, Revised revised) {
-    Action action = revised.action();
-    var id = new ActionId(partition, action.position());
-    Doubt doubt = revised.standing().doubt();
-    if (doubt != null && dice.percent(50)) {
-      return new Ruling.Verdict(id, Ruling.Choice.KEEP, "", doubt.seen());
-    }
-    if (doubt != null
-        && Set.of(Doubt.Cause.NOW_THROWS, Doubt.Cause.CALL_FAILED).contains(doubt.cause())
-        && dice.percent(50)) {
-      byte[] releases =
-          cluster.group(partition).store().get(Spaces.META, new byte[] {Releases.TAG});
-      return Ruling.Verdict.run(
-          id, Releases.CODEC.decode(Objects.requireNonNull(releases)).active().clock() + 1);
-    }
-    if (doubt != null && doubt.cause() == Doubt.Cause.TOO_DEEP && dice.percent(60)) {
-      return Ruling.Verdict.run(id);
-    }
-    String input = replacement(action);
-    return input == null || dice.percent(40)
-        ? new Ruling.Verdict(id, Ruling.Choice.UNDO, "", 0)
-        : new Ruling.Verdict(id, Ruling.Choice.EDIT, input, 0);
-  }
-
-  /** Changes to one or two members of an action's input. */
-  private @Nullable String replacement(Action action) {
-    ObjectNode changes = Json.MAPPER.createObjectNode();
-    int value = dice.below(Blueprint.VALUES);
-    if (action.handler().equals(Action.EDIT)) {
-      if (Json.read(action.run().input(), EditInput.class).kind() == EditInput.Kind.DELETE) {
-        return "{}";
-      }
-      changes.putObject("fields").put("a", value);
-      return Json.write(changes);
-    }
-    if (action.handler().equals("booked") || action.handler().equals("post")) {
-      return null;
-    }
-    changes = Json.MAPPER.valueToTree(new Job(action.key(), value, dice.below(3)));
-    changes.remove(dice.pick(changes.properties().stream().map(Map.Entry::getKey).toList()));
-    return Json.write(changes);
-  }
-
   private Control.Author author() {
-    return new Control.Author("operator", "reason " + orders, "order" + orders++);
+    return new Control.Author(Desk.OPERATOR, "reason " + orders, "order" + orders++);
   }
 
   /** An order may be refused because others have overtaken it. That is the operator's problem. */

@@ -1,5 +1,7 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.view.Page;
+import dev.unpick.model.api.Command;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.model.api.Control;
@@ -24,7 +26,11 @@ final class Repairs {
   static final class Life {
     RepairView view;
     final long createdAt;
-    long appliedAt = NEVER;
+    
+/** For each of its orders, the last repair that there was then. */
+final List<Long> lastRepairs = new ArrayList<>();
+
+long appliedAt = NEVER;
     long blockedAt = NEVER;
     long doneAt = NEVER;
 
@@ -42,7 +48,7 @@ final class Repairs {
   }
 
   private final MemoryCluster cluster;
-  private final Map<Long, Life> lives = new TreeMap<>();
+  private final TreeMap<Long, Life> lives = new TreeMap<>();
 
   Repairs(MemoryCluster cluster) {
     this.cluster = cluster;
@@ -65,28 +71,41 @@ final class Repairs {
     List<Long> changed =
         batch.puts().stream()
             .filter(put -> put.space() == Spaces.REPAIRS)
-            .map(put -> ByteBuffer.wrap(put.key()).getLong())
+            .map(put -> ByteBuffer.wrap(put.key()).getLong()).sorted()
             .toList();
     var completed = new ArrayList<RepairView>();
-    for (Output output : changed.isEmpty() ? List.<Output>of() : show(changed)) {
-      if (output instanceof Output.Respond respond) {
-        RepairView view = ((Reply.Repairs) respond.reply()).repairs().getFirst();
-        if (update(view)) {
-          completed.add(view);
-        }
+    for (Reply reply : ask(changed.stream().map(id -> new Control.Show(id, true)).toList())) {
+      RepairView view = ((Reply.Repairs) reply).repairs().getFirst();
+      if (update(view)) {
+        completed.add(view);
       }
     }
     return completed;
   }
 
+  /** A repair's verdicts, each with the order that gave it. */
+  List<Reply.Verdicts.Given> verdictsOf(long repair) {
+    return Page.all(
+        paging -> {
+          var page = (Reply.Verdicts) ask(List.of(new Command.ListVerdicts(repair, null, paging))).getFirst();
+          return new Page<>(page.items(), page.next());
+        });
+  }
+
   /** A machine that never commits can be asked about the store without disturbing the run. */
-  private List<Output> show(List<Long> ids) {
+  private List<Reply> ask(List<? extends Command> questions) {
+if (questions.isEmpty()) {
+return List.of();
+}
     Group group = cluster.coordinator();
     long now = group.wallClock();
     Machine reader =
         Machine.open(group.number(), cluster.catalog(), cluster.settings(), group.store(), 0, now);
-    ids.forEach(id -> reader.submit(id, new Control.Show(id, true), now));
-    return reader.drain(now).outputs();
+    questions.forEach(question -> reader.submit(0, question, now));
+    return reader.drain(now).outputs().stream()
+        .filter(Output.Respond.class::isInstance)
+        .map(output -> ((Output.Respond) output).reply())
+        .toList();
   }
 
   @Override
@@ -109,7 +128,10 @@ final class Repairs {
     long now = cluster.timeline().now();
     Life life = lives.computeIfAbsent(view.id(), _ -> new Life(view, now));
     life.view = view;
-    life.appliedAt = view.order() > 0 ? Math.min(life.appliedAt, now) : NEVER;
+while (life.lastRepairs.size() < view.orders().size()) {
+life.lastRepairs.add(lives.lastKey());
+}
+life.appliedAt = view.order() > 0 ? Math.min(life.appliedAt, now) : NEVER;
     life.blockedAt = view.blockedMicros() > 0 ? Math.min(life.blockedAt, now) : NEVER;
     boolean completed = life.doneAt == NEVER && view.doneMicros() != 0;
     life.doneAt = completed ? now : life.doneAt;

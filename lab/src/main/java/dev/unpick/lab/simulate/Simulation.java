@@ -31,7 +31,10 @@ final class Simulation {
   /** Longer than an outbox ever waits before it tries again. */
   private static final Duration RETRY_PAUSE = Duration.ofMinutes(61);
 
-  private static final int RETRY_ROUNDS = 50;
+  /** Long enough for a small repair, or for the horizon to move. */
+private static final Duration A_WHILE = Duration.ofSeconds(3);
+
+private static final int RETRY_ROUNDS = 50;
 
   /** A usual run enters handlers a thousand times. */
   private static final int MAX_HANDLER_STEPS = 400_000;
@@ -69,7 +72,9 @@ final class Simulation {
   private final Repairs repairs;
   private final Replicas replicas;
   private final Clients clients;
-  private final Operator operator;
+  private final Desk desk;
+private final Operator operator;
+private final EffectsHappenOnce effects;
   private final StateEqualsSerialReplay replay;
   private final List<Checker> checkers;
   private long handlerSteps;
@@ -88,10 +93,10 @@ final class Simulation {
     lateService = new LateService(new Dice(seed, "late service"), cluster);
     repairs = new Repairs(cluster);
     replicas = new Replicas(application.catalog());
-    var effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout);
-    replay =
-        new StateEqualsSerialReplay(application.catalog(), replicas, repairs, rollout, effects);
-    var inspector = cluster.inspector(Viewer.operator("operator"));
+    effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout);
+    var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
+    var orders = new OrdersAreAsGiven(inspector, repairs);
+    replay = new StateEqualsSerialReplay(application.catalog(), replicas, repairs, rollout, orders, effects);
     var slips = new SlipsAreToldFromEarlierWork(cluster, repairs);
     checkers =
         List.of(
@@ -109,20 +114,18 @@ final class Simulation {
             effects,
             new StatusesOnlyMoveForward(cluster, repairs),
             new SourcesAreWhole(cluster, inspector, replicas),
-            new DecidersAreNamed(inspector, repairs),
+            orders,
             new QuestionsAreListed(inspector, replicas, rollout),
             new ReportsAreExact(cluster, inspector, replicas, repairs));
 
     clients =
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
-    operator =
-        new Operator(
+    desk = new Desk(new Dice(seed, "desk"), features, cluster, orders);
+operator = new Operator(
             new Dice(seed, "operator"),
             features,
             cluster,
-            repairs,
-            clients,
-            slips::fastestClock,
+            repairs, desk, slips::fastestClock,
             order -> checkers.forEach(checker -> checker.ordered(order)));
     cluster.setConditions(weather);
     cluster.setReceiver(receivers);
@@ -205,7 +208,7 @@ final class Simulation {
       letWeeksPass();
     }
     storm(stormMicros);
-    for (int i = dice.oneOf(0, 0, 1, 3); i > 0; i--) {
+    for (int i = dice.oneOf(0, 0, 1, 3) + (features.contains(Feature.REVOKED_DECIDERS) ? 3 : 0); i > 0; i--) {
       operator.giveAnyOrder();
       comeToRest();
     }
@@ -271,7 +274,25 @@ final class Simulation {
 
   /** Afterwards the history so far is only old, or past repair, or gone. */
   private void letWeeksPass() {
+    boolean amidOrders = features.contains(Feature.EXPIRY_AMID_ORDERS);
+    if (amidOrders) {
+      for (int round = dice.between(1, 3); round > 0; round--) {
+        desk.clearInbox(effects::left);
+        cluster.timeline().jump(RETRY_PAUSE);
+        comeToRest();
+      }
+      if (dice.percent(60)) {
+        operator.revokeAndLeave();
+        cluster.timeline().runFor(A_WHILE);
+        desk.clearInbox(effects::left);
+        cluster.timeline().runFor(A_WHILE);
+      }
+    }
     cluster.timeline().jump(cluster.settings().retention().plusHours(dice.oneOf(-24, 2, 48)));
+    if (amidOrders) {
+      cluster.timeline().runFor(A_WHILE);
+      operator.regretOldOrders();
+    }
     comeToRest();
   }
 

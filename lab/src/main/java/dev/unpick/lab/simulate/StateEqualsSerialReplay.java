@@ -17,6 +17,7 @@ final class StateEqualsSerialReplay implements Checker {
   private final Replicas replicas;
   private final Repairs repairs;
   private final Rollout rollout;
+private final OrdersAreAsGiven orders;
   private final Consumer<Oracle.Effect> effects;
   private @Nullable Report last;
 
@@ -24,12 +25,12 @@ final class StateEqualsSerialReplay implements Checker {
       Catalog catalog,
       Replicas replicas,
       Repairs repairs,
-      Rollout rollout,
-      Consumer<Oracle.Effect> effects) {
+      Rollout rollout, OrdersAreAsGiven orders, Consumer<Oracle.Effect> effects) {
     this.catalog = catalog;
     this.replicas = replicas;
     this.repairs = repairs;
     this.rollout = rollout;
+this.orders = orders;
     this.effects = effects;
   }
 
@@ -53,7 +54,7 @@ final class StateEqualsSerialReplay implements Checker {
         .withDeployments(
             (release, repair) ->
                 rollout.presence(release, repairs.of(repair).createdAt, repairs.of(repair).doneAt))
-        .onEffect(effects)
+        .withOrders(orders::of).onEffect(effects)
         .thoroughly();
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.inspect.Viewer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
@@ -108,14 +109,12 @@ final class SetbackTest {
       var weather = new Weather(new Dice(seed, "weather"), features, cluster);
       cluster.setConditions(weather);
       var clients = new Clients(new Dice(seed, "clients"), features, application, cluster, _ -> {});
-      operator =
-          new Operator(
+      var orders = new OrdersAreAsGiven(cluster.inspector(Viewer.operator(Desk.OPERATOR)), repairs);
+operator = new Operator(
               new Dice(seed, "operator"),
               features,
               cluster,
-              repairs,
-              clients,
-              cluster.timeline()::now,
+              repairs, new Desk(new Dice(seed, "desk"), features, cluster, orders), cluster.timeline()::now,
               _ -> {});
       clients.seed();
       clients.start();

@@ -1,0 +1,224 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.model.view.Page;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import dev.unpick.model.history.Origin;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.lab.simulate.Blueprint.Job;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.Decided;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Paging;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.MemoryCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * People who read the decisions, answer them and amend actions, the way that a node takes their
+ * orders. The cluster runs on while they wait, and other orders overtake them.
+ */
+final class Desk {
+  static final String OPERATOR = "operator";
+
+  /** A second operator, who may be revoked. */
+  static final String DEPUTY = "deputy";
+
+  private static final int TRIES = 8;
+  private static final int SHOWN = 40;
+  private static final Pattern ACTION_ID = Pattern.compile("[0-9]+-[0-9]+[^ ,]*");
+
+  private final Dice dice;
+  private final Set<Feature> features;
+  private final MemoryCluster cluster;
+  private final OrdersAreAsGiven orders;
+  private final Set<ActionId> amended = new HashSet<>();
+  private int count;
+
+  /** An answer that was taken, and whether it has to be applied as a plan. */
+  record Answer(long repair, boolean cascades) {}
+
+  Desk(Dice dice, Set<Feature> features, MemoryCluster cluster, OrdersAreAsGiven orders) {
+    this.dice = dice;
+    this.features = features;
+    this.cluster = cluster;
+    this.orders = orders;
+  }
+
+  private Viewer anOperator() {
+    return Viewer.operator(features.contains(Feature.REVOKED_DECIDERS) && dice.percent(60) ? DEPUTY : OPERATOR);
+  }
+
+  /** Answers some of the questions of a plan, or of those that are open. */
+  List<Answer> decide(@Nullable Long plan) {
+    Viewer viewer =
+        plan == null && features.contains(Feature.REVOKED_DECIDERS) && dice.percent(25)
+            ? Viewer.agent(dice.pick(Clients.CALLERS))
+            : anOperator();
+    Inspection inspector = cluster.inspector(viewer);
+    var groups =
+        new ArrayList<>(
+            Objects.requireNonNullElse(
+                patiently(() -> inspector.decisionGroups(new DecisionFilter(plan, null, null))),
+                List.<DecisionGroup>of()));
+    groups.removeIf(DecisionGroup::outside);
+    var answers = new ArrayList<Answer>();
+    for (int left = dice.oneOf(1, 2, 4); left > 0 && !groups.isEmpty(); left--) {
+      DecisionGroup group = groups.remove(dice.below(groups.size()));
+      DecisionOrder order = patiently(() -> answer(inspector, plan, group, !viewer.ownOnly()));
+      if (order != null) {
+        orders.note(viewer.caller(), order);
+        Decided decided = patiently(() -> inspector.decide(order));
+        if (decided != null) {
+          answers.add(new Answer(Objects.requireNonNull(decided.repair()), order.cascade() != null));
+        }
+      }
+    }
+    return answers;
+  }
+
+  /** Keeps every action in doubt and leaves every effect, so that nothing holds expiry. */
+  void clearInbox(Consumer<Decision> left) {
+    Viewer viewer = Viewer.operator(OPERATOR);
+    Inspection inspector = cluster.inspector(viewer);
+    for (DecisionGroup group : withRetries(() -> inspector.decisionGroups(DecisionFilter.OPEN))) {
+      String reason = "decision " + count++;
+      var order = DecisionOrder.ofGroup(group.outside() ? "leave" : "keep", reason, group.id()).asSeen(group.seen());
+      List<Decision> members =
+          group.outside()
+              ? Page.all(paging -> inspector.decisions(new DecisionFilter(null, group.id(), null), paging))
+              : List.of();
+      orders.note(viewer.caller(), order);
+      if (patiently(() -> inspector.decide(order)) != null) {
+        members.forEach(left);
+      }
+    }
+  }
+
+  private @Nullable DecisionOrder answer(
+      Inspection inspector, @Nullable Long plan, DecisionGroup group, boolean mayCascade) {
+    List<Decision> shown =
+        inspector.decisions(new DecisionFilter(plan, group.id(), null), Paging.first(SHOWN)).items().stream()
+            .filter(_ -> dice.percent(70))
+            .toList();
+    if (shown.isEmpty()) {
+      return null;
+    }
+    String choice = dice.pick(group.options()).choice();
+    String reason = "decision " + count++;
+    DecisionOrder order =
+        dice.percent(50)
+            ? DecisionOrder.ofGroup(choice, reason, group.id()).asSeen(group.seen())
+            : DecisionOrder.of(choice, reason, shown.stream().map(Decision::id).toList())
+                .asSeen(String.join(",", shown.stream().map(Decision::seen).toList()));
+    boolean cascades = mayCascade && choice.equals("undo") && order.group() != null && features.contains(Feature.PLANS);
+    return (cascades && dice.percent(50) ? order.cascading() : order)
+        .withInput(choice.equals("replace") ? changes(group.handler()) : null)
+        .onPlan(plan)
+        .withKey(reason);
+  }
+
+  /** Changes to one or two members of a handler's input. */
+  private ObjectNode changes(String handler) {
+    ObjectNode changes = Json.MAPPER.createObjectNode();
+    int value = dice.below(Blueprint.VALUES);
+    if (handler.equals(Action.EDIT)) {
+      changes.putObject("fields").put("a", value);
+      return changes;
+    }
+    changes = Json.MAPPER.valueToTree(new Job("", value, dice.below(3)));
+    return changes.remove(dice.pick(List.of(List.of("key"), List.of("key", "value"), List.of("key", "fuel"))));
+  }
+
+  /** Sends a page of amendments. What is refused is left out, as a person would. */
+  @Nullable RepairView amend(@Nullable Long plan, boolean more) {
+    var page = new ArrayList<Amendment>();
+    for (Group partition : cluster.partitions()) {
+      var archive = new Archive(partition.store());
+      for (Action action : archive.actions(0, Integer.MAX_VALUE)) {
+        var id = new ActionId(partition.number(), action.position());
+        if (dice.percent(amended.contains(id) ? 40 : 2) && !action.isPosting()) {
+          amended.add(id);
+          page.add(amendment(id, action, archive.revised(action.position())));
+        }
+      }
+    }
+    Viewer viewer = anOperator();
+    for (int left = TRIES; left > 0; left--) {
+      String reason = "amendment " + count++;
+      var order = new AmendmentOrder(List.copyOf(page), reason, plan, more);
+      var author = new Control.Author(viewer.caller().principal(), reason, reason);
+      orders.note(viewer.caller(), order);
+      try {
+        return withRetries(() -> cluster.inspector(viewer).amend(author, order));
+      } catch (Refusal e) {
+        Set<String> named = Set.copyOf(ACTION_ID.matcher(e.refusal().detail()).results().map(MatchResult::group).toList());
+        if (!page.removeIf(each -> named.contains(each.action().toString()))) {
+          return null;
+        }
+      }
+    }
+    return null;
+  }
+
+  private Amendment amendment(ActionId id, Action action, @Nullable Revised revised) {
+    String handler = action.handler();
+    boolean takesInput =
+        action.run().isDone()
+            && (revised == null || revised.offered() != null)
+            && !(action.origin() instanceof Origin.Result);
+    if (!takesInput || dice.percent(40)) {
+      return Amendment.undo(id);
+    }
+    boolean deletes =
+        handler.equals(Action.EDIT)
+            && Json.read(action.run().input(), EditInput.class).kind() == EditInput.Kind.DELETE;
+    return Amendment.replace(id, deletes ? Json.MAPPER.createObjectNode() : changes(handler));
+  }
+
+  /** Null if it is refused, as when another order has overtaken it. */
+  private <T> @Nullable T patiently(Supplier<@Nullable T> request) {
+    try {
+      return withRetries(request);
+    } catch (Refusal _) {
+      return null;
+    }
+  }
+
+  private <T extends @Nullable Object> T withRetries(Supplier<T> request) {
+    for (int left = TRIES; ; left--) {
+      try {
+        return request.get();
+      } catch (Refusal e) {
+        if (left == 0 || !e.refusal().problem().retryable()) {
+          throw e;
+        }
+        cluster.timeline().runFor(Duration.ofMillis(dice.between(5, 30)));
+      }
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.unpick.lab.simulate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.lab.oracle.GivenOrder;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Ruling.Choice;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.DecisionRecord;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Paging;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows what people have ordered, in their own words, so that the oracle can start from that. The
+ * coordinator's record only says which orders it took, and whom a group's order found. The audit
+ * report lists each under its author.
+ */
+final class OrdersAreAsGiven implements Checker {
+  /** One of the two is set. */
+  private record Sent(Caller author, @Nullable DecisionOrder decision, Map<ActionId, Amendment> amendments) {}
+
+  private final Inspector inspector;
+  private final Repairs repairs;
+
+  /** By its reason. */
+  private final Map<String, Sent> sent = new HashMap<>();
+
+  private final Map<Long, List<GivenOrder>> byRepair = new HashMap<>();
+
+  OrdersAreAsGiven(Inspector inspector, Repairs repairs) {
+    this.inspector = inspector;
+    this.repairs = repairs;
+  }
+
+  void note(Caller author, DecisionOrder order) {
+    sent.put(order.reason(), new Sent(author, order, Map.of()));
+  }
+
+  void note(Caller author, AmendmentOrder order) {
+    var amendments = order.amendments().stream().collect(Collectors.toMap(Amendment::action, each -> each));
+    sent.put(order.reason(), new Sent(author, null, amendments));
+  }
+
+  /** Those of a repair that is done. */
+  List<GivenOrder> of(RepairView repair) {
+    return byRepair.computeIfAbsent(repair.id(), _ -> find(repair));
+  }
+
+  private List<GivenOrder> find(RepairView repair) {
+    var orders = new ArrayList<GivenOrder>();
+    var reached = new HashMap<String, Set<ActionId>>();
+    for (Reply.Verdicts.Given recorded : repairs.verdictsOf(repair.id())) {
+      Ruling.Verdict verdict = recorded.verdict();
+      RepairView.Order order = recorded.order();
+      Sent words = order == null ? null : sent.get(order.reason());
+      if (order != null && words != null) {
+        require(order.principal().equals(words.author.principal()), () -> order + " has another author");
+        reached.computeIfAbsent(order.reason(), _ -> new HashSet<>()).add(verdict.action());
+        orders.add(
+            new GivenOrder(
+                inOwnWords(words, verdict),
+                words.decision == null,
+                Stream.concat(Stream.of(order.principal()), words.author.via().stream()).toList(),
+                order.atMicros(),
+                repairs.of(repair.id()).lastRepairs.get(repair.orders().indexOf(order))));
+      } else if (verdict.choice() == Choice.ANSWERED) {
+        orders.add(new GivenOrder(verdict, false, List.of(), 0, 0));
+      }
+    }
+    for (RepairView.Order order : repair.orders()) {
+      Set<ActionId> named = named(sent.get(order.reason()));
+      Set<ActionId> found = reached.getOrDefault(order.reason(), Set.of());
+      require(named == null || named.equals(found), () -> order + " named " + named + ", not " + found);
+    }
+    return orders;
+  }
+
+  private static @Nullable Set<ActionId> named(@Nullable Sent words) {
+    if (words == null || words.decision == null) {
+      return words == null ? null : words.amendments.keySet();
+    }
+    List<String> ids = words.decision.ids();
+    return ids == null ? null : ids.stream().map(ActionId::parse).collect(Collectors.toSet());
+  }
+
+  /** Only a hash of what was shown, and the time of the code that was active, are the engine's. */
+  private Ruling.Verdict inOwnWords(Sent words, Ruling.Verdict recorded) {
+    ActionId action = recorded.action();
+    if (words.decision == null) {
+      Amendment amendment = words.amendments.get(action);
+      require(amendment != null, () -> "Nobody ordered " + recorded);
+      JsonNode changes = Objects.requireNonNull(amendment).input();
+      return changes == null ? Ruling.Verdict.cancel(action) : Ruling.Verdict.amend(action, Json.write(changes));
+    }
+    return switch (words.decision.choice()) {
+      case "keep" -> new Ruling.Verdict(action, Choice.KEEP, "", recorded.seen());
+      case "undo" -> new Ruling.Verdict(action, Choice.UNDO, "", 0);
+      case "run" -> Ruling.Verdict.run(action, recorded.seen());
+      default -> new Ruling.Verdict(action, Choice.EDIT, Json.write(Objects.requireNonNull(words.decision.input())), 0);
+    };
+  }
+
+  @Override
+  public void ended() {
+    for (RepairView repair : repairs.views()) {
+      if (repair.doneMicros() != 0) {
+        List<String> given =
+            of(repair).stream()
+                .filter(each -> !each.names().isEmpty())
+                .map(each -> line(each.names().getFirst(), each.verdict()))
+                .toList();
+        List<String> listed =
+            Page.all(paging -> inspector.decided(repair.id(), new Paging(paging.cursor(), 7))).stream()
+                .filter(each -> each.order() != null && sent.containsKey(each.order().reason()))
+                .map(OrdersAreAsGiven::line)
+                .toList();
+        require(given.equals(listed), () -> "Repair " + repair.id() + " lists " + listed + ", not " + given);
+      }
+    }
+  }
+
+  private static String line(String author, Ruling.Verdict verdict) {
+    return String.join(" ", author, verdict.action().toString(), verdict.word(), verdict.input());
+  }
+
+  private static String line(DecisionRecord record) {
+    String author = Objects.requireNonNull(record.order()).principal();
+    return String.join(" ", author, record.action().toString(), record.choice(), Objects.toString(record.input(), ""));
+  }
+}
