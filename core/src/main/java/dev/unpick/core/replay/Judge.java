@@ -109,7 +109,10 @@ final class Judge {
       hearing.trigger = Objects.requireNonNullElse(change, hearing.trigger);
     }
     String input = ruled.input(offered);
-    Revision kept = hearing.isRecoded() ? null : new Doubts(hearing).keptAsShown(input);
+    Revision kept =
+        (hearing.isRecoded() || suspicion.ending() != null)
+            ? null
+            : new Doubts(hearing).keptAsShown(input);
     if (kept != null) {
       return kept;
     }

@@ -11,4 +11,8 @@ import java.util.List;
  * @param lastRepair the last that had been ordered by then
  */
 public record GivenOrder(
-    Ruling.Verdict verdict, boolean amendment, List<String> names, long atMicros, long lastRepair) {}
+    Ruling.Verdict verdict,
+    boolean amendment,
+    List<String> names,
+    long atMicros,
+    long lastRepair) {}

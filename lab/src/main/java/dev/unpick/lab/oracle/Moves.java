@@ -33,8 +33,8 @@ final class Moves {
 
   private final List<Store> stores;
 
-Moves(List<Store> stores) {
-this.stores = stores;
+  Moves(List<Store> stores) {
+    this.stores = stores;
     IntStream.range(0, stores.size())
         .parallel()
         .forEach(index -> find(index + 1, stores.get(index)));

@@ -1,6 +1,5 @@
 package dev.unpick.lab.oracle;
 
-import java.util.function.Function;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
@@ -14,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +85,9 @@ public final class Oracle {
     return this;
   }
 
-  /** Takes each repair's decisions and amendments from those who gave them, and not from its record. */
+  /**
+   * Takes each repair's decisions and amendments from those who gave them, and not from its record.
+   */
   public Oracle withOrders(Function<RepairView, List<GivenOrder>> orders) {
     rulings = new Rulings(catalog, repairs, rulings.moves, orders);
     return this;

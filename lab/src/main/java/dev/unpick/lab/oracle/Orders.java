@@ -1,12 +1,5 @@
 package dev.unpick.lab.oracle;
 
-import org.jspecify.annotations.Nullable;
-import dev.unpick.model.history.Selector;
-import java.util.stream.Collectors;
-import java.util.function.BiPredicate;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,14 +8,21 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Ruling.Choice;
+import dev.unpick.model.history.Selector;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What people have ordered about single actions. Of a stop or a reopening it takes only which
@@ -181,7 +181,7 @@ final class Orders {
 
   private final Map<Long, Set<Long>> disowned = new HashMap<>();
 
-/** By action and repair, the repairs whose orders that one has ended or brought back. */
+  /** By action and repair, the repairs whose orders that one has ended or brought back. */
   private final Map<ActionId, Map<Long, Set<Long>>> turned = new HashMap<>();
 
   Orders(Moves moves, BiPredicate<@Nullable Selector, ActionId> selects) {
@@ -227,7 +227,11 @@ final class Orders {
       }
     }
     orders.forEach(each -> add(new Order(repair.id(), each)));
-    disowned.put(repair.id(), signed.keySet().stream().filter(other -> disowners(other).contains(repair.id())).collect(Collectors.toSet()));
+    disowned.put(
+        repair.id(),
+        signed.keySet().stream()
+            .filter(other -> disowners(other).contains(repair.id()))
+            .collect(Collectors.toSet()));
     stood.forEach(
         (order, before) -> {
           if (before != stands(order)) {
@@ -244,7 +248,8 @@ final class Orders {
         .contains(order.verdict.choice())) {
       return;
     }
-    List<Order> all = given.computeIfAbsent(moves.homeOf(order.verdict.action()), _ -> new ArrayList<>());
+    List<Order> all =
+        given.computeIfAbsent(moves.homeOf(order.verdict.action()), _ -> new ArrayList<>());
     for (Order earlier : all) {
       if (earlier.revoked && earlier.answers() && order.answers()) {
         earlier.overruledBy.add(order);
@@ -258,7 +263,9 @@ final class Orders {
   }
 
   private boolean isRevoked(Order order) {
-    return !authors.revoking(order.given, only -> selects.test(only, order.verdict.action())).isEmpty();
+    return !authors
+        .revoking(order.given, only -> selects.test(only, order.verdict.action()))
+        .isEmpty();
   }
 
   /** The repairs whose orders about an action one has ended, or brought back. */
@@ -272,7 +279,8 @@ final class Orders {
   }
 
   private List<Long> disowners(long repair) {
-    List<Order> orders = withOtherRulings.contains(repair) ? List.of() : signed.getOrDefault(repair, List.of());
+    List<Order> orders =
+        withOtherRulings.contains(repair) ? List.of() : signed.getOrDefault(repair, List.of());
     var common = new ArrayList<Long>();
     for (int index = 0; index < orders.size(); index++) {
       List<Long> revoking = authors.revoking(orders.get(index).given, Objects::isNull);
@@ -295,7 +303,8 @@ final class Orders {
     if (order.revoked || order.overruledBy.stream().anyMatch(this::stands)) {
       return false;
     }
-    return (order.reruns() && !order.amendment) || takers.getOrDefault(order.repair, Set.of()).stream()
+    return (order.reruns() && !order.amendment)
+        || takers.getOrDefault(order.repair, Set.of()).stream()
             .allMatch(
                 taker -> takers.containsKey(taker) || clock < horizons.getOrDefault(taker, 0L));
   }
@@ -315,7 +324,13 @@ final class Orders {
     for (var back = takeBacks.get(repair); back != null; back = takeBacks.get(back.repair())) {
       repairs.add(back.repair());
     }
-    return !turnedBy(repair, action).isEmpty() || given.getOrDefault(moves.homeOf(action), List.of()).stream().anyMatch(order -> order.repair == repair || (repairs.contains(order.repair) && (order.amendment || !order.reruns())));
+    return !turnedBy(repair, action).isEmpty()
+        || given.getOrDefault(moves.homeOf(action), List.of()).stream()
+            .anyMatch(
+                order ->
+                    order.repair == repair
+                        || (repairs.contains(order.repair)
+                            && (order.amendment || !order.reruns())));
   }
 
   /** The repair that one stops or reopens, or 0. */
@@ -330,7 +345,9 @@ final class Orders {
   long voiderOf(long repair) {
     return takers.getOrDefault(repair, Set.of()).stream()
         .filter(taker -> voidsAll(taker) && !takers.containsKey(taker))
-        .findAny().or(() -> disowners(repair).stream().findFirst()).orElse(0L);
+        .findAny()
+        .or(() -> disowners(repair).stream().findFirst())
+        .orElse(0L);
   }
 
   /** Whether none of the runs of the repair that this one takes back count any longer. */

@@ -28,7 +28,9 @@ final class RevokedAuthors {
     }
   }
 
-  /** The repairs that revoke an order, with a filter that is accepted. Each came after the order. */
+  /**
+   * The repairs that revoke an order, with a filter that is accepted. Each came after the order.
+   */
   List<Long> revoking(GivenOrder order, Predicate<@Nullable Selector> accepts) {
     return order.names().stream()
         .flatMap(name -> made.getOrDefault(name, List.of()).stream())

@@ -1,7 +1,5 @@
 package dev.unpick.lab.oracle;
 
-import java.util.stream.Stream;
-import java.util.function.Function;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
@@ -18,7 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rulings in force after the repairs that are done. */
@@ -50,7 +50,11 @@ final class Rulings {
     this(catalog, repairs, moves, Orders::recordedIn);
   }
 
-  Rulings(Catalog catalog, List<RepairView> repairs, Moves moves, Function<RepairView, List<GivenOrder>> ordersOf) {
+  Rulings(
+      Catalog catalog,
+      List<RepairView> repairs,
+      Moves moves,
+      Function<RepairView, List<GivenOrder>> ordersOf) {
     this.ordersOf = ordersOf;
     this.moves = moves;
     verdicts = new Orders(moves, this::selects);
@@ -77,7 +81,8 @@ final class Rulings {
 
   private void add(RepairView repair) {
     verdicts.add(repair, ordersOf.apply(repair));
-    if (verdicts.voidsAll(repair.id()) || !verdicts.disownedBy(repair.id()).isEmpty()
+    if (verdicts.voidsAll(repair.id())
+        || !verdicts.disownedBy(repair.id()).isEmpty()
         || repair.rulings().stream().anyMatch(Ruling.Reinstate.class::isInstance)) {
       bringingBack.add(repair.id());
     }
@@ -151,7 +156,8 @@ final class Rulings {
             && clock >= revocation.fromClock
             && clock < revocation.untilClock
             && clock <= revocation.unblockedAfter
-            && ((inRange && selects(revoke.only(), action.position().partition(), action)) || slippedIn)) {
+            && ((inRange && selects(revoke.only(), action.position().partition(), action))
+                || slippedIn)) {
           return true;
         }
       }
@@ -201,7 +207,10 @@ final class Rulings {
 
   /** The place of the earliest repair whose work on an action another one takes back, if any. */
   long reachOf(long repair, ActionId action) {
-    return Stream.of(Set.of(verdicts.takenBackBy(repair)), verdicts.turnedBy(repair, action), verdicts.disownedBy(repair))
+    return Stream.of(
+            Set.of(verdicts.takenBackBy(repair)),
+            verdicts.turnedBy(repair, action),
+            verdicts.disownedBy(repair))
         .flatMap(Set::stream)
         .filter(other -> other != 0)
         .mapToLong(this::order)

@@ -1,21 +1,17 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.view.Page;
-import java.util.function.Consumer;
-import java.util.regex.MatchResult;
-import dev.unpick.model.history.Origin;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.lab.simulate.Blueprint.Job;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
-import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Amendment;
@@ -25,6 +21,7 @@ import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
@@ -34,7 +31,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +69,8 @@ final class Desk {
   }
 
   private Viewer anOperator() {
-    return Viewer.operator(features.contains(Feature.REVOKED_DECIDERS) && dice.percent(60) ? DEPUTY : OPERATOR);
+    return Viewer.operator(
+        features.contains(Feature.REVOKED_DECIDERS) && dice.percent(60) ? DEPUTY : OPERATOR);
   }
 
   /** Answers some of the questions of a plan, or of those that are open. */
@@ -94,7 +94,8 @@ final class Desk {
         orders.note(viewer.caller(), order);
         Decided decided = patiently(() -> inspector.decide(order));
         if (decided != null) {
-          answers.add(new Answer(Objects.requireNonNull(decided.repair()), order.cascade() != null));
+          answers.add(
+              new Answer(Objects.requireNonNull(decided.repair()), order.cascade() != null));
         }
       }
     }
@@ -107,10 +108,13 @@ final class Desk {
     Inspection inspector = cluster.inspector(viewer);
     for (DecisionGroup group : withRetries(() -> inspector.decisionGroups(DecisionFilter.OPEN))) {
       String reason = "decision " + count++;
-      var order = DecisionOrder.ofGroup(group.outside() ? "leave" : "keep", reason, group.id()).asSeen(group.seen());
+      var order =
+          DecisionOrder.ofGroup(group.outside() ? "leave" : "keep", reason, group.id())
+              .asSeen(group.seen());
       List<Decision> members =
           group.outside()
-              ? Page.all(paging -> inspector.decisions(new DecisionFilter(null, group.id(), null), paging))
+              ? Page.all(
+                  paging -> inspector.decisions(new DecisionFilter(null, group.id(), null), paging))
               : List.of();
       orders.note(viewer.caller(), order);
       if (patiently(() -> inspector.decide(order)) != null) {
@@ -122,7 +126,10 @@ final class Desk {
   private @Nullable DecisionOrder answer(
       Inspection inspector, @Nullable Long plan, DecisionGroup group, boolean mayCascade) {
     List<Decision> shown =
-        inspector.decisions(new DecisionFilter(plan, group.id(), null), Paging.first(SHOWN)).items().stream()
+        inspector
+            .decisions(new DecisionFilter(plan, group.id(), null), Paging.first(SHOWN))
+            .items()
+            .stream()
             .filter(_ -> dice.percent(70))
             .toList();
     if (shown.isEmpty()) {
@@ -135,7 +142,11 @@ final class Desk {
             ? DecisionOrder.ofGroup(choice, reason, group.id()).asSeen(group.seen())
             : DecisionOrder.of(choice, reason, shown.stream().map(Decision::id).toList())
                 .asSeen(String.join(",", shown.stream().map(Decision::seen).toList()));
-    boolean cascades = mayCascade && choice.equals("undo") && order.group() != null && features.contains(Feature.PLANS);
+    boolean cascades =
+        mayCascade
+            && choice.equals("undo")
+            && order.group() != null
+            && features.contains(Feature.PLANS);
     return (cascades && dice.percent(50) ? order.cascading() : order)
         .withInput(choice.equals("replace") ? changes(group.handler()) : null)
         .onPlan(plan)
@@ -151,7 +162,8 @@ final class Desk {
       return changes;
     }
     changes = Json.MAPPER.valueToTree(new Job("", value, dice.below(3)));
-    return changes.remove(dice.pick(List.of(List.of("key"), List.of("key", "value"), List.of("key", "fuel"))));
+    return changes.remove(
+        dice.pick(List.of(List.of("key"), List.of("key", "value"), List.of("key", "fuel"))));
   }
 
   /** Sends a page of amendments. What is refused is left out, as a person would. */
@@ -176,7 +188,9 @@ final class Desk {
       try {
         return withRetries(() -> cluster.inspector(viewer).amend(author, order));
       } catch (Refusal e) {
-        Set<String> named = Set.copyOf(ACTION_ID.matcher(e.refusal().detail()).results().map(MatchResult::group).toList());
+        Set<String> named =
+            Set.copyOf(
+                ACTION_ID.matcher(e.refusal().detail()).results().map(MatchResult::group).toList());
         if (!page.removeIf(each -> named.contains(each.action().toString()))) {
           return null;
         }

@@ -1,17 +1,17 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.outbox.Outbox;
-import dev.unpick.model.view.Decision;
-import dev.unpick.model.api.EffectId;
-import java.util.Map;
-import java.util.ArrayList;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Decision;
 import dev.unpick.testkit.MemoryCluster;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -28,7 +28,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private final Replicas replicas;
   private final Repairs repairs;
   private final List<Map.Entry<EffectId, Long>> words = new ArrayList<>();
-private final OutsideAudit audit = new OutsideAudit();
+  private final OutsideAudit audit = new OutsideAudit();
 
   EffectsHappenOnce(
       Application application,
@@ -87,7 +87,7 @@ private final OutsideAudit audit = new OutsideAudit();
   @Override
   public void ended() {
     changes.ended();
-words.forEach(word -> checkListed(word.getKey(), word.getValue()));
+    words.forEach(word -> checkListed(word.getKey(), word.getValue()));
     OutsideAudit.Report report = audit();
     require(report.isClean(), () -> report.examples().getFirst() + "\n  " + report + repairs);
   }

@@ -65,10 +65,10 @@ enum Feature {
    * Deployments also change kinds, payloads, connectors and result handlers. See {@link Dialect}.
    */
   CHANGING_KINDS(0),
-/** Agents and a second operator give decisions and amendments too, and are revoked. */
-REVOKED_DECIDERS(35),
-/** Weeks pass after people have cleared their inbox, and while a repair waits for approval. */
-EXPIRY_AMID_ORDERS(10);
+  /** Agents and a second operator give decisions and amendments too, and are revoked. */
+  REVOKED_DECIDERS(35),
+  /** Weeks pass after people have cleared their inbox, and while a repair waits for approval. */
+  EXPIRY_AMID_ORDERS(10);
 
   private final int percent;
 
@@ -89,9 +89,9 @@ EXPIRY_AMID_ORDERS(10);
       drawn.add(ENDLESS_TRAFFIC);
     }
     if (drawn.contains(EXPIRY_AMID_ORDERS)) {
-drawn.addAll(EnumSet.of(RETENTION, EFFECTS, FLAKY_RECEIVERS, STOPS));
-}
-if (drawn.contains(PATCHES)) {
+      drawn.addAll(EnumSet.of(RETENTION, EFFECTS, FLAKY_RECEIVERS, STOPS));
+    }
+    if (drawn.contains(PATCHES)) {
       drawn.add(DEPLOYMENTS);
     }
     if (drawn.contains(OLD_DAMAGE)) {

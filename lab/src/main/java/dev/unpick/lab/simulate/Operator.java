@@ -1,33 +1,20 @@
 package dev.unpick.lab.simulate;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.unpick.core.query.DecisionCause;
-import dev.unpick.core.query.GroupKey;
-import dev.unpick.lab.simulate.Blueprint.Job;
-import dev.unpick.model.ActionId;
 import dev.unpick.model.Deployment;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Doubt;
-import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Releases;
-import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
-import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -49,7 +36,6 @@ final class Operator {
   private final Set<String> revoked = new LinkedHashSet<>();
   private final Set<Long> triedToApply = new HashSet<>();
 
-  
   private int orders;
   private int waiting;
 
@@ -92,7 +78,7 @@ final class Operator {
             delayMicros,
             () -> {
               task.run();
-waiting--;
+              waiting--;
             });
   }
 

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrdersAreAsGiven implements Checker {
   /** One of the two is set. */
-  private record Sent(Caller author, @Nullable DecisionOrder decision, Map<ActionId, Amendment> amendments) {}
+  private record Sent(
+      Caller author, @Nullable DecisionOrder decision, Map<ActionId, Amendment> amendments) {}
 
   private final Inspector inspector;
   private final Repairs repairs;
@@ -54,7 +55,8 @@ final class OrdersAreAsGiven implements Checker {
   }
 
   void note(Caller author, AmendmentOrder order) {
-    var amendments = order.amendments().stream().collect(Collectors.toMap(Amendment::action, each -> each));
+    var amendments =
+        order.amendments().stream().collect(Collectors.toMap(Amendment::action, each -> each));
     sent.put(order.reason(), new Sent(author, null, amendments));
   }
 
@@ -71,7 +73,9 @@ final class OrdersAreAsGiven implements Checker {
       RepairView.Order order = recorded.order();
       Sent words = order == null ? null : sent.get(order.reason());
       if (order != null && words != null) {
-        require(order.principal().equals(words.author.principal()), () -> order + " has another author");
+        require(
+            order.principal().equals(words.author.principal()),
+            () -> order + " has another author");
         reached.computeIfAbsent(order.reason(), _ -> new HashSet<>()).add(verdict.action());
         orders.add(
             new GivenOrder(
@@ -87,7 +91,8 @@ final class OrdersAreAsGiven implements Checker {
     for (RepairView.Order order : repair.orders()) {
       Set<ActionId> named = named(sent.get(order.reason()));
       Set<ActionId> found = reached.getOrDefault(order.reason(), Set.of());
-      require(named == null || named.equals(found), () -> order + " named " + named + ", not " + found);
+      require(
+          named == null || named.equals(found), () -> order + " named " + named + ", not " + found);
     }
     return orders;
   }
@@ -107,13 +112,17 @@ final class OrdersAreAsGiven implements Checker {
       Amendment amendment = words.amendments.get(action);
       require(amendment != null, () -> "Nobody ordered " + recorded);
       JsonNode changes = Objects.requireNonNull(amendment).input();
-      return changes == null ? Ruling.Verdict.cancel(action) : Ruling.Verdict.amend(action, Json.write(changes));
+      return changes == null
+          ? Ruling.Verdict.cancel(action)
+          : Ruling.Verdict.amend(action, Json.write(changes));
     }
     return switch (words.decision.choice()) {
       case "keep" -> new Ruling.Verdict(action, Choice.KEEP, "", recorded.seen());
       case "undo" -> new Ruling.Verdict(action, Choice.UNDO, "", 0);
       case "run" -> Ruling.Verdict.run(action, recorded.seen());
-      default -> new Ruling.Verdict(action, Choice.EDIT, Json.write(Objects.requireNonNull(words.decision.input())), 0);
+      default ->
+          new Ruling.Verdict(
+              action, Choice.EDIT, Json.write(Objects.requireNonNull(words.decision.input())), 0);
     };
   }
 
@@ -127,11 +136,14 @@ final class OrdersAreAsGiven implements Checker {
                 .map(each -> line(each.names().getFirst(), each.verdict()))
                 .toList();
         List<String> listed =
-            Page.all(paging -> inspector.decided(repair.id(), new Paging(paging.cursor(), 7))).stream()
+            Page.all(paging -> inspector.decided(repair.id(), new Paging(paging.cursor(), 7)))
+                .stream()
                 .filter(each -> each.order() != null && sent.containsKey(each.order().reason()))
                 .map(OrdersAreAsGiven::line)
                 .toList();
-        require(given.equals(listed), () -> "Repair " + repair.id() + " lists " + listed + ", not " + given);
+        require(
+            given.equals(listed),
+            () -> "Repair " + repair.id() + " lists " + listed + ", not " + given);
       }
     }
   }
@@ -142,6 +154,11 @@ final class OrdersAreAsGiven implements Checker {
 
   private static String line(DecisionRecord record) {
     String author = Objects.requireNonNull(record.order()).principal();
-    return String.join(" ", author, record.action().toString(), record.choice(), Objects.toString(record.input(), ""));
+    return String.join(
+        " ",
+        author,
+        record.action().toString(),
+        record.choice(),
+        Objects.toString(record.input(), ""));
   }
 }

@@ -1,20 +1,19 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.view.Page;
-import dev.unpick.model.api.Command;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.Page;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
@@ -26,11 +25,11 @@ final class Repairs {
   static final class Life {
     RepairView view;
     final long createdAt;
-    
-/** For each of its orders, the last repair that there was then. */
-final List<Long> lastRepairs = new ArrayList<>();
 
-long appliedAt = NEVER;
+    /** For each of its orders, the last repair that there was then. */
+    final List<Long> lastRepairs = new ArrayList<>();
+
+    long appliedAt = NEVER;
     long blockedAt = NEVER;
     long doneAt = NEVER;
 
@@ -71,7 +70,8 @@ long appliedAt = NEVER;
     List<Long> changed =
         batch.puts().stream()
             .filter(put -> put.space() == Spaces.REPAIRS)
-            .map(put -> ByteBuffer.wrap(put.key()).getLong()).sorted()
+            .map(put -> ByteBuffer.wrap(put.key()).getLong())
+            .sorted()
             .toList();
     var completed = new ArrayList<RepairView>();
     for (Reply reply : ask(changed.stream().map(id -> new Control.Show(id, true)).toList())) {
@@ -87,16 +87,18 @@ long appliedAt = NEVER;
   List<Reply.Verdicts.Given> verdictsOf(long repair) {
     return Page.all(
         paging -> {
-          var page = (Reply.Verdicts) ask(List.of(new Command.ListVerdicts(repair, null, paging))).getFirst();
+          var page =
+              (Reply.Verdicts)
+                  ask(List.of(new Command.ListVerdicts(repair, null, paging))).getFirst();
           return new Page<>(page.items(), page.next());
         });
   }
 
   /** A machine that never commits can be asked about the store without disturbing the run. */
   private List<Reply> ask(List<? extends Command> questions) {
-if (questions.isEmpty()) {
-return List.of();
-}
+    if (questions.isEmpty()) {
+      return List.of();
+    }
     Group group = cluster.coordinator();
     long now = group.wallClock();
     Machine reader =
@@ -128,10 +130,10 @@ return List.of();
     long now = cluster.timeline().now();
     Life life = lives.computeIfAbsent(view.id(), _ -> new Life(view, now));
     life.view = view;
-while (life.lastRepairs.size() < view.orders().size()) {
-life.lastRepairs.add(lives.lastKey());
-}
-life.appliedAt = view.order() > 0 ? Math.min(life.appliedAt, now) : NEVER;
+    while (life.lastRepairs.size() < view.orders().size()) {
+      life.lastRepairs.add(lives.lastKey());
+    }
+    life.appliedAt = view.order() > 0 ? Math.min(life.appliedAt, now) : NEVER;
     life.blockedAt = view.blockedMicros() > 0 ? Math.min(life.blockedAt, now) : NEVER;
     boolean completed = life.doneAt == NEVER && view.doneMicros() != 0;
     life.doneAt = completed ? now : life.doneAt;

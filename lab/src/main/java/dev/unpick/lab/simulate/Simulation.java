@@ -32,9 +32,9 @@ final class Simulation {
   private static final Duration RETRY_PAUSE = Duration.ofMinutes(61);
 
   /** Long enough for a small repair, or for the horizon to move. */
-private static final Duration A_WHILE = Duration.ofSeconds(3);
+  private static final Duration A_WHILE = Duration.ofSeconds(3);
 
-private static final int RETRY_ROUNDS = 50;
+  private static final int RETRY_ROUNDS = 50;
 
   /** A usual run enters handlers a thousand times. */
   private static final int MAX_HANDLER_STEPS = 400_000;
@@ -73,8 +73,8 @@ private static final int RETRY_ROUNDS = 50;
   private final Replicas replicas;
   private final Clients clients;
   private final Desk desk;
-private final Operator operator;
-private final EffectsHappenOnce effects;
+  private final Operator operator;
+  private final EffectsHappenOnce effects;
   private final StateEqualsSerialReplay replay;
   private final List<Checker> checkers;
   private long handlerSteps;
@@ -96,7 +96,9 @@ private final EffectsHappenOnce effects;
     effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout);
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     var orders = new OrdersAreAsGiven(inspector, repairs);
-    replay = new StateEqualsSerialReplay(application.catalog(), replicas, repairs, rollout, orders, effects);
+    replay =
+        new StateEqualsSerialReplay(
+            application.catalog(), replicas, repairs, rollout, orders, effects);
     var slips = new SlipsAreToldFromEarlierWork(cluster, repairs);
     checkers =
         List.of(
@@ -121,11 +123,14 @@ private final EffectsHappenOnce effects;
     clients =
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
     desk = new Desk(new Dice(seed, "desk"), features, cluster, orders);
-operator = new Operator(
+    operator =
+        new Operator(
             new Dice(seed, "operator"),
             features,
             cluster,
-            repairs, desk, slips::fastestClock,
+            repairs,
+            desk,
+            slips::fastestClock,
             order -> checkers.forEach(checker -> checker.ordered(order)));
     cluster.setConditions(weather);
     cluster.setReceiver(receivers);
@@ -208,7 +213,9 @@ operator = new Operator(
       letWeeksPass();
     }
     storm(stormMicros);
-    for (int i = dice.oneOf(0, 0, 1, 3) + (features.contains(Feature.REVOKED_DECIDERS) ? 3 : 0); i > 0; i--) {
+    for (int i = dice.oneOf(0, 0, 1, 3) + (features.contains(Feature.REVOKED_DECIDERS) ? 3 : 0);
+        i > 0;
+        i--) {
       operator.giveAnyOrder();
       comeToRest();
     }

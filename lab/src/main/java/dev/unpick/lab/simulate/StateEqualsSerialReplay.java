@@ -17,7 +17,7 @@ final class StateEqualsSerialReplay implements Checker {
   private final Replicas replicas;
   private final Repairs repairs;
   private final Rollout rollout;
-private final OrdersAreAsGiven orders;
+  private final OrdersAreAsGiven orders;
   private final Consumer<Oracle.Effect> effects;
   private @Nullable Report last;
 
@@ -25,12 +25,14 @@ private final OrdersAreAsGiven orders;
       Catalog catalog,
       Replicas replicas,
       Repairs repairs,
-      Rollout rollout, OrdersAreAsGiven orders, Consumer<Oracle.Effect> effects) {
+      Rollout rollout,
+      OrdersAreAsGiven orders,
+      Consumer<Oracle.Effect> effects) {
     this.catalog = catalog;
     this.replicas = replicas;
     this.repairs = repairs;
     this.rollout = rollout;
-this.orders = orders;
+    this.orders = orders;
     this.effects = effects;
   }
 
@@ -54,7 +56,8 @@ this.orders = orders;
         .withDeployments(
             (release, repair) ->
                 rollout.presence(release, repairs.of(repair).createdAt, repairs.of(repair).doneAt))
-        .withOrders(orders::of).onEffect(effects)
+        .withOrders(orders::of)
+        .onEffect(effects)
         .thoroughly();
   }
 

@@ -1,9 +1,9 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.core.inspect.Viewer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revision;
@@ -110,11 +110,14 @@ final class SetbackTest {
       cluster.setConditions(weather);
       var clients = new Clients(new Dice(seed, "clients"), features, application, cluster, _ -> {});
       var orders = new OrdersAreAsGiven(cluster.inspector(Viewer.operator(Desk.OPERATOR)), repairs);
-operator = new Operator(
+      operator =
+          new Operator(
               new Dice(seed, "operator"),
               features,
               cluster,
-              repairs, new Desk(new Dice(seed, "desk"), features, cluster, orders), cluster.timeline()::now,
+              repairs,
+              new Desk(new Dice(seed, "desk"), features, cluster, orders),
+              cluster.timeline()::now,
               _ -> {});
       clients.seed();
       clients.start();

@@ -36,6 +36,12 @@ final class SimulationTest {
     assertThat(new Campaign(1000850, 1, 1).run(1, _ -> {}).failed()).isEmpty();
   }
 
+  /** In this seed a revocation is stopped after its question about a fix by hand has been kept. */
+  @Test
+  void aKeptQuestionEndsWithItsCause() {
+    assertThat(new Campaign(934, 1, 1).run(1, _ -> {}).failed()).isEmpty();
+  }
+
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 1; seed <= 10; seed++) {
