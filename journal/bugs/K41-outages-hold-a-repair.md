@@ -22,6 +22,14 @@ We took the outside check's run for the case of busy keys, and it still failed. 
 
 **Tests.** `OutagesTest.aRepairEndsThoughServicesThatOweEachOtherMessagesAreNeverUpTogether`, `TakingTurnsTest`, and the simulator's `TURNS`.
 
+## An amended call that cannot run
+
+**Open.** `OutagesTest.aRepairEndsThoughAnAmendedCallWaitsToLookUpItsCallersRow` is expected to fail. We found it by trying to break the relay.
+
+A call that looks up its caller's row runs only while both are up, with or without a repair. Its amendment is kept until then, which keeps the repair open. Other values are published meanwhile.
+Writing a final amendment into the waiting call would mend the plain case. It would not do for a fact, which must run as it was sent and be asked about, nor for a new call that must
+follow the waiting one. Both need the repair to be open when the call runs, so it was not built.
+
 ## A service that is down and was never touched
 
 **Open.** `OutagesTest.aServiceThatIsDownAndWasNeverTouchedHoldsUpNoRepair` is expected to fail.

@@ -22,12 +22,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Repairs while services are down, and what others can do meanwhile. */
 final class OutagesTest {
-  record Sale(String key, boolean billed) {}
+  record Sale(String key, boolean billed, long price) {
+    Sale(String key, boolean billed) {
+      this(key, billed, 0);
+    }
+  }
 
   private static final Duration TURN = Duration.ofSeconds(4);
 
@@ -39,28 +44,32 @@ final class OutagesTest {
     final Endpoint<Sale> sell;
     final Service service;
 
-    Shop(String name, String partner) {
+    Shop(String name, String partnersName, Supplier<Shop> partner) {
       tab = Table.of(name, "tab");
       price = tab.integer("price");
       total = tab.integer("total");
       sell = new Endpoint<>(name, "sell", Sale.class, "key");
-      var bill = new Endpoint<>(partner, "sell", Sale.class, "key");
+      var bill = new Endpoint<>(partnersName, "sell", Sale.class, "key");
       Handler<Sale> handler =
           Handler.of(
               sell,
               1,
               (context, in) -> {
                 Row row = context.row(tab, in.key());
+                if (in.key().equals("checked") && !in.billed()) {
+                  context.lookUp(partner.get().tab, "a").exists();
+                }
                 row.set(total, row.get(total) + row.get(price));
                 if (in.billed() && row.get(price) > 1) {
-                  context.call("it", bill, new Sale(in.key(), false));
+                  context.call("it", bill, new Sale(in.key(), false, row.get(price)));
                 }
               });
       service = Service.named(name).tables(tab).handler(handler).build();
     }
   }
 
-  private final List<Shop> shops = List.of(new Shop("east", "west"), new Shop("west", "east"));
+  private final List<Shop> shops =
+      List.of(new Shop("east", "west", () -> shop(1)), new Shop("west", "east", () -> shop(0)));
   private final TestCluster unpick =
       TestCluster.of(
           new Catalog().add(shops.get(0).service, 1).add(shops.get(1).service, 1),
@@ -69,6 +78,10 @@ final class OutagesTest {
   private final Shop east = shops.getFirst();
   private final long[] sold = new long[2];
   private int requests;
+
+  private Shop shop(int index) {
+    return shops.get(index);
+  }
 
   @BeforeEach
   void open() {
@@ -116,6 +129,25 @@ final class OutagesTest {
 
     assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
     assertThat(unpick.get(shops.get(1).total, "a")).isEqualTo(sold[1]);
+  }
+
+  @Test
+  void aRepairEndsThoughAnAmendedCallWaitsToLookUpItsCallersRow() {
+    shops.forEach(
+        shop -> unpick.as("ann").insert(shop.tab, "checked", Map.of("price", 2, "total", 0)));
+    groups.get(1).stop(0);
+    unpick.settleAfterEachWrite(false);
+    unpick.as("bot").set(east.price, "checked", 9L);
+    unpick.as("till").call(east.sell, new Sale("checked", true));
+
+    RepairView repair = takeTurns(12);
+
+    KnownBug.stillBreaks(() -> assertThat(repair.state()).isEqualTo(RepairView.State.DONE));
+    groups.get(1).stop(0);
+    groups.getFirst().start();
+    assertThat(unpick.get(east.total, "checked")).isEqualTo(2);
+    groups.get(1).start();
+    unpick.finish(repair);
   }
 
   @Test
