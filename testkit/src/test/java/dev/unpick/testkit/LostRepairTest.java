@@ -16,6 +16,11 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Spaces;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -43,6 +48,42 @@ final class LostRepairTest {
 
     assertBothHold("ab");
     assertThat(causes()).singleElement().asString().startsWith("maybe-sent");
+  }
+
+  @Test
+  void alsoIfItHadPublishedAllOfItsPart() {
+    var points = new ArrayList<Group.Point>();
+    unpick
+        .cluster()
+        .onCommit(
+            (group, batch) -> {
+              if (group == shop.ledger.number()
+                  && batch.puts().stream().anyMatch(put -> put.space() == Spaces.ROWS)) {
+                points.add(shop.ledger.point());
+              }
+            });
+    unpick.revoke("bot");
+    Group.Point point = points.getFirst();
+    int requests = unpick.receivers().log().size();
+
+    resume(shop.ledger, point);
+
+    assertBothHold("ab");
+    assertThat(unpick.receivers().log()).hasSize(requests);
+    assertThat(causes()).singleElement().asString().startsWith("maybe-sent");
+  }
+
+  @Test
+  void aCallThatIsFetchedAgainStaysUndone() {
+    Group.Point point = shop.ledger.point();
+    shop.sell("clerk", "c");
+    Action call = new Archive(shop.ledger.store()).actions(0, 100).getLast();
+    unpick.decide(Ruling.Verdict.cancel(new ActionId(shop.ledger.number(), call.position())));
+    assertThat(shop.posted()).isEqualTo("aPb");
+
+    resume(shop.ledger, point);
+
+    KnownBug.stillBreaks(() -> assertThat(shop.posted()).isEqualTo("aPb"));
   }
 
   @Test

@@ -84,9 +84,7 @@ public final class Repairs {
       Directive.Redo redo = drive.brief() == null ? null : drive.brief().redo();
       if (redo != null && redo.mayHaveLeft()) {
         outbox.mayHaveLeft(drive.epoch());
-        open.entrySet().stream()
-            .filter(each -> each.getValue().isAlone())
-            .forEach(each -> outbox.mayHaveLeft(each.getKey()));
+        open.keySet().stream().filter(epoch -> epoch <= lostThrough.get()).forEach(outbox::mayHaveLeft);
       }
     }
     return waits;
