@@ -7,9 +7,10 @@
 **Cause.** A new leader's positions began at the stored ceiling, unless its clock was later. A lost leader had begun at the same one. A resume or a
 restore takes longer than the ceiling's 250 ms, so this needs positions that a fast clock has put ahead.
 
-**Fix.** A ceiling that is ahead is stored with its time, and a new leader skips half of the time since (`Clock.skipLost`). That is more positions than
-any leader can have used, and the wall clock still catches up. If the fast clock wrote the ceiling itself, there is no such time. The leader then skips up
-to 5 s, by the time of day, which makes a collision unlikely and not impossible. A partition that hears of a lost position that is ahead goes past it.
+**Fix.** A partition goes past its lost positions as soon as the coordinator or a peer shows it a stamp of them. For what it records before that, a leader whose
+ceiling is over a second ahead first skips up to a million positions, by the time of day (`Clock.skipLost`). That makes a collision unlikely, and not impossible.
+
+**What failed.** Skipping half of the time since the ceiling was set excluded collisions, but [a slow clock made it skip minutes](N324-a-slow-clock-puts-positions-ahead.md).
 
 **Not chosen.** Comparing the calls themselves would have left an effect's key, which comes from the position, to be used twice.
 

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Endpoint;
@@ -16,12 +20,8 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.knownbugs.KnownBug;
-import dev.unpick.model.history.Action;
-import dev.unpick.model.store.Archive;
-import dev.unpick.model.store.Spaces;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +71,18 @@ final class LostRepairTest {
     assertBothHold("ab");
     assertThat(unpick.receivers().log()).hasSize(requests);
     assertThat(causes()).singleElement().asString().startsWith("maybe-sent");
+  }
+
+  @Test
+  void aReinstatementLeavesThatQuestionOpen() {
+    Group.Point point = shop.ledger.point();
+    unpick.revoke("bot");
+    resume(shop.ledger, point);
+
+    unpick.reinstate("bot");
+
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+    assertThat(causes()).singleElement().asString().startsWith("outcome-unknown");
   }
 
   @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import java.time.Duration;
@@ -207,6 +209,20 @@ final class PartitionGoesBackTest {
 
     assertThat(shop.sold()).isEqualTo("abcd");
     assertThat(shop.posted()).isEqualTo("abcd");
+  }
+
+  @Test
+  void aLeaderWhoseClockIsBehindDoesNotPutItsSuccessorsPositionsAhead() {
+    shop.till.skew(Duration.ofMinutes(-5));
+    shop.till.restart();
+    shop.sell("clerk", "c");
+    shop.till.skew(Duration.ZERO);
+    shop.till.restart();
+
+    shop.sell("clerk", "d");
+
+    Action last = new Archive(shop.till.store()).actions(0, 100).getLast();
+    assertThat(last.position().clock() - shop.till.wallClock()).isLessThan(2_000_000);
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
 import java.util.ArrayList;
@@ -89,6 +90,7 @@ final class AmendmentCheck {
     if (drafted != null
         && (stored == null
             || drafted.revision().awaitsDecision()
+            || isOfferedAnother(drafted.revision(), stored)
             || drafted.revision().verdicts().sum().isReplaced())) {
       return drafted.revised();
     }
@@ -96,6 +98,10 @@ final class AmendmentCheck {
       throw new IllegalArgumentException("There is no action " + id + " in retained history");
     }
     return stored;
+  }
+
+  private static boolean isOfferedAnother(Revision drafted, Revised stored) {
+    return drafted.offered() != null && !drafted.offered().equals(stored.offered());
   }
 
   /** Changes an input, and notes what was changed. */

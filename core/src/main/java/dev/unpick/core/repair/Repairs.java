@@ -84,7 +84,9 @@ public final class Repairs {
       Directive.Redo redo = drive.brief() == null ? null : drive.brief().redo();
       if (redo != null && redo.mayHaveLeft()) {
         outbox.mayHaveLeft(drive.epoch());
-        open.keySet().stream().filter(epoch -> epoch <= lostThrough.get()).forEach(outbox::mayHaveLeft);
+        open.keySet().stream()
+            .filter(epoch -> epoch <= lostThrough.get())
+            .forEach(outbox::mayHaveLeft);
       }
     }
     return waits;

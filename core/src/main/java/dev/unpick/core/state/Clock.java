@@ -2,7 +2,6 @@ package dev.unpick.core.state;
 
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
-import java.util.List;
 
 /**
  * A partition's hybrid logical clock, in microseconds. A committed ceiling stays ahead of every
@@ -16,20 +15,15 @@ public final class Clock {
   /** A resume or a restore takes longer, so a clock that is less ahead has passed what it lost. */
   private static final long AHEAD_MICROS = 1_000_000;
 
-  private static final long SCATTER_MICROS = 10_000_000;
+  private static final long SCATTER_MICROS = 2_000_000;
 
   private final Staging staging;
   private final Register<Long> ceiling;
-
-  /** The last ceiling that was set far ahead of the wall clock, and when. */
-  private final Register<List<Long>> anchor;
-
   private long value;
 
   public Clock(Staging staging) {
     this.staging = staging;
     ceiling = staging.register(Spaces.META, 'c', Codec.NUMBER, 0L);
-    anchor = staging.register(Spaces.PACKETS, 'W', Codec.NUMBERS, List.of(0L, 0L));
     value = ceiling.get();
   }
 
@@ -45,13 +39,10 @@ public final class Clock {
 
   /**
    * For a new leader. While the clock is ahead of the wall clock it only counts, and a history that
-   * is lost may have counted on from the same ceiling. So half of the time since then is skipped.
+   * is lost may have counted on from the same ceiling. So each starts elsewhere.
    */
   public void skipLost(long now) {
-    long setAt = anchor.get().getLast();
-    if (setAt > 0 && setAt <= now && anchor.get().getFirst() == value) {
-      value += (now - setAt) / 2;
-    } else if (value - now > AHEAD_MICROS) {
+    if (value - now > AHEAD_MICROS) {
       value += Math.floorMod(now, SCATTER_MICROS) / 2;
     }
   }
@@ -71,9 +62,6 @@ public final class Clock {
   public void secure(long now) {
     if (value > ceiling.get() || (staging.hasChanges() && ceiling.get() < now + LEASE_MICROS / 2)) {
       ceiling.set(Math.max(value + HEADROOM_MICROS, now + LEASE_MICROS));
-      if (value - now > AHEAD_MICROS) {
-        anchor.set(List.of(ceiling.get(), now));
-      }
     }
   }
 }

@@ -19,7 +19,9 @@ final class Places {
    */
   static int find(ArrayNode was, int place, ArrayNode now, JsonNode change) {
     JsonNode item = was.get(place);
-    if (was.size() == now.size() && !mayHaveMoved(was, place, now)) {
+    if (was.size() == now.size()
+        && !mayHaveMoved(was, place, now)
+        && !mayHaveMoved(now, place, was)) {
       return place;
     }
     int same = only(was, item, now, UnaryOperator.identity());
@@ -28,12 +30,12 @@ final class Places {
         : only(was, item, now, each -> without(each, change));
   }
 
-  /** Whether another place has changed, and now looks more like the item than its own does. */
-  private static boolean mayHaveMoved(ArrayNode was, int place, ArrayNode now) {
-    JsonNode item = was.get(place);
-    long own = likeness(item, now.get(place));
-    return IntStream.range(0, now.size())
-        .anyMatch(at -> likeness(item, now.get(at)) > own && !now.get(at).equals(was.get(at)));
+  /** Whether the other list has changed elsewhere, to something more like the item of a place. */
+  private static boolean mayHaveMoved(ArrayNode one, int place, ArrayNode other) {
+    JsonNode item = one.get(place);
+    long own = likeness(item, other.get(place));
+    return IntStream.range(0, other.size())
+        .anyMatch(at -> likeness(item, other.get(at)) > own && !other.get(at).equals(one.get(at)));
   }
 
   private static long likeness(JsonNode one, JsonNode other) {

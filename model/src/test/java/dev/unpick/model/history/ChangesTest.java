@@ -28,7 +28,7 @@ final class ChangesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a1 m9 t7, a1 t7", "m9 m9 t7, m9 t7", "a1 m9, m9 m9 a1", "a1 m9, a1"})
+  @CsvSource({"a1 m9 t7, a1 t7", "m9 m9 t7, m9 t7", "a1 m9, m9 m9 a1", "a1 m9, a1", "m4 y9, a1 m4"})
   void anItemThatHasGoneOrHasATwinLeavesNoList(String seen, String offered) {
     assertThat(Json.read(changed(seen, offered), JsonNode.class).get("lines").isArray()).isFalse();
   }

@@ -74,6 +74,20 @@ final class OrdersAddUpTest {
   }
 
   @Test
+  void anAmendmentOnAPlanCountsPlacesInTheListThatThePlanShows() {
+    depot.cap("owner", 5000);
+    depot.price("owner", 1012);
+    depot.price("bot", 1002);
+    ActionId charge = depot.place();
+    RepairView plan = unpick.plan("bot");
+
+    depot.plan(plan, new Amendment(charge, null, null, Map.of("lines.0.extra", "100")));
+    unpick.apply(plan);
+
+    depot.assertOwed(1012 + 100 + 2);
+  }
+
+  @Test
   void aChangeThatNoLongerFitsIsAskedAbout() {
     var lines = List.of(new Depot.Line(1), new Depot.Line(2));
     ActionId charge =
