@@ -29,37 +29,78 @@ final class ReinstatedFactTest {
     context.row(bin, in.key()).upsert().add(worth, context.lookUp(rate, "tea").get(each));
   }
 
+  /** A payment at a bot's rate, whose handler has yet to be deployed. */
+  private final class Payment {
+    record Sum(String key, long amount) {}
+
+    final Endpoint<Sum> pay = new Endpoint<>("store", "pay", Sum.class, "key");
+    final Service tariff = Service.named("tariff").tables(rate).build();
+    final Service van = Service.named("van").handler(Handler.of(deliver, 1, this::send)).build();
+    final TestCluster unpick =
+        TestCluster.of(tariff, van, Service.named("store").tables(bin).build());
+
+    Payment() {
+      unpick.as("ann").insert(rate, "tea", Map.of("each", 3));
+      unpick.as("bot").set(each, "tea", 999L);
+      unpick.settleAfterEachWrite(false);
+      unpick.as("till").call(deliver, new Goods("a"));
+    }
+
+    private void send(Context context, Goods in) {
+      context.call("it", pay, new Sum(in.key(), context.lookUp(rate, "tea").get(each)));
+    }
+
+    void deployDuring(RepairView repair) {
+      unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+      Handler<Sum> payment =
+          Handler.of(pay, 1, (it, in) -> it.row(bin, in.key()).upsert().add(worth, in.amount()));
+      unpick.deploy(
+          tariff, van, Service.named("store").tables(bin).handler(payment.fact()).build());
+      unpick.finish(repair);
+    }
+
+    void assertAsked() {
+      assertThat(unpick.decisions())
+          .extracting(it -> it.doubt().cause())
+          .containsExactly(Doubt.Cause.FACT_CHANGED);
+    }
+  }
+
   @Test
   void oneWhoseInputARepairChangesIsRecordedAsSent_andAskedAbout() {
-    record Sum(String key, long amount) {}
-    var pay = new Endpoint<>("store", "pay", Sum.class, "key");
-    Service tariff = Service.named("tariff").tables(rate).build();
-    Service van =
-        Service.named("van")
-            .handler(
-                Handler.of(
-                    deliver,
-                    1,
-                    (it, in) ->
-                        it.call("it", pay, new Sum(in.key(), it.lookUp(rate, "tea").get(each)))))
-            .build();
-    Handler<Sum> payment =
-        Handler.of(pay, 1, (it, in) -> it.row(bin, in.key()).upsert().add(worth, in.amount()));
-    var unpick = TestCluster.of(tariff, van, Service.named("store").tables(bin).build());
-    unpick.as("ann").insert(rate, "tea", Map.of("each", 3));
-    unpick.as("bot").set(each, "tea", 999L);
-    unpick.settleAfterEachWrite(false);
-    unpick.as("scanner").call(deliver, new Goods("a"));
-    RepairView repair = unpick.startRevoking("bot");
-    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+    var payment = new Payment();
 
-    unpick.deploy(tariff, van, Service.named("store").tables(bin).handler(payment.fact()).build());
-    unpick.finish(repair);
+    payment.deployDuring(payment.unpick.startRevoking("bot"));
 
-    assertThat(unpick.get(worth, "a")).isEqualTo(999);
-    assertThat(unpick.decisions())
-        .extracting(it -> it.doubt().cause())
-        .containsExactly(Doubt.Cause.FACT_CHANGED);
+    assertThat(payment.unpick.get(worth, "a")).isEqualTo(999);
+    payment.assertAsked();
+  }
+
+  @Test
+  void oneThatComesBackWithAnotherInputIsAskedAbout() {
+    var payment = new Payment();
+    payment.deployDuring(payment.unpick.startRevoking("till"));
+    payment.unpick.revoke("bot");
+
+    payment.unpick.reinstate("till");
+
+    assertThat(payment.unpick.exists(bin, "a")).isFalse();
+    payment.assertAsked();
+  }
+
+  @Test
+  void soIsOneThatHadBeenGivenUpWhenItsHandlerComes() {
+    var payment = new Payment();
+    payment.unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
+    payment.unpick.cluster().timeline().jump(Duration.ofMinutes(16));
+    payment.unpick.settle();
+    assertThat(payment.unpick.decisions()).hasSize(1);
+
+    payment.deployDuring(payment.unpick.revoke("bot"));
+    payment.unpick.cluster().timeline().runFor(Duration.ofSeconds(10));
+
+    assertThat(payment.unpick.exists(bin, "a")).isFalse();
+    payment.assertAsked();
   }
 
   @Test

@@ -321,7 +321,7 @@ public final class Inbox {
             delivery.key(),
             delivery.handler(),
             version,
-            Objects.requireNonNullElse(input, ""),
+            input != null ? input : Objects.requireNonNullElse(delivery.inputUnlessWithdrawn(), ""),
             program,
             List.of(),
             correction != null && !corrected);

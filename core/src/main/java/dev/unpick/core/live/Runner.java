@@ -40,7 +40,7 @@ public final class Runner {
   /**
    * An action that is yet to run.
    *
-   * @param program null for a call that was withdrawn
+   * @param program null for a call that was withdrawn. Its input is then the one that was sent
    * @param amended it is a call with an amendment that is not final yet
    */
   record Task(
@@ -158,7 +158,7 @@ public final class Runner {
 
   private Run execute(Task task, Action header, Source source) {
     return task.program == null
-        ? Run.CANCELLED
+        ? Run.CANCELLED.withReads(task.input, Reads.NONE)
         : parts.executor().run(header, task.input, task.program, source);
   }
 

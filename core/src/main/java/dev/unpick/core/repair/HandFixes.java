@@ -102,7 +102,7 @@ final class HandFixes implements Totals.Debts {
   }
 
   void take(Finding.Recounted found) {
-    if (!found.debts().isEmpty()) {
+    if (!found.debts().isEmpty() || !found.answered().isEmpty()) {
       noteDebts();
     }
     if (hasDebts.get()) {

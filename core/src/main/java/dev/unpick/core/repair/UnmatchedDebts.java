@@ -9,6 +9,7 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Finding;
 import dev.unpick.core.replay.Recount;
 import dev.unpick.core.state.Timelines;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -44,29 +45,49 @@ final class UnmatchedDebts {
   /** A debt that is found late changes all later sums, so past this many they are not kept. */
   private static final int MOST_SUMMED = 100;
 
+  /** In place of a debt, it marks a suspect that is undone, and had made up for all before it. */
+  private static final long ANSWERED = -1;
+
+  private enum Phase {
+    SUMMING,
+    /**
+     * The question had stood for earlier repairs' later debts too, so the next of them is sought.
+     */
+    SEEKING,
+    ASKED
+  }
+
   /**
    * How far a walk has come.
    *
    * @param noted one cancelled add has been suspected too, since it may come back
    */
-  private record State(long open, int debts, Position lastDebt, boolean noted, boolean asked) {
-    static final State START = new State(0, 0, Position.START, false, false);
-    static final State ASKED = new State(0, 0, Position.START, true, true);
-    static final State UNKNOWN = new State(0, 0, Position.END, false, false);
+  private record State(long open, int debts, Position lastDebt, boolean noted, Phase phase) {
+    static final State START = new State(0, 0, Position.START, false, Phase.SUMMING);
+    static final State ASKED = new State(0, 0, Position.START, true, Phase.ASKED);
+    static final State UNKNOWN = new State(0, 0, Position.END, false, Phase.SUMMING);
 
     State owing(long amount, Position at) {
       long sum = debts + 1 >= MOST_SUMMED || open + amount < 0 ? Long.MAX_VALUE : open + amount;
-      return asked ? this : new State(sum, Math.min(debts + 1, MOST_SUMMED), at, noted, false);
+      return phase == Phase.ASKED
+          ? this
+          : new State(sum, Math.min(debts + 1, MOST_SUMMED), at, noted, Phase.SUMMING);
+    }
+
+    State seeking() {
+      return phase == Phase.ASKED || open > 0
+          ? this
+          : new State(0, 0, lastDebt, noted, Phase.SEEKING);
     }
 
     State paying(long amount) {
       return open == Long.MAX_VALUE
           ? this
-          : open > amount ? new State(open - amount, debts, lastDebt, noted, false) : settled();
+          : open > amount ? new State(open - amount, debts, lastDebt, noted, phase) : settled();
     }
 
     State settled() {
-      return new State(0, 0, Position.START, noted, false);
+      return new State(0, 0, Position.START, noted, Phase.SUMMING);
     }
   }
 
@@ -79,18 +100,23 @@ final class UnmatchedDebts {
     static final Codec<Mark> CODEC =
         new Codec<>(
             (out, it) ->
-                out.number(it.debt)
+                out.signed(it.debt)
                     .optional(it.cause, Encoder::position)
                     .number(it.after.open)
                     .number(it.after.debts)
                     .position(it.after.lastDebt)
                     .flag(it.after.noted)
-                    .flag(it.after.asked),
+                    .constant(it.after.phase),
             in ->
                 new Mark(
-                    in.number(),
+                    in.signed(),
                     in.optional(Decoder::position),
-                    new State(in.number(), in.count(), in.position(), in.flag(), in.flag())));
+                    new State(
+                        in.number(),
+                        in.count(),
+                        in.position(),
+                        in.flag(),
+                        in.constant(List.of(Phase.values())))));
   }
 
   private final Parts parts;
@@ -124,6 +150,7 @@ final class UnmatchedDebts {
     var debts = new LinkedHashMap<Heading, Long>();
     found.affected().forEach(add -> debts.put(Heading.of(add), 0L));
     found.debts().forEach(add -> debts.put(Heading.of(add), Math.abs(add.amount())));
+    found.answered().forEach(heading -> debts.put(heading, ANSWERED));
     Position position = found.position();
     debts.entrySet().removeIf(each -> each.getValue() == 0 && marks.isEmpty(each.getKey()));
     debts.forEach(
@@ -183,14 +210,20 @@ final class UnmatchedDebts {
               var mark = marks.next(heading, position, Terms.PRESENT);
               Position next =
                   Position.earlier(
-                      mark == null ? null : mark.position(),
-                      state.open > 0 ? history.nextMove(heading, position) : null);
+                      mark == null ? null : mark.position(), nextStop(heading, state, position));
               if (next != null) {
                 onward.computeIfAbsent(next, _ -> new ArrayList<>()).add(heading);
               }
             });
     onward.forEach(this::outdate);
     return changed;
+  }
+
+  private @Nullable Position nextStop(Heading heading, State state, Position after) {
+    if (state.phase == Phase.SEEKING) {
+      return history.next(Terms.row(heading.row()), Terms.writes(Cells.bit(heading.cell())), after);
+    }
+    return state.open > 0 ? history.nextMove(heading, after) : null;
   }
 
   private boolean walk(Position position, List<Heading> headings, BiConsumer<Heading, State> goOn) {
@@ -205,8 +238,12 @@ final class UnmatchedDebts {
         candidate = candidate != null ? candidate : new Candidate(position);
         mark = candidate.pass(heading, before);
       }
-      if (old != null && old.debt > 0) {
-        mark = new Mark(old.debt, mark.cause, mark.after.owing(old.debt, position));
+      if (old != null && old.debt != 0) {
+        State after =
+            old.debt == ANSWERED ? mark.after.seeking() : mark.after.owing(old.debt, position);
+        mark = new Mark(old.debt, mark.cause, after);
+      } else if (before.phase == Phase.SEEKING && wasOwed(heading, position)) {
+        mark = new Mark(0, null, before.owing(1, position));
       }
       if (mark.equals(old)) {
         continue;
@@ -220,6 +257,11 @@ final class UnmatchedDebts {
       goOn.accept(heading, mark.after);
     }
     return changed;
+  }
+
+  private boolean wasOwed(Heading heading, Position position) {
+    Revised published = history.get(position);
+    return published != null && Recount.isOwed(published, heading);
   }
 
   /** An action that a walk meets while something is owed. */
@@ -261,9 +303,11 @@ final class UnmatchedDebts {
         return state.noted || accountedFor || paying.contains(add)
             ? new Mark(0, null, state)
             : new Mark(
-                0, state.lastDebt, new State(state.open, state.debts, state.lastDebt, true, false));
+                0,
+                state.lastDebt,
+                new State(state.open, state.debts, state.lastDebt, true, state.phase));
       }
-      if (fate == Recount.Fate.SHOWN || paying.contains(add)) {
+      if (fate == Recount.Fate.CITED || paying.contains(add)) {
         return new Mark(0, null, state.paying(Math.abs(add.amount())));
       }
       // After a stocktake it will hardly be asked about, so the question is kept for a later debt.

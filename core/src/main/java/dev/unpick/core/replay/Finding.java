@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.Add;
+import dev.unpick.core.history.Heading;
 import dev.unpick.core.history.Listings;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
@@ -40,7 +41,8 @@ public sealed interface Finding {
    *
    * @param affected the adds and debts of that draft
    */
-  record Recounted(Position position, List<Add> affected, List<Add> debts) implements Finding {}
+  record Recounted(Position position, List<Add> affected, List<Add> debts, List<Heading> answered)
+      implements Finding {}
 
   /** An action makes a call differently, newly, or no more. */
   record Amended(Action parent, Call call, boolean withdrawn) implements Finding {}

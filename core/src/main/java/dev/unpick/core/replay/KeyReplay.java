@@ -243,7 +243,8 @@ public final class KeyReplay {
       if (!before.equals(after)) {
         var affected = new ArrayList<>(before.fates().keySet());
         affected.addAll(before.debts());
-        bench.findings.add(new Finding.Recounted(position, affected, after.debts()));
+        bench.findings.add(
+            new Finding.Recounted(position, affected, after.debts(), after.answered()));
       }
     }
   }

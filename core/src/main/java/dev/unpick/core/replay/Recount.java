@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.Add;
+import dev.unpick.core.history.Heading;
 import dev.unpick.core.history.Schema;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Value;
@@ -25,14 +26,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fates of its adds
  * @param debts what would make up for the parts that are newly taken back, by hand
+ * @param answered where it stood for later adds, and has itself made up for all that came before
  */
-public record Recount(Map<Add, Fate> fates, List<Add> debts) {
+public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answered) {
   /** What has become of an add. */
   public enum Fate {
     STANDS,
     CANCELLED,
-    /** A person is asked about its action for another reason, or has been. */
-    SHOWN,
+    /** Its author cited the counter, so a person is asked about it anyway. */
+    CITED,
+    /** It has another amount, or its action is in another doubt. */
     CHANGED
   }
 
@@ -40,7 +43,11 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts) {
   static Recount of(Revised stored, @Nullable Revision draft, Schema schema) {
     Revision now = Objects.requireNonNullElse(draft, stored.standing());
     Map<Add, Fate> fates = fates(stored.action(), now);
-    return new Recount(fates, draft == null ? List.of() : debts(stored, draft, fates, schema));
+    var recount = new Recount(fates, new ArrayList<>(0), new ArrayList<>(0));
+    if (draft != null) {
+      recount.book(stored, draft, schema);
+    }
+    return recount;
   }
 
   public static Map<Add, Fate> fates(Action action, Revision now) {
@@ -51,9 +58,40 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts) {
           add,
           now.run().isCancelled()
               ? Fate.CANCELLED
-              : !now.isExecuted() ? Fate.SHOWN : again.contains(add) ? Fate.STANDS : Fate.CHANGED);
+              : now.isExecuted() && again.contains(add)
+                  ? Fate.STANDS
+                  : !now.isExecuted() && cites(action, add) ? Fate.CITED : Fate.CHANGED);
     }
     return fates;
+  }
+
+  private static boolean cites(Action action, Add add) {
+    return action.run().reads().citations().stream()
+        .anyMatch(
+            read ->
+                read.partition() == action.position().partition()
+                    && read.row().equals(add.row())
+                    && Cells.has(read.mask(), add.cell()));
+  }
+
+  /** Whether history has taken back some of what an action did to a counter, against a heading. */
+  public static boolean isOwed(Revised published, Heading heading) {
+    Write first = published.action().run().write(heading.row());
+    int cell = heading.cell();
+    if (first == null || first.isWholeRow() || !first.touches(cell)) {
+      return false;
+    }
+    long against = heading.up() ? -1 : 1;
+    long had = against * changeOf(first, cell);
+    return had > 0
+        && (published.current().isCancelled()
+            || (!first.sets(cell)
+                && against * added(published.current().write(heading.row()), cell) < had));
+  }
+
+  private static long changeOf(Write first, int cell) {
+    Value found = first.before().get(cell);
+    return first.applyTo(cell, found).count() - found.count();
   }
 
   /** Whether a run adds to a counter or sets one. */
@@ -72,8 +110,7 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts) {
         : (write.setMask() | write.addMask()) & schema.counters(write.row().table());
   }
 
-  private static List<Add> debts(
-      Revised stored, Revision draft, Map<Add, Fate> fates, Schema schema) {
+  private void book(Revised stored, Revision draft, Schema schema) {
     Revision published = stored.standing();
     // Whoever decides about an action has seen what it did.
     boolean knowingly =
@@ -81,15 +118,12 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts) {
             || (published.awaitsDecision() && !draft.verdicts().equals(stored.verdicts()));
     Doubt doubt = published.awaitsDecision() ? published.doubt() : null;
     Debt open = doubt == null ? null : doubt.debt();
-    var debts = new ArrayList<Add>(0);
     for (Write first : stored.action().run().writes()) {
       Write was = published.run().write(first.row());
       for (long rest = was == null ? 0 : counters(first, schema); rest != 0; rest &= rest - 1) {
         int cell = Cells.first(rest);
         long found = first.before().get(cell).count();
-        var add =
-            new Add(
-                first.row(), cell, first.applyTo(cell, first.before().get(cell)).count() - found);
+        var add = new Add(first.row(), cell, changeOf(first, cell));
         int sign = Long.signum(add.amount());
         long taken;
         if (first.sets(cell)) {
@@ -112,11 +146,12 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts) {
           long left = sign * (knowingly ? right.count() - found - add.amount() : add.amount());
           if (left > 0) {
             debts.add(new Add(first.row(), cell, sign * left));
+          } else {
+            answered.add(Heading.of(add));
           }
         }
       }
     }
-    return debts;
   }
 
   static long added(@Nullable Write write, int cell) {

@@ -95,7 +95,7 @@ final class Rerun {
       return doubts.keepingLastRun(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
     }
     if (program.isFact()
-        && (last.isDone() || neverHappened(last))
+        && (last.isDone() || neverHappened(last, input))
         && !orders.givesInput()
         && !isGivenCode(plain, input)) {
       if (last.isDone()) {
@@ -206,12 +206,18 @@ final class Rerun {
 
   /**
    * A call that only a replay makes, or that was rejected, has recorded no fact. One that was sent
-   * live, and withdrawn while it waited, is owed its first run.
+   * live, and failed or was withdrawn while it waited, is owed its first run with that input.
    */
-  private boolean neverHappened(Run last) {
+  private boolean neverHappened(Run last, String input) {
+    Run first = action.run();
+    boolean live = action.position().isLive();
+    // Before 0.4.0, a withdrawn call's input was not recorded.
+    boolean asSent =
+        !live || first.isDone() || first.input().isEmpty() || first.input().equals(input);
+    boolean owed =
+        (live && first.isCancelled() && last.isCancelled()) || last.status() == Run.Status.FAILED;
     return action.origin() instanceof Origin.Called
-        && !(action.position().isLive() && action.run().isCancelled() && last.isCancelled())
-        && last.status() != Run.Status.FAILED
+        && !(owed && (asSent || ruled.isReplaced()))
         && ruled.run() == null;
   }
 

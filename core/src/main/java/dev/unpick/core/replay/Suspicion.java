@@ -168,8 +168,10 @@ final class Suspicion {
     }
     Revised cause = hearing.view.published(debt.at());
     long repair = hearing.setting.rulings().repair();
+    // One that stands for later adds is asked about even if its cause was away when it ran.
     return cause != null
-        && cause.revisions().stream().allMatch(revision -> revision.repair() == repair)
+        && (!debt.exact()
+            || cause.revisions().stream().allMatch(revision -> revision.repair() == repair))
         && reaches(debt);
   }
 

@@ -1,6 +1,7 @@
 package dev.unpick.lab.oracle;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.history.Action;
@@ -49,6 +50,9 @@ final class Debts {
     Position last = Position.START;
     boolean noted;
     boolean asked;
+
+    /** An undone suspect had stood for the later debts of earlier repairs too. */
+    boolean seeking;
   }
 
   private final Rulings rulings;
@@ -89,6 +93,9 @@ final class Debts {
     }
     if (isNew && !deployed.wasRevisedBeforeUpgrade(subject)) {
       book(subject, before, subject.recorded().standing());
+    }
+    if (latest != null) {
+      resume(subject, before.run());
     }
     return exact == null ? other : exact;
   }
@@ -166,7 +173,25 @@ final class Debts {
         long right =
             Objects.requireNonNull(before.run().reads().cell(first.row(), first.cell())).count();
         long left = right - first.foundBy(subject.action()) - first.added();
-        owe(subject, first.direction(), sign * (decided ? left : first.added()));
+        long open = sign * (decided ? left : first.added());
+        owe(subject, first.direction(), open);
+        Balance balance = balances.computeIfAbsent(first.direction(), _ -> new Balance());
+        balance.seeking = balance.debts == 0;
+      }
+    }
+  }
+
+  private void resume(Subject subject, Run published) {
+    List<Amount> adds = Amount.addedBy(subject, subject.action().run());
+    for (Amount first : changes(subject, subject.action().run())) {
+      long sign = Long.signum(first.added());
+      Balance balance = balances.get(first.of(-sign));
+      if (balance != null
+          && balance.seeking
+          && (published.isCancelled()
+              || (adds.contains(first)
+                  && sign * addedTo(subject, first, published) < sign * first.added()))) {
+        owe(subject, first.of(-sign), 1);
       }
     }
   }
@@ -209,6 +234,7 @@ final class Debts {
       Balance balance = balances.computeIfAbsent(direction, _ -> new Balance());
       balance.open += size;
       balance.debts++;
+      balance.seeking = false;
       balance.last = subject.id().position();
     }
   }
@@ -231,7 +257,9 @@ final class Debts {
       balance.noted = true;
       return debt;
     }
-    if (Fallback.ran(now) && addedTo(subject, amount, now.run()) != amount.added()) {
+    if (Fallback.ran(now)
+        ? addedTo(subject, amount, now.run()) != amount.added()
+        : !cites(subject, amount)) {
       return null;
     }
     if (matched || !Fallback.ran(now)) {
@@ -244,6 +272,15 @@ final class Debts {
     balance.asked = isUnsetSince(amount, balance.last);
     balance.open = balance.debts = 0;
     return debt;
+  }
+
+  private static boolean cites(Subject subject, Amount counter) {
+    return subject.action().run().reads().citations().stream()
+        .anyMatch(
+            it ->
+                it.partition() == counter.partition()
+                    && it.row().equals(counter.row())
+                    && Cells.has(it.mask(), counter.cell()));
   }
 
   /** Owes the opposite of an add, and of its counter's totals up to it. */

@@ -117,7 +117,7 @@ final class HandFixes {
   private boolean hasSeen(Subject subject, Debt debt) {
     Cause cause = causeOf(subject, debt);
     return cause != null
-        && cause.fresh
+        && (cause.fresh || !debt.exact())
         && reaches(subject, debt)
         && (rulings.isBeforeLastOrder(subject.action()) || asks(subject.recorded().latest()));
   }

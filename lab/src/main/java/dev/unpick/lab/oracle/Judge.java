@@ -18,6 +18,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -270,10 +271,15 @@ final class Judge {
         subject.action().position().isLive()
             && subject.action().run().isCancelled()
             && last.isCancelled();
+    Run sent = subject.action().run();
+    boolean rewritten =
+        subject.action().position().isLive()
+            && !sent.isDone()
+            && !List.of("", input).contains(sent.input())
+            && !replaced;
     boolean invented =
         subject.action().origin() instanceof Origin.Called
-            && !owed
-            && last.status() != Run.Status.FAILED
+            && (rewritten || (!owed && last.status() != Run.Status.FAILED))
             && !orders(subject).isLetRun();
     return isFact
             && (last.isDone() || invented)

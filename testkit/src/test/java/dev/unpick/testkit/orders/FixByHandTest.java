@@ -92,6 +92,52 @@ final class FixByHandTest {
   }
 
   @Test
+  void undoingOneThatWasWholeLeadsToTheFixOfALaterAdd() {
+    depot.charge("bot", 30);
+    depot.charge("clerk", -32);
+    depot.charge("till", -1);
+    depot.charge("bot", 40);
+    ActionId second = depot.charge("clerk", -45);
+    depot.charge("till", -1);
+    unpick.revoke("bot");
+
+    depot.decide("undo");
+
+    assertAskedAbout(second);
+    depot.decide("undo");
+    assertAskedAbout();
+  }
+
+  @Test
+  void anAddThatWasKeptForAnotherReasonHidesNone() {
+    depot.price("other", 1);
+    depot.charge("bot", 30);
+    depot.citingCharge("till", -50);
+    ActionId fix = depot.charge("clerk", -20);
+    unpick.revoke("other");
+    depot.decide("keep");
+
+    unpick.revoke("bot");
+
+    assertAskedAbout(fix);
+  }
+
+  @Test
+  void aSecondRevocationAsksAsTheFirstDid() {
+    depot.charge("bot", 30);
+    depot.charge("bot", -30);
+    ActionId first = depot.charge("till", -5);
+    depot.charge("bot", 40);
+    depot.charge("clerk", -20);
+    unpick.revoke("bot");
+    unpick.reinstate("bot");
+
+    unpick.revoke("bot");
+
+    assertAskedAbout(first);
+  }
+
+  @Test
   void aCounterWhoseAmountsMatchNothingIsAskedAboutOnce() {
     IntStream.range(0, 20).forEach(_ -> depot.charge("bot", -30));
     ActionId first = depot.charge("supplier", 7);
