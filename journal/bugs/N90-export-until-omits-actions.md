@@ -9,4 +9,5 @@
   set back, and no action before that ends a listing.
 - **Test.** `WrongClockTest.aListingUpToATimeHasTheActionsWhosePositionsAreFarAhead`.
 - **Costs and what failed.** One more keyed value in a partition's store, written only when its clock is set back by over ten minutes. Such
-  a step under an earlier release is not known.
+  steps under an earlier release are found by one pass over its history, after the upgrade. Until that ends, a listing reads on to the end of history
+  (`WrongClockTest.aListingUpToATimeIsWholeAfterAnEarlierReleaseSetTheClockBack`).

@@ -10,4 +10,5 @@
 
 **Test.** `PeoplesWordsTest.anEffectThatAPersonAnsweredStaysListedWhenItsActionExpires` and `PostingsTest.whoAnsweredARefusedOneIsInTheAuditTrail`.
 
-**Cost.** Such an order now needs the coordinator to be acknowledged. Words from before the upgrade still expire.
+**Cost.** Such an order now needs the coordinator to be acknowledged. Words from before the upgrade are copied by one pass over the outbox, which holds expiry until it has ended
+(`EarlierEffectsTest.whoAnsweredAnEffectStaysListedWhenItsActionExpires`).

@@ -105,6 +105,7 @@ final class Liaison {
 
   void tick(long now) {
     gossip.tick(now);
+    parts.timestamps().tick();
     earlierFailures.tick(repairs.standing().horizon());
   }
 

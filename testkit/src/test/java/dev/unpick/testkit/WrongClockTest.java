@@ -3,7 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Inspector;
@@ -81,7 +81,17 @@ final class WrongClockTest extends OneAccount {
     // An earlier release did not note the step back.
     long last = partition.store().lastBatch();
     var unnoted = new Batch.Put(Spaces.META, new byte[] {'<'}, null);
-    partition.store().apply(new Batch(last, last, List.of(unnoted), List.of(), List.of(), 0));
+    partition
+        .store()
+        .apply(
+            new Batch(
+                last,
+                last,
+                List.of(
+                    unnoted, new Batch.Put(Spaces.META, new byte[] {'F'}, Codec.NUMBER.encode(2L))),
+                List.of(),
+                List.of(),
+                0));
     restart(Duration.ZERO);
     var range = new TimeRange(0, unpick.now().plusSeconds(60).toEpochMilli() * 1000);
     Inspector inspector = unpick.cluster().inspector(Viewer.operator("olga"));
@@ -91,8 +101,7 @@ final class WrongClockTest extends OneAccount {
             .map(record -> String.valueOf(record.action().principal()))
             .toList();
 
-    assertThat(listed).contains("ann");
-    KnownBug.stillBreaks(() -> assertThat(listed).contains("bot"));
+    assertThat(listed).containsExactly("ann", "bot");
   }
 
   private void add100() {

@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -99,7 +98,7 @@ public final class Coordinator implements Machine {
             case Command.ListVerdicts list ->
                 docket
                     .verdicts()
-                    .list(orders.findOrThrow(list.repair()), list.action(), list.paging());
+                    .list(docket.findOrThrow(list.repair()), list.action(), list.paging());
             case Control control -> execute(control, now);
             case AuditCommand audit -> trail.submit(audit, now);
             case Query.ShowRepairWaits query ->
@@ -117,35 +116,16 @@ public final class Coordinator implements Machine {
   private Reply execute(Control control, long now) {
     List<Repair> repairs =
         switch (control) {
-          case Control.Revoke c ->
-              List.of(orders.once(c.undated(), c.author(), () -> orders.revoke(c, now)));
-          case Control.Reinstate c ->
-              List.of(orders.once(c, c.author(), () -> orders.reinstate(c, now)));
-          case Control.Unblock c ->
-              List.of(orders.once(c, c.author(), () -> orders.unblock(c, now)));
-          case Control.Apply c -> List.of(orders.once(c, c.author(), () -> orders.apply(c, now)));
-          case Control.Discard c ->
-              List.of(orders.once(c, c.author(), () -> orders.discard(c, now)));
-          case Control.Stop c -> List.of(orders.once(c, c.author(), () -> orders.stop(c, now)));
-          case Control.Reopen c -> List.of(orders.once(c, c.author(), () -> orders.reopen(c, now)));
-          case Control.Decide c -> List.of(orders.once(c, c.author(), () -> orders.decide(c, now)));
-          case Control.Amend c ->
-              List.of(orders.once(c.asGiven(), c.author(), () -> orders.amend(c, now)));
-          case Control.Patch c ->
-              List.of(
-                  orders.once(
-                      c,
-                      c.author(),
-                      () -> docket.create(List.of(c.patch()), "patch", c.author(), now)));
-          case Control.Show c -> List.of(orders.findOrThrow(c.repair()));
+          case Control.Show c -> List.of(docket.findOrThrow(c.repair()));
           case Control.ListRepairs c ->
               Stream.iterate(
                       Math.min(c.beforeRepair() - 1, docket.books().lastRepair),
                       id -> id > 0,
                       id -> id - 1)
                   .limit(Math.clamp(c.limit(), 0, MAX_LISTED))
-                  .map(orders::findOrThrow)
+                  .map(docket::findOrThrow)
                   .toList();
+          default -> List.of(orders.take(control, now));
         };
     if (staging.hasChanges()) {
       step(now);
@@ -340,10 +320,7 @@ public final class Coordinator implements Machine {
       if (verdicts.isEmpty()) {
         plan.cascadeBounds.remove(plan.cascades.removeFirst());
       } else {
-        docket.addDecisions(
-            plan,
-            verdicts,
-            Objects.requireNonNull(plan.cascadeOrders.get(plan.cascades.getFirst())));
+        orders.cascade(plan, verdicts);
       }
       docket.save(plan);
       cascades.remove(plan.id);

@@ -6,6 +6,8 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
@@ -93,6 +95,14 @@ final class Docket {
   @Nullable Repair find(long id) {
     Repair repair = open.get(id);
     return repair != null ? repair : stored.get(id);
+  }
+
+  Repair findOrThrow(long id) {
+    Repair repair = find(id);
+    if (repair == null) {
+      throw new Refusal(Problem.NOT_FOUND, "There is no repair " + id);
+    }
+    return repair;
   }
 
   List<Repair> open() {

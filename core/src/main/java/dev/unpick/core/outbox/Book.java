@@ -129,6 +129,11 @@ final class Book {
     } else if (!entry.decisions.isEmpty() || entry.movedBy != 0) {
       left.remove(true, entry.id);
     }
+    keepIfAnswered(entry);
+  }
+
+  /** Copies an entry to where it does not expire. */
+  void keepIfAnswered(Entry entry) {
     if (!entry.decisions.isEmpty() && !entry.listings.isEmpty()) {
       answered.put(entry.id, entry);
       entry.listings.forEach(listing -> answeredByRepair.add(listing.repair(), entry.id));

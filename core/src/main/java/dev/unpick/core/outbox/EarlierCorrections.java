@@ -17,6 +17,7 @@ import java.util.Objects;
 /**
  * Earlier releases did not note which effects shared a correction. One pass over the entries sorts
  * those that they corrected by addressee, since any of one addressee's may have shared a message.
+ * The same pass keeps the entries that people answered, which those releases let expire.
  */
 final class EarlierCorrections {
   /** In place of the key of a shared correction. */
@@ -45,8 +46,12 @@ final class EarlierCorrections {
     nextKey(staging).set("");
   }
 
+  boolean isDone() {
+    return nextKey.get().equals(DONE);
+  }
+
   void advance() {
-    if (nextKey.get().equals(DONE)) {
+    if (isDone()) {
       return;
     }
     byte[] from = HexFormat.of().parseHex(nextKey.get());
@@ -54,6 +59,9 @@ final class EarlierCorrections {
         staging.store().scan(Book.ENTRIES, from, null, Quota.page(ENTRIES_PER_PUMP));
     for (Store.Entry stored : page) {
       Entry entry = EntryCodec.ENTRY.decode(stored.value());
+      if (!entry.decisions.isEmpty()) {
+        book.retained(List.of(entry.id)).forEach(book::keepIfAnswered);
+      }
       entry.listings.stream()
           .filter(this::isOne)
           .forEach(listing -> book.corrected(List.of(entry), setOf(listing)));
@@ -72,7 +80,7 @@ final class EarlierCorrections {
 
   /** The effects that such a correction may have covered. */
   List<Entry> mayHaveShared(Entry.Listing listing) {
-    if (!nextKey.get().equals(DONE)) {
+    if (!isDone()) {
       throw new Refusal(
           Problem.UNAVAILABLE, "The corrections from before the upgrade are still being read");
     }

@@ -413,7 +413,7 @@ public final class Outbox {
 
   /** The oldest action whose history an open effect still needs, or {@link Position#END}. */
   public Position pin() {
-    if (!rounds.isEmpty()) {
+    if (!rounds.isEmpty() || !earlierCorrections.isDone()) {
       return Position.START;
     }
     return book.heads(lanes.count(), _ -> true).stream()

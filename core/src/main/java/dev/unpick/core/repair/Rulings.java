@@ -91,11 +91,13 @@ final class Rulings {
     for (VerdictLog.Entry entry : next.verdicts()) {
       Position position = entry.verdict().action().position();
       if (position.clock() >= horizon && !isHad(position, next.redo())) {
+        // In one list, so that they stay in the order in which they were given.
+        Position home = homeOf(position);
         var given =
             new ArrayList<>(
-                Objects.requireNonNullElse(verdicts.get(position), VerdictLog.NONE).entries());
+                Objects.requireNonNullElse(verdicts.get(home), VerdictLog.NONE).entries());
         given.add(entry);
-        verdicts.put(position, new VerdictLog(given));
+        verdicts.put(home, new VerdictLog(given));
         sweeps.indexed(); // Jobs read the verdict from the store.
         placesOf(position).forEach(place -> sweeps.add(Sweep.at(place)));
       }
@@ -136,11 +138,14 @@ final class Rulings {
 
   /** A call may have moved since an order named it. */
   private Set<Position> placesOf(Position position) {
-    Revised made = position.isLive() ? null : history.get(position);
-    var places =
-        new TreeSet<>(history.placesOf(made == null ? position : made.action().home().position()));
+    var places = new TreeSet<>(history.placesOf(homeOf(position)));
     places.add(position);
     return places;
+  }
+
+  private Position homeOf(Position position) {
+    Revised made = position.isLive() ? null : history.get(position);
+    return made == null ? position : made.action().home().position();
   }
 
   /** Only a repair that is done changes what is in force, and that ends every open epoch. */

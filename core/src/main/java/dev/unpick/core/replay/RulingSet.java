@@ -39,7 +39,8 @@ public record RulingSet(
 
   /**
    * What this repair has ruled about an action at any of its places, as far as the store has it.
-   * Each verdict is followed by a visit that finds it.
+   * Each verdict is followed by a visit that finds it. Only its own can be at several: those about
+   * a place that a draft has given the call.
    */
   List<VerdictLog.Entry> given(StoreReader store, long epoch, List<Position> places) {
     if (!hasVerdicts || places.size() == 1) {
@@ -47,7 +48,7 @@ public record RulingSet(
     }
     return places.stream()
         .flatMap(place -> given(store, epoch, place).stream())
-        .sorted(Comparator.comparingInt(VerdictLog.Entry::order))
+        .sorted(Comparator.comparingInt(entry -> entry.repair() == repair ? entry.order() : -1))
         .toList();
   }
 

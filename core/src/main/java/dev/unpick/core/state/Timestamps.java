@@ -1,7 +1,11 @@
 package dev.unpick.core.state;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.store.Spaces;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,12 +19,23 @@ public final class Timestamps {
    */
   public static final long MAX_SKEW_MICROS = TimeUnit.MINUTES.toMicros(10);
 
+  private static final int RECORDS_PER_TICK = 1024;
+
+  /** How far a pass has got, the latest time up to there, and the clock value at which it ends. */
+  private record Pass(long clock, long time, long end) {
+    static final Pass DONE = new Pass(0, 0, -1);
+  }
+
+  private final Staging staging;
+  private final Register<Pass> pass;
   private final Register<Long> last;
 
   /** The latest time from which the times have ever stepped back. */
   private final Register<Long> setBackFrom;
 
   public Timestamps(Staging staging) {
+    this.staging = staging;
+    pass = staging.register(Spaces.META, '?', Codec.json(Pass.class), Pass.DONE);
     last = staging.register(Spaces.META, 'T', Codec.NUMBER, 0L);
     setBackFrom = staging.register(Spaces.META, '<', Codec.NUMBER, 0L);
   }
@@ -41,6 +56,31 @@ public final class Timestamps {
 
   /** Whether every live action after one with this time has a later time. */
   public boolean onlyRisesFrom(long time) {
-    return time > setBackFrom.get();
+    return time > setBackFrom.get() && pass.get().equals(Pass.DONE);
+  }
+
+  /**
+   * Earlier releases did not note the steps back, so one pass finds them while the partition
+   * serves.
+   */
+  public void beginReading() {
+    pass.set(new Pass(0, 0, new Clock(staging).read()));
+  }
+
+  public void tick() {
+    if (pass.get().equals(Pass.DONE)) {
+      return;
+    }
+    Pass read = pass.get();
+    List<byte[]> records = staging.store().records(read.clock, Quota.page(RECORDS_PER_TICK));
+    for (byte[] record : records) {
+      Action action = HistoryCodec.header(record);
+      if (action.wallMicros() < read.time && read.time > setBackFrom.get()) {
+        setBackFrom.set(read.time);
+      }
+      read =
+          new Pass(action.position().clock(), Math.max(read.time, action.wallMicros()), read.end);
+    }
+    pass.set((records.isEmpty() || read.clock > read.end) ? Pass.DONE : read);
   }
 }

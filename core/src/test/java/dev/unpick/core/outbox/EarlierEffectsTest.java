@@ -6,11 +6,13 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.Quota;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Keys;
 import dev.unpick.sdk.EffectKind;
 import java.time.Duration;
 import java.util.List;
@@ -129,5 +131,27 @@ class EarlierEffectsTest {
     rig.resolve(Resolution.SEND, asked.get(1));
     rig.resolve(Resolution.HAPPENED, asked.get(2));
     assertThat(text(rig.next().payload())).isEqualTo("1>null,2>null");
+  }
+
+  @Test
+  void whoAnsweredAnEffectStaysListedWhenItsActionExpires() {
+    EffectId left = rig.delivered(effect(CHARGE, "ann", "99"));
+    long later = rig.delivered(effect(CHARGE, "bob", "99")).action().position().clock();
+    rig.repair(left, null);
+    rig.answer(rig.next(), Outcome.refused("No"));
+    rig.resolve(Resolution.LEAVE, "", left);
+    rig.upgrade(left);
+
+    for (int round = 0; round < 3; round++) {
+      rig.outbox.expire(later);
+      rig.soon();
+    }
+    rig.restart();
+
+    assertThat(rig.outbox.listed(1, null, 9))
+        .flatMap(EffectView::decisions)
+        .map(EffectView.Decision::principal)
+        .containsExactly("olga");
+    assertThat(rig.store.scan(Book.ENTRIES, new byte[0], Keys.of(later), Quota.page(9))).isEmpty();
   }
 }

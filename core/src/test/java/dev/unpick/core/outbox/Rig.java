@@ -305,6 +305,14 @@ final class Rig implements Outbox.Host {
     }
     staging.register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE).set(releases);
     commit();
+    // Nor did it keep copies of the entries that people had answered.
+    store.forEach(
+        Book.LISTINGS,
+        stored -> {
+          if (stored.key()[0] == 'a' || stored.key()[0] == 'A') {
+            staging.put(Book.LISTINGS, stored.key(), null);
+          }
+        });
     Outbox.upgraded(staging);
     commit();
     restart();

@@ -1,0 +1,149 @@
+package dev.unpick.core.coordinator;
+
+import static dev.unpick.core.coordinator.Orders.require;
+
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.history.Ruling;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The orders that say what becomes of a repair: apply, discard, stop and reopen. */
+final class CourseOrders {
+  private final Docket docket;
+  private final Reversals reversals;
+  private final ToLongFunction<Repair> outsideCount;
+
+  CourseOrders(Docket docket, Reversals reversals, ToLongFunction<Repair> outsideCount) {
+    this.docket = docket;
+    this.reversals = reversals;
+    this.outsideCount = outsideCount;
+  }
+
+  Repair apply(Control.Apply command, long now) {
+    Repair repair = docket.findOrThrow(command.repair());
+    require(!repair.discarded, Problem.CONFLICT, "Repair " + repair.id + " was discarded");
+    require(!repair.stopped, Problem.CONFLICT, "Repair " + repair.id + " was stopped");
+    Integer seen = command.ordersSeen();
+    require(
+        seen == null
+            || repair.orders.stream()
+                .skip(Math.max(seen, 0))
+                .allMatch(order -> order.command().equals("apply")),
+        Problem.CONFLICT,
+        "Plan " + repair.id + " has been added to since you read it. Read it again");
+    Long limit = command.outsideLimit();
+    require(
+        limit == null || (repair.takesBack == 0 && !repair.isAutomatic()),
+        Problem.CONFLICT,
+        "Repair " + repair.id + " completes another, and takes no limit");
+    if (limit != null && (docket.isOpen(repair) || docket.isWithheld(repair))) {
+      long count = outsideCount.applyAsLong(repair);
+      require(
+          count <= limit,
+          Problem.CONFLICT,
+          "The plan has " + count + " outside effects, past the limit of " + limit);
+    }
+    return approve(repair, limit, command.author(), now);
+  }
+
+  Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
+    require(
+        repair.cascades.isEmpty(),
+        Problem.CONFLICT,
+        "Plan " + repair.id + " is still following a cascade. Apply it once it is planned");
+    require(
+        !repair.incomplete,
+        Problem.CONFLICT,
+        "Plan " + repair.id + " has only a part of its amendments. Send the rest, or discard it");
+    for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
+      long revoked = docket.stateOf(reinstated.principal()).lastRevokedBy();
+      require(
+          revoked < repair.id || !docket.isOpen(repair) || docket.isApproved(repair),
+          Problem.CONFLICT,
+          "Repair "
+              + revoked
+              + " has revoked "
+              + reinstated.principal()
+              + " since. Discard this plan, and reinstate again if you mean to");
+    }
+    if (docket.isOpen(repair)
+        && (!docket.isApproved(repair) || !Objects.equals(limit, repair.outsideLimit))) {
+      repair.outsideLimit = limit;
+      repair.overLimit = false;
+      repair.record("apply", author, now);
+      docket.approve(repair);
+      docket.save(repair);
+    } else if (!docket.isOpen(repair) && docket.isWithheld(repair)) {
+      repair.outsideLimit = limit;
+      repair.record("apply", author, now);
+      docket.release(repair);
+    }
+    return repair;
+  }
+
+  Repair discard(Control.Discard command, long now) {
+    Repair repair = docket.findOrThrow(command.repair());
+    if (!repair.discarded) {
+      require(
+          !docket.isApproved(repair) && docket.isOpen(repair),
+          Problem.CONFLICT,
+          "Repair " + repair.id + " has been approved, and cannot be discarded. Stop it instead");
+      repair.record("discard", command.author(), now);
+      docket.discard(repair);
+    }
+    return repair;
+  }
+
+  Repair stop(Control.Stop command, long now) {
+    Repair repair = docket.findOrThrow(command.repair());
+    if (repair.discarded || repair.stopped) {
+      return repair;
+    }
+    require(
+        docket.isOpen(repair) || docket.isWithheld(repair),
+        Problem.CONFLICT,
+        "Repair " + repair.id + " is done. Reinstate its agents, or reopen its decisions");
+    require(
+        repair.takesBack == 0 && !repair.isAutomatic(),
+        Problem.CONFLICT,
+        "Repair " + repair.id + " only completes another, and ends by itself");
+
+    repair.record("stop", command.author(), now);
+    if (docket.isOpen(repair) && !repair.mayHavePublished()) {
+      docket.discard(repair);
+      return repair;
+    }
+    repair.stopped = true;
+    docket.withhold(repair);
+    docket.save(repair);
+    if (!docket.isOpen(repair)) {
+      reversals.takeBack(repair, now);
+    }
+    return repair;
+  }
+
+  Repair reopen(Control.Reopen command, long now) {
+    Repair repair = docket.findOrThrow(command.repair());
+
+    require(
+        repair.doneMicros != 0
+            && !repair.isAutomatic()
+            && repair.verdicts() > repair.lastingVerdicts(),
+        Problem.CONFLICT,
+        "Repair "
+            + repair.id
+            + " has applied nobody's decision to keep or undo. A replacement cannot be taken"
+            + " back, nor can a run");
+    Repair earlier = docket.find(repair.reopenedBy);
+    require(
+        !repair.stopped
+            && (earlier == null
+                || earlier.discarded
+                || (earlier.stopped && !docket.isWithheld(earlier))),
+        Problem.CONFLICT,
+        "The decisions of repair " + repair.id + " have been taken back already");
+    return reversals.reopen(repair, command.author(), now);
+  }
+}

@@ -1,0 +1,225 @@
+package dev.unpick.core.coordinator;
+
+import static dev.unpick.core.coordinator.Orders.require;
+
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Selector;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The orders that revoke, reinstate and unblock. One that would change nothing is a repeat. */
+final class PrincipalOrders {
+  private final Docket docket;
+  private final Moments moments;
+  private final CourseOrders courses;
+  private final Catalog catalog;
+  private final Shelf<String, Long> known;
+
+  /** The shelf has repairs by the content of the order that made them. */
+  PrincipalOrders(
+      Docket docket,
+      Moments moments,
+      CourseOrders courses,
+      Catalog catalog,
+      Shelf<String, Long> known) {
+    this.docket = docket;
+    this.moments = moments;
+    this.courses = courses;
+    this.catalog = catalog;
+    this.known = known;
+  }
+
+  Repair revoke(Control.Revoke command, long now) {
+    require(
+        !command.revocations().isEmpty() && command.revocations().size() <= Orders.MAX_RULINGS,
+        Problem.BAD_REQUEST,
+        "Name from 1 to " + Orders.MAX_RULINGS + " principals");
+    for (Ruling.Revoke revocation : command.revocations()) {
+      require(
+          !revocation.principal().isBlank() && !revocation.principal().startsWith("$"),
+          Problem.BAD_REQUEST,
+          "\"" + revocation.principal() + "\" cannot be revoked");
+      require(
+          revocation.sinceMicros() < revocation.untilMicros(),
+          Problem.BAD_REQUEST,
+          "The time range ends before it starts");
+      if (revocation.only() != null) {
+        check(revocation.only());
+      }
+    }
+    String content = "revoke " + Hashes.of(0, Json.write(command.revocations()));
+    Repair repair = twin(content);
+    if (repair == null || !standsWhole(repair)) {
+      long ordered = command.dateAt(now);
+      Ruling.Moment moment = moments.of(Objects.requireNonNullElse(command.cuts(), Map.of()), now);
+      List<Ruling.Revoke> stamped =
+          command.revocations().stream().map(each -> stamp(each, ordered, moment)).toList();
+      var blockedSince = new TreeMap<String, Long>();
+      stamped.stream()
+          .map(each -> docket.stateOf(each.principal()))
+          .filter(PrincipalState::isBlocked)
+          .forEach(state -> blockedSince.put(state.principal(), firstBlock(state)));
+      repair = docket.create(stamped, "revoke", command.author(), now, ordered);
+      repair.moment = moment;
+      repair.blockedSince = blockedSince;
+      docket.save(repair);
+      known.put(content, repair.id);
+    }
+    return command.apply() ? approveIfPlan(repair, command.author(), now) : repair;
+  }
+
+  /** A principal that is blocked already may have slipped writes in ever since that order. */
+  private Ruling.Revoke stamp(Ruling.Revoke revocation, long ordered, Ruling.Moment moment) {
+    PrincipalState state = docket.stateOf(revocation.principal());
+    return state.isBlocked()
+        ? revocation.orderedAt(Math.min(state.blockedMicros(), ordered), blockedAt(state))
+        : revocation.orderedAt(ordered, moment);
+  }
+
+  /** The moment of the first order since a principal was last unblocked. */
+  private Ruling.Moment blockedAt(PrincipalState state) {
+    Repair first = docket.findOrThrow(firstBlock(state));
+    return first.moment != null
+        ? first.moment
+        : first.rulingsOf(Ruling.Revoke.class).stream()
+            .filter(earlier -> earlier.principal().equals(state.principal()))
+            .map(earlier -> new Ruling.Moment(null, earlier.priorClocks(), earlier.unsureMicros()))
+            .findFirst()
+            .orElse(Ruling.Moment.UNKNOWN);
+  }
+
+  private long firstBlock(PrincipalState state) {
+    return docket
+        .findOrThrow(state.blockedBy())
+        .blockedSince
+        .getOrDefault(state.principal(), state.blockedBy());
+  }
+
+  private @Nullable Repair twin(String content) {
+    Long id = known.get(content);
+    Repair repair = id == null ? null : docket.findOrThrow(id);
+    return repair == null || repair.discarded || repair.stopped ? null : repair;
+  }
+
+  /** Whether to give a repair's revocations again would change nothing. */
+  private boolean standsWhole(Repair repair) {
+    Set<String> ending =
+        docket.open().stream()
+            .filter(later -> later.id > repair.id)
+            .flatMap(later -> later.rulingsOf(Ruling.OnPrincipal.class).stream())
+            .filter(each -> each instanceof Ruling.Reinstate || each instanceof Ruling.Unblock)
+            .map(Ruling.OnPrincipal::principal)
+            .collect(Collectors.toSet());
+    return repair.rulingsOf(Ruling.Revoke.class).stream()
+        .allMatch(
+            revocation ->
+                !ending.contains(revocation.principal())
+                    && !(repair.isOfEarlierFormat()
+                        && !docket.deciders().of(revocation.principal()).isEmpty())
+                    && (docket.isOpen(repair)
+                        || docket.stateOf(revocation.principal()).inForce().stream()
+                            .anyMatch(
+                                each ->
+                                    each.repair() == repair.id
+                                        && each.revocation().lastClock() == null)));
+  }
+
+  /** An order that repeats an approved one leaves its limit as it is. */
+  private Repair approveIfPlan(Repair repair, Control.Author author, long now) {
+    return docket.isOpen(repair) && !docket.isApproved(repair)
+        ? courses.approve(repair, null, author, now)
+        : repair;
+  }
+
+  Repair reinstate(Control.Reinstate command, long now) {
+    String principal = command.principal();
+    Repair repair = twin("reinstate " + principal);
+    PrincipalState state = docket.stateOf(principal);
+    // Release 0.3.0 did not note which repair made a revocation.
+    if (repair == null
+        || repair.id < state.lastRevokedBy()
+        || (!docket.isOpen(repair) && !state.inForce().isEmpty())) {
+      require(
+          state.lastRevokedBy() != 0 || !state.inForce().isEmpty(),
+          Problem.NOT_FOUND,
+          principal + " is not revoked");
+      requireNoPlanToRevoke(principal);
+      repair =
+          docket.create(
+              List.of(new Ruling.Reinstate(principal)), "reinstate", command.author(), now);
+      known.put("reinstate " + principal, repair.id);
+    }
+    return command.apply() ? approveIfPlan(repair, command.author(), now) : repair;
+  }
+
+  Repair unblock(Control.Unblock command, long now) {
+    String principal = command.principal();
+    PrincipalState state = docket.stateOf(principal);
+    Repair repair = twin("unblock " + principal);
+    if (repair == null || repair.id < state.blockedBy()) {
+      require(state.isBlocked(), Problem.NOT_FOUND, principal + " is not blocked");
+      requireNoPlanToRevoke(principal);
+      repair =
+          docket.create(
+              List.of(new Ruling.Unblock(principal, 0)), "unblock", command.author(), now);
+      known.put("unblock " + principal, repair.id);
+      docket.approve(repair);
+    }
+    return repair;
+  }
+
+  private void requireNoPlanToRevoke(String principal) {
+    for (Repair other : docket.open()) {
+      boolean revokes =
+          other.rulingsOf(Ruling.Revoke.class).stream()
+              .anyMatch(revocation -> revocation.principal().equals(principal));
+      require(
+          !revokes || docket.isApproved(other),
+          Problem.CONFLICT,
+          "Repair " + other.id + " plans to revoke " + principal + ". Apply or discard it first");
+    }
+  }
+
+  /** A name that is mistyped would match nothing, and leave the damage in place. */
+  private void check(Selector only) {
+    String name = only.service();
+    String handler = only.handler();
+    String prefix = only.keyPrefix();
+    require(
+        prefix == null
+            || (!prefix.isEmpty() && !prefix.contains("/") && prefix.length() <= Limits.KEY_CHARS),
+        Problem.BAD_REQUEST,
+        "A key prefix is the start of a partition key, so it is not empty and has no /");
+    if (name == null) {
+      require(handler == null, Problem.BAD_REQUEST, "Name the handler's service too");
+      return;
+    }
+    Deployment service =
+        catalog
+            .find(name)
+            .orElseThrow(() -> new Refusal(Problem.NOT_FOUND, "There is no service " + name));
+    require(
+        handler == null || handler.equals(Action.EDIT) || service.latest(handler) != null,
+        Problem.NOT_FOUND,
+        "%s has no handler %s. It has %s, and %s for direct edits"
+            .formatted(
+                name, handler, new TreeSet<>(service.latestVersions().keySet()), Action.EDIT));
+  }
+}
