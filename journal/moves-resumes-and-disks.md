@@ -38,7 +38,7 @@ Not covered: new nodes with new secrets, which are a new cluster, and nodes on t
 A node that leaves a machine leaves its marks there. A replica can only become current elsewhere with a majority of the others, and can only
 do harm after its return with a majority that includes itself. The two meet, so the others can tell it. An unproven replica draws a higher number than any that they know for it, and
 counts only answers that repeat it. A replica that its mark proves takes no part before a majority has repeated that mark's number.
-The numbers need no disk: whoever loses its mark gets a floor, and the numbers with it.
+The numbers are [also kept on disk](bugs/N361-serials-restart-after-a-power-cut.md), without waiting for that: only the old machine's has to outlast a reboot of the others.
 
 A limit on a mark's age was dropped. It would halt a majority that restarts late, and miss a quick return.
 

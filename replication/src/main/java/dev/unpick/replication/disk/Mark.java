@@ -1,7 +1,6 @@
 package dev.unpick.replication.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toMap;
 
 import dev.unpick.replication.Position;
 import java.io.Closeable;
@@ -133,12 +132,7 @@ public final class Mark implements Closeable {
         bytes.getLong(),
         bytes.getLong() != 0,
         new Position(bytes.getLong(), bytes.getLong()),
-        UTF_8
-            .decode(bytes)
-            .toString()
-            .lines()
-            .map(line -> line.split(" ", 2))
-            .collect(toMap(words -> words[1], words -> Long.parseLong(words[0]))));
+        SerialsFile.decode(UTF_8.decode(bytes).toString()));
   }
 
   /** There is no mark until it is armed again. */
@@ -156,7 +150,7 @@ public final class Mark implements Closeable {
   public synchronized void arm() throws IOException {
     if (path != null && file == null && !closed) {
       file = new RandomAccessFile(path.toFile(), "rw");
-      write(serialLines());
+      write(SerialsFile.encode(promises.serials()));
     }
   }
 
@@ -173,7 +167,7 @@ public final class Mark implements Closeable {
   /** Neither the nodes nor their numbers ever shrink, so the file need not be cut. */
   public synchronized void noteSerials(Map<String, Long> serials) throws IOException {
     promises = new Promises(promises.term(), promises.voted(), promises.last(), serials);
-    write(serialLines());
+    write(SerialsFile.encode(promises.serials()));
   }
 
   @Override
@@ -182,12 +176,6 @@ public final class Mark implements Closeable {
     if (file != null) {
       file.close();
     }
-  }
-
-  private byte[] serialLines() {
-    var lines = new StringBuilder();
-    promises.serials().forEach((node, serial) -> lines.append(serial + " " + node + "\n"));
-    return lines.toString().getBytes(UTF_8);
   }
 
   private void write(byte[] rest) throws IOException {

@@ -29,10 +29,12 @@ public final class ReplicaDisk implements Closeable {
 
   private final Mark mark;
   private final VoteFile votes;
+  private final SerialsFile serials;
   private final WrittenFile written;
   private final SegmentLog log;
   private final SharedLog shared;
   private final SharedTail tail;
+  private final Map<String, Long> storedSerials;
   private boolean provenCurrent;
   private Map<String, Long> provenSerials = Map.of();
   private long scrubbed;
@@ -51,6 +53,8 @@ public final class ReplicaDisk implements Closeable {
     mark = new Mark(marks, directory);
     Mark.Promises promised = mark.read();
     votes = new VoteFile(directory);
+    serials = new SerialsFile(directory);
+    storedSerials = serials.read();
     // Replicas append the same bytes, and should not all start a new file for the same entry.
     long segmentBytes = ThreadLocalRandom.current().nextLong(SEGMENT_BYTES * 7 / 8, SEGMENT_BYTES);
     written = new WrittenFile(directory);
@@ -90,8 +94,18 @@ public final class ReplicaDisk implements Closeable {
     return provenSerials;
   }
 
-  public void noteSerials(Map<String, Long> serials) throws IOException {
-    mark.noteSerials(serials);
+  /** Those in the folder, at opening. */
+  public Map<String, Long> storedSerials() {
+    return storedSerials;
+  }
+
+  /** In the mark, which does not block. */
+  public void noteSerials(Map<String, Long> latest) throws IOException {
+    mark.noteSerials(latest);
+  }
+
+  public void saveSerials(Map<String, Long> latest) throws IOException {
+    serials.save(latest);
   }
 
   /** The entries after the snapshot, as they were at opening. Ask once. */

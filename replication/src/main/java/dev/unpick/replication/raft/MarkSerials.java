@@ -11,8 +11,8 @@ import java.util.Map;
  * <p>A mark stays behind on a machine that its node leaves, and would vouch for the old folder if
  * the node came back. So a replica that starts without a mark takes a higher number than any
  * before, and tells a majority of the others before it takes part. One that starts with a mark asks
- * enough of them to meet one that was told. The numbers are kept in the mark: a replica that loses
- * them is unproven, and learns them again with its floor.
+ * enough of them to meet one that was told. The numbers are kept in the mark, and soon afterwards
+ * in the folder, so that they still rise after every machine has rebooted.
  *
  * <p>A number is learnt only from an answer. So of two machines with one name, only the one at the
  * cluster file's address ever has a new number accepted.
@@ -20,14 +20,17 @@ import java.util.Map;
 final class MarkSerials {
   private final Host host;
   private final ReplicaDisk disk;
+  private final WriteQueue writes;
   private final Map<String, Long> latest;
 
-  MarkSerials(Host host, ReplicaDisk disk) throws IOException {
+  MarkSerials(Host host, ReplicaDisk disk, WriteQueue writes) throws IOException {
+    this.writes = writes;
     this.host = host;
     this.disk = disk;
     latest = new HashMap<>(disk.provenSerials());
+    learn(disk.storedSerials());
     if (!disk.provenCurrent()) {
-      renewAbove(0);
+      renewAbove(disk.storedSerials());
     }
   }
 
@@ -53,7 +56,7 @@ final class MarkSerials {
           }
         });
     if (!latest.equals(before)) {
-      disk.noteSerials(all());
+      save();
     }
   }
 
@@ -69,6 +72,11 @@ final class MarkSerials {
   /** The step is random, so that no earlier mark's number is taken for this one's. */
   private void renewAbove(long serial) throws IOException {
     latest.put(host.self(), serial + 1 + host.random(Integer.MAX_VALUE));
+    save();
+  }
+
+  private void save() throws IOException {
     disk.noteSerials(all());
+    writes.saveSerials(all());
   }
 }

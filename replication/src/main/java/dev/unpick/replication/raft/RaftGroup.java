@@ -86,7 +86,7 @@ final class RaftGroup implements ReplicatedLog {
             found.snapshots().covered(),
             seal == null ? first : seal.members());
     consensus = new Consensus(name, host.self(), first, host.logWindow(), writes, this::committed);
-    serials = new MarkSerials(host, disk);
+    serials = new MarkSerials(host, disk, writes);
     elections = new Elections(host, lock, consensus, writes, gate, serials, applier);
     handover = new Handover(host.self(), lock, consensus, elections);
     membership = new Membership(host.self(), lock, consensus, handover);

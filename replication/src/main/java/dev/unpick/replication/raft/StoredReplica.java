@@ -17,8 +17,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a replica finds in its folder: {@code vote}, {@code log/}, {@code written}, {@code
- * snapshots/}, {@code fetching/} for what has arrived of a leader's snapshot, and {@code
+ * What a replica finds in its folder: {@code vote}, {@code log/}, {@code written}, {@code serials},
+ * {@code snapshots/}, {@code fetching/} for what has arrived of a leader's snapshot, and {@code
  * shared-log-token}.
  *
  * @param seal null if there is no snapshot

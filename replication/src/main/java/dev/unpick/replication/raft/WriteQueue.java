@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +118,10 @@ final class WriteQueue {
       batch.writes.removeLast();
     }
     add(new Save(disk, vote));
+  }
+
+  void saveSerials(Map<String, Long> serials) {
+    add(() -> disk.saveSerials(serials));
   }
 
   void saveLineage(long lineage) {

@@ -362,10 +362,19 @@ class MoveSimulationTest {
 
   /** Only the leader and b, on its other machine, had the last entries. */
   @ParameterizedTest
-  @CsvSource({"abc, false", "abc, true", "abcde, false", "abcde, true"})
-  void aFolderOnAMachineThatTheNodeHadLeftIsUnproven(String nodes, boolean othersReboot)
+  @CsvSource({
+    "abc, '', 1",
+    "abc, c, 1",
+    "abcde, '', 1",
+    "abcde, de, 1",
+    "abc, abc, 1",
+    "abc, abc, 2",
+    "abc, abc, 3",
+    "abc, abc, 4"
+  })
+  void aFolderOnAMachineThatTheNodeHadLeftIsUnproven(String nodes, String rebooting, long seed)
       throws IOException {
-    found(1, nodes);
+    found(seed, nodes);
     cluster.kill("b");
     Path left = Files.createDirectory(root.resolve("left"));
     List<String> machine = List.of("b", "marks-b");
@@ -375,13 +384,10 @@ class MoveSimulationTest {
     start("b", nodes);
     finishMove();
     String lagging = nodes.substring(1 + nodes.length() / 2);
-    if (othersReboot) {
-      for (String name : names(lagging)) {
-        cluster.cutPower(name);
-        cluster.start(name, placed);
-        finishMove();
-      }
+    for (String name : rebooting.isEmpty() ? List.<String>of() : names(rebooting)) {
+      cluster.cutPower(name);
     }
+    finishMove();
     names(lagging).forEach(cluster::kill);
     write(3);
     List.copyOf(cluster.replicas.keySet()).forEach(cluster::kill);
