@@ -1,4 +1,4 @@
-# A call that a posting made is taken back twice
+# A call that a posting made was taken back twice
 
 **Found by** a reading of the code that followed an outside check's lead, by a model.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only the posting itself is known to be taken back by its sender. A call does not record what it descends from.
 
-**Fix.** None yet. A reversal cannot see the calls, which are in other partitions. Climbing from each undone call to its root would cover neither cascades nor amendments, and chains can be 100,000 deep. A mark in each call would do, but it must pass through replays, moved calls and the recovery of lost ones. It would also need a rule for a failed call, which only `replace` can mend.
+**Fix.** A call that is sent live records whether a posting led to it, and is then treated like one. A call that has only ever failed can still be answered with `replace`.
 
-**Test.** `PostingsTest.aCallThatItMadeIsNotTakenBackTwice`, which is expected to fail.
+**Test.** `PostingsTest.aCallThatItMadeCannotBeUndoneEither`.
+
+**Left.** Calls from before 0.4.0 have no mark, and neither have those that exist only in a replay (`norCanOneThatOnlyItsReplayMade`, which is expected to fail). For those it would have to pass through amendments, scouts and the oracle.
+Climbing from each undone call to its root was considered: that covers neither cascades nor amendments, and chains can be 100,000 deep.

@@ -221,31 +221,65 @@ final class PostingsTest {
     assertThatThrownBy(() -> olga.decide(order)).hasMessageContaining("[keep, undo]");
   }
 
-  @Test
-  void aCallThatItMadeIsNotTakenBackTwice() {
+  /** Its postings only call on, and only while there is no row "shut". */
+  private TestCluster relaying() {
     var pass = new Endpoint<>("ledger", "pass", Entry.class, "key");
     var passed = EffectKind.into(pass, "passed").reversedBy(it -> new Entry(it.key, -it.amount));
-    var relay =
-        TestCluster.of(
-            Service.named("shop")
-                .effect(passed)
-                .handler(Handler.of(charge, 1, (on, in) -> on.effect("it", passed, in.key, in)))
-                .build(),
-            Service.named("ledger")
-                .tables(account)
-                .handler(Handler.of(pass, 1, (on, in) -> on.call("it", post, in)))
-                .handler(Handler.of(post, 1, this::post))
-                .build());
+    return TestCluster.of(
+        Service.named("shop")
+            .effect(passed)
+            .handler(Handler.of(charge, 1, (on, in) -> on.effect("it", passed, in.key, in)))
+            .build(),
+        Service.named("ledger")
+            .tables(account)
+            .handler(Handler.of(pass, 1, this::relay))
+            .handler(Handler.of(post, 1, this::post))
+            .build());
+  }
+
+  private void relay(Context context, Entry in) {
+    if (!context.lookUp(account, "shut").exists()) {
+      context.call("it", post, in);
+    }
+  }
+
+  private static List<String> choicesIn(TestCluster cluster) {
+    return cluster
+        .cluster()
+        .inspector(Viewer.operator("olga"))
+        .decisionGroups(new DecisionFilter(null, null, null))
+        .getFirst()
+        .options()
+        .stream()
+        .map(DecisionGroup.Option::choice)
+        .toList();
+  }
+
+  @Test
+  void aCallThatItMadeCannotBeUndoneEither() {
+    TestCluster relay = relaying();
     relay.as("bot").call(post, new Entry("bob", 100));
     relay.as("till").call(charge, new Entry("bob", -99));
     relay.revoke("bot");
-    Inspection ann = relay.cluster().inspector(Viewer.operator("ann"));
-    DecisionGroup asked = ann.decisionGroups(new DecisionFilter(null, null, null)).getFirst();
-    ann.decide(DecisionOrder.ofGroup("undo", "He had no funds", asked.id()));
-    relay.settle();
 
+    assertThat(choicesIn(relay)).containsExactly("keep");
+    ActionId call = relay.decisions().getFirst().action();
+    assertThatThrownBy(() -> relay.amend(Amendment.undo(call)))
+        .hasMessageContaining("amend that action");
     relay.revoke("till");
+    assertThat(relay.get(balance, "bob")).isZero();
+  }
 
-    KnownBug.stillBreaks(() -> assertThat(relay.get(balance, "bob")).isIn(null, 0L));
+  @Test
+  void norCanOneThatOnlyItsReplayMade() {
+    TestCluster relay = relaying();
+    relay.as("bot").call(post, new Entry("bob", 100));
+    relay.as("vandal").call(post, new Entry("shut", 1));
+    relay.as("till").call(charge, new Entry("bob", -99));
+    relay.revoke("vandal");
+    relay.revoke("bot");
+
+    List<String> choices = choicesIn(relay);
+    KnownBug.stillBreaks(() -> assertThat(choices).containsExactly("keep"));
   }
 }

@@ -183,10 +183,7 @@ public final class Runner {
     }
     run.serials().forEach(serial -> parts.serials().issue(serial.sequence()));
     for (Call call : run.calls()) {
-      parts
-          .calls()
-          .send(
-              parts.catalog().targetOf(call), SentCalls.deliveryOf(parts, header.position(), call));
+      parts.calls().send(parts.catalog().targetOf(call), SentCalls.deliveryOf(parts, header, call));
     }
     Action action = header.with(run.withWrites(writes));
     parts.history().append(action, isFact);

@@ -33,7 +33,7 @@ public final class SentCalls {
       for (Call call : action.run().calls()) {
         if (parts.catalog().targetOf(call) == callee
             && (next == null || precedes(action.position(), call, next))) {
-          found.add(deliveryOf(parts, action.position(), asItStands(action.position(), call)));
+          found.add(deliveryOf(parts, action, asItStands(action.position(), call)));
         }
       }
     }
@@ -42,10 +42,17 @@ public final class SentCalls {
     parts.post().send(callee, new Frame.FoundCalls(missing.afterClock(), reached, found, packets));
   }
 
-  static Delivery deliveryOf(Parts parts, Position parent, Call call) {
+  static Delivery deliveryOf(Parts parts, Action parent, Call call) {
     var origin =
         new Origin.Called(
-            parts.id(), parent, call.name(), call.index(), 0, parts.catalog().targetOf(call), null);
+            parts.id(),
+            parent.position(),
+            call.name(),
+            call.index(),
+            0,
+            parts.catalog().targetOf(call),
+            null,
+            parent.isPosted());
     return new Delivery(origin, call.key(), call.handler(), call.input());
   }
 

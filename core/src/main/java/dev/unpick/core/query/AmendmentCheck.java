@@ -46,7 +46,7 @@ final class AmendmentCheck {
     ActionId id = amendment.action();
     Revised stored = find(plan, id);
     evidence.budget.spend(1);
-    if (stored.action().isPosting()) {
+    if (stored.action().isPosted()) {
       throw GroupKey.notForPosting(id);
     }
     if (Boolean.TRUE.equals(amendment.undo())) {

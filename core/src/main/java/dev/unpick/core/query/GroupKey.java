@@ -9,7 +9,7 @@ import java.util.List;
  * in a shell.
  *
  * @param handler for outside effects, their kind
- * @param postings whether its actions were made by {@code into} effects
+ * @param postings whether its actions were made by {@code into} effects, or by their calls
  */
 public record GroupKey(
     DecisionCause cause, String service, String handler, String subject, boolean postings) {
@@ -24,7 +24,7 @@ public record GroupKey(
   public static IllegalArgumentException notForPosting(Object id) {
     return new IllegalArgumentException(
         id
-            + " was posted by another action's effect, and is reversed when that one changes. Undo"
+            + " comes of another action's posting, and is reversed when that one changes. Undo"
             + " or amend that action instead");
   }
 

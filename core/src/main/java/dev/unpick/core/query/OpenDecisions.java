@@ -198,7 +198,8 @@ final class OpenDecisions {
         service,
         touch.action().handler(),
         doubt.subject(),
-        touch.action().isPosting());
+        // A call that has never succeeded has left nothing to take back, and may need mending.
+        touch.action().isPosted() && doubt.cause() != Doubt.Cause.CALL_FAILED);
   }
 
   private GroupKey groupOf(EffectView view) {

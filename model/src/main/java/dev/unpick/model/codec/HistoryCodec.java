@@ -104,7 +104,7 @@ public final class HistoryCodec {
         }
       }
       case Origin.Called c ->
-          out.number(3)
+          out.number(c.posted() ? 6 : 3)
               .number(c.source())
               .position(c.parent())
               .text(c.name())
@@ -127,7 +127,7 @@ public final class HistoryCodec {
               (int) in.signed(),
               tag == 4 ? in.text() : "",
               tag == 5 ? new ActionId(in.count(), in.position()) : null);
-      case 1, 3 ->
+      case 1, 3, 6 ->
           new Origin.Called(
               in.count(),
               in.position(),
@@ -135,7 +135,8 @@ public final class HistoryCodec {
               in.count(),
               in.count(),
               tag == 1 ? 0 : in.count(),
-              tag == 1 ? null : in.optional(i -> new Origin.Home(i.position(), i.fixed())));
+              tag == 1 ? null : in.optional(i -> new Origin.Home(i.position(), i.fixed())),
+              tag == 6);
       case 2 -> new Origin.Result(in.position(), in.text());
       default -> throw Decoder.unknown("origin", tag);
     };

@@ -87,7 +87,8 @@ public record Action(
             call.index(),
             call.depth(),
             call.target(),
-            former.home());
+            former.home(),
+            former.isPosted());
     return new Action(position, former.wallMicros, moved, key, handler, former.version, run);
   }
 
@@ -105,5 +106,10 @@ public record Action(
   /** Whether an {@code into} effect made it. Only its sender's outbox takes such an action back. */
   public boolean isPosting() {
     return origin instanceof Origin.Request request && request.isPosting();
+  }
+
+  /** Whether it is a posting, or a call that one has led to. The reversal takes back both. */
+  public boolean isPosted() {
+    return isPosting() || (origin instanceof Origin.Called call && call.posted());
   }
 }

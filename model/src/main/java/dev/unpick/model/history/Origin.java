@@ -48,6 +48,7 @@ public sealed interface Origin {
    * @param target the partition that runs it; 0 in history up to release 0.3.0, whose random values
    *     do not depend on it
    * @param home null unless a replay has moved the call here from another position
+   * @param posted whether a posting has led to it, through calls that were all sent live
    */
   record Called(
       int source,
@@ -56,8 +57,20 @@ public sealed interface Origin {
       int index,
       int depth,
       int target,
-      @Nullable Home home)
+      @Nullable Home home,
+      boolean posted)
       implements Origin {
+    public Called(
+        int source,
+        Position parent,
+        String name,
+        int index,
+        int depth,
+        int target,
+        @Nullable Home home) {
+      this(source, parent, name, index, depth, target, home, false);
+    }
+
     /** Whether it had been sent by the time that an action sent its call of an index. */
     public boolean isSentBy(Position action, int lastIndex) {
       int order = parent.compareTo(action);
