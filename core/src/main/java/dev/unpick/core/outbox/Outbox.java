@@ -223,6 +223,12 @@ public final class Outbox {
       entry.held = before;
       entry.implied = false;
     }
+    if (entry.stage == Stage.PARKED
+        && reconciler.causeOf(entry) == Cause.MAYBE_SENT
+        && entry.operation == null) {
+      entry.question = null;
+      dispatcher.doubt(entry, "A resume or a restore has lost its record", clock.read(now));
+    }
     entry.key = action.key();
     entry.wanted = after;
     entry.epoch = epoch;
