@@ -266,6 +266,7 @@ final class PostingsTest {
     ActionId call = relay.decisions().getFirst().action();
     assertThatThrownBy(() -> relay.amend(Amendment.undo(call)))
         .hasMessageContaining("amend that action");
+    relay.decide(relay.decisions().getFirst().keep());
     relay.revoke("till");
     assertThat(relay.get(balance, "bob")).isZero();
   }
