@@ -151,6 +151,20 @@ class ClientTest(unittest.TestCase):
         session.save("shop", "items", "py-interrupted", row)
         self.assertEqual(client.session().get("shop", "items", "py-interrupted")["note"], "open")
 
+    def test_repeating_a_save_after_a_newer_one_hides_no_later_save(self):
+        client = self.connect()
+        session = client.session()
+        session.insert("shop", "items", "py-repeat", {"note": "open"})
+        row = session.get("shop", "items", "py-repeat")
+        held = ("shop", "items", "py-repeat", {**row, "note": "held"})
+        lossy = self.connect([self.proxy(LosesAnswers)], deadline=1)
+        with mock.patch.object(client, "_connection", lossy._connection), self.assertRaises(Refused):
+            session.save(*held, idempotency_key="held")
+        session.save("shop", "items", "py-repeat", {**row, "note": "done"})
+        session.save(*held, idempotency_key="held")
+        session.save(*held)
+        self.assertEqual(client.session().get("shop", "items", "py-repeat")["note"], "held")
+
     def test_a_save_puts_back_what_a_save_with_no_answer_changed(self):
         client = self.connect()
         session = client.session()

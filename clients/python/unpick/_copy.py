@@ -11,6 +11,9 @@ class RowCopy:
         self.select = select
         self._applied: set[str] = set()
         self._edited = False
+        # The fields of the saves whose outcome was unknown, and of the last save.
+        self._doubted: set[str] = set()
+        self._last_saved = ""
         # More than one after a save whose outcome is unknown.
         self._possible = [_snapshot(fields)]
 
@@ -29,11 +32,20 @@ class RowCopy:
             kept = {name: value for name, value in row.items() if clear is not None and name not in clear}
             return {**kept, **_snapshot(fields)}
 
+        saved = _json.dumps(fields)
+        # The answer to a repeat may be about a save from before the last.
+        overtaken = saved in self._doubted and saved != self._last_saved
+        if not overtaken:
+            self._last_saved = saved
         if action is None:
+            self._doubted.add(saved)
+        else:
+            self._applied.add(action)
+            self._doubted.discard(saved)
+        if action is None or overtaken:
             rows = [*self._possible, after(self._possible[-1])]
         else:
             rows = [after(row) for row in self._possible]
-            self._applied.add(action)
         self._possible = list({_json.dumps(row): row for row in rows}.values())
         self._edited = True
 

@@ -20,6 +20,11 @@ final class RowCopy {
 
   private boolean edited;
 
+  /** The fields of the saves whose outcome was unknown, and of the last save. */
+  private final Set<String> doubted = new HashSet<>();
+
+  private @Nullable String lastSaved;
+
   /** The saves of it that have no answer yet. */
   final List<Request.Edit> underway = new ArrayList<>();
 
@@ -64,8 +69,16 @@ final class RowCopy {
       return; // It was repeated under its key.
     }
     edited = true;
+    // The answer to a repeat may be about a save from before the last.
+    boolean overtaken = doubted.contains(edit.fields()) && !edit.fields().equals(lastSaved);
+    lastSaved = overtaken ? lastSaved : edit.fields();
+    if (action == null) {
+      doubted.add(edit.fields());
+    } else {
+      doubted.remove(edit.fields());
+    }
     Stream<ObjectNode> rows =
-        action != null
+        action != null && !overtaken
             ? possible.stream().map(row -> after(row, edit, replaced))
             : Stream.concat(
                 possible.stream(), Stream.of(after(possible.getLast(), edit, replaced)));

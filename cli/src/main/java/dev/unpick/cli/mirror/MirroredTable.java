@@ -154,7 +154,21 @@ final class MirroredTable {
         sql.run("alter table %s add %s %s".formatted(qualified, column.quoted(), column.type));
       }
     }
-    return whole;
+    return whole
+        && columnIdentities()
+            .containsAll(kept.stream().filter(it -> it.startsWith("#" + table + ".")).toList());
+  }
+
+  /** For the layout. A column that is dropped and added again has another number, and no values. */
+  List<String> columnIdentities() throws SQLException {
+    return sql.texts(
+        """
+        select ? || attname || ' ' || attnum from pg_attribute
+        where attrelid = to_regclass(?) and attname = any (?::text[])
+        """,
+        "#" + table + ".",
+        qualified,
+        columns.values().stream().map(Column::name).toArray(String[]::new));
   }
 
   /** During a deployment, the node that gave the schema may lack a field that rows have had. */
@@ -199,6 +213,21 @@ final class MirroredTable {
       }
       sql.run(upsert(), parameters.toArray());
     }
+  }
+
+  /** Empties rows that are about to be written, unless a foreign key would pass that on. */
+  void vacate(List<FeedPage.Row> rows) throws SQLException {
+    String emptied =
+        columns.values().stream().map(it -> ", " + it.quoted() + " = default").collect(joining());
+    sql.run(
+        """
+        update %s set _copy = _copy%s where _key = any (?::text[]) and not exists (
+          select from pg_constraint
+          where confrelid = to_regclass(?) and confupdtype not in ('a', 'r') and confkey <> '{1}')
+        """
+            .formatted(qualified, emptied),
+        keys(rows),
+        qualified);
   }
 
   int lastCopy() throws SQLException {

@@ -16,6 +16,7 @@ final class RefusedRows {
 
   private static final Duration RETRY = Duration.ofSeconds(5);
   private static final int RETRIED_AT_ONCE = 64;
+  private static final int RETRIED_TOGETHER = 1024;
 
   interface Writer {
     void write(List<FeedPage.Row> rows) throws SQLException;
@@ -57,13 +58,17 @@ final class RefusedRows {
     if (rows.isEmpty()) {
       return 0;
     }
+    forget(rows);
+    return writeOrHalve(rows, writer);
+  }
+
+  private void forget(List<FeedPage.Row> rows) throws SQLException {
     if (any) {
       sql.run(
           "delete from unpick_mirror.refused where service = ? and name = any (?::text[])",
           service,
           rows.stream().map(RefusedRows::name).toArray(String[]::new));
     }
-    return writeOrHalve(rows, writer);
   }
 
   private int writeOrHalve(List<FeedPage.Row> rows, Writer writer) throws SQLException {
@@ -90,25 +95,30 @@ final class RefusedRows {
   }
 
   /** Tries some again now and then, since the index or the constraint may have gone. */
-  void retry(Writer writer) throws SQLException {
+  void retry(Writer writer, Writer together) throws SQLException {
     if (any && System.nanoTime() - nextRetryNanos >= 0) {
-      retryNow(writer);
+      retryNow(writer, together);
     }
   }
 
-  void retryNow(Writer writer) throws SQLException {
-    while (write(longestUntried(), writer) > 0) {
+  /** The second writer gets all that the first cannot write, as one. */
+  void retryNow(Writer writer, Writer together) throws SQLException {
+    while (write(longestUntried(RETRIED_AT_ONCE), writer) > 0) {
       // So may more.
+    }
+    List<FeedPage.Row> rest = longestUntried(RETRIED_TOGETHER);
+    if (rest.size() > 1 && sql.refusalOf(() -> together.write(rest)) == null) {
+      forget(rest);
     }
     nextRetryNanos = System.nanoTime() + RETRY.toNanos();
   }
 
-  private List<FeedPage.Row> longestUntried() throws SQLException {
+  private List<FeedPage.Row> longestUntried(int most) throws SQLException {
     return sql
         .texts(
             "select change from unpick_mirror.refused where service = ? order by tried_at limit ?",
             service,
-            RETRIED_AT_ONCE)
+            most)
         .stream()
         .map(change -> Json.read(change, FeedPage.Row.class))
         .toList();

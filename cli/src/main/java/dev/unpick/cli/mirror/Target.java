@@ -109,6 +109,7 @@ final class Target implements AutoCloseable {
       if (selection.includes(service, table.name()) || mirrored.wasMirrored(kept)) {
         whole &= mirrored.prepare(kept, lastCopy);
         layout.addAll(mirrored.layout());
+        layout.addAll(mirrored.columnIdentities());
         names.add(mirrored.qualified());
         tables.put(table.name(), mirrored);
       }
@@ -189,9 +190,9 @@ final class Target implements AutoCloseable {
     refused.write(rows, this::writeRows);
     if (copying && !page.copying()) {
       deleteUncopied();
-      refused.retryNow(this::writeRows);
+      refused.retryNow(this::writeRows, this::swapRows);
     } else if (page.caughtUp()) {
-      refused.retry(this::writeRows);
+      refused.retry(this::writeRows, this::swapRows);
     }
     String refusal = refused.describe();
     int moved =
@@ -234,6 +235,16 @@ final class Target implements AutoCloseable {
         gone = table.uncopied(copy, gone.getLast().key(), DELETED_AT_ONCE);
       }
     }
+  }
+
+  /** Rows that take each other's values can pass a unique index in no order. */
+  private void swapRows(List<FeedPage.Row> rows) throws SQLException {
+    for (var table : tables.entrySet()) {
+      table
+          .getValue()
+          .vacate(rows.stream().filter(row -> row.table().equals(table.getKey())).toList());
+    }
+    writeRows(rows);
   }
 
   private void writeRows(List<FeedPage.Row> rows) throws SQLException {

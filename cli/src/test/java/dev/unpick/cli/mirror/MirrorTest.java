@@ -88,7 +88,10 @@ class MirrorTest extends MirrorFixture {
     mirror();
     assertThat(things()).isEqualTo(all.subList(0, 2));
 
-    for (String change : List.of("alter table %s drop \"select\"", "drop table %s")) {
+    for (String change :
+        List.of(
+            "alter table %s drop \"select\"",
+            "alter table %s drop \"select\", add \"select\" text", "drop table %s")) {
       TestPostgres.run(database, change.formatted("\"Shop\".order"));
       mirror();
       assertThat(things()).isEqualTo(all.subList(0, 2));
@@ -232,6 +235,21 @@ class MirrorTest extends MirrorFixture {
     sql("delete from notes");
     mirror();
     assertThat(keys("order")).isEmpty();
+  }
+
+  @Test
+  void rowsThatSwapValuesUnderAUniqueIndexArrive() throws Exception {
+    test.as("ann").insert(THING, "a", Map.of("select", "one", "sold", 1));
+    test.as("ann").insert(THING, "b", Map.of("select", "two", "sold", 2));
+    mirror();
+    sql("create unique index on \"Shop\".order (\"select\")");
+    test.as("ann").set(NOTE, "a", "two");
+    test.as("ann").set(NOTE, "b", "one");
+
+    mirror();
+
+    assertThat(ask(database, "select \"select\" || sold from \"Shop\".order order by _key"))
+        .containsExactly("two1", "one2");
   }
 
   @Test
