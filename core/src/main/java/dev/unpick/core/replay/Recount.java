@@ -105,35 +105,32 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
   }
 
   private static long counters(Write write, Schema schema) {
-    return write.isWholeRow()
+    return write.isWholeRow() && !write.values().exists()
         ? 0
         : (write.setMask() | write.addMask()) & schema.counters(write.row().table());
   }
 
   private void book(Revised stored, Revision draft, Schema schema) {
     Revision published = stored.standing();
+    boolean amended = !draft.verdicts().equals(stored.verdicts());
     // Whoever decides about an action has seen what it did.
     boolean knowingly =
-        draft.verdicts().sum().isCancelledKnowingly()
-            || (published.awaitsDecision() && !draft.verdicts().equals(stored.verdicts()));
+        draft.verdicts().sum().isCancelledKnowingly() || (published.awaitsDecision() && amended);
     Doubt doubt = published.awaitsDecision() ? published.doubt() : null;
     Debt open = doubt == null ? null : doubt.debt();
     for (Write first : stored.action().run().writes()) {
       Write was = published.run().write(first.row());
-      for (long rest = was == null ? 0 : counters(first, schema); rest != 0; rest &= rest - 1) {
+      if (was == null) {
+        continue;
+      }
+      for (long rest = counters(first, schema); rest != 0; rest &= rest - 1) {
         int cell = Cells.first(rest);
         long found = first.before().get(cell).count();
         var add = new Add(first.row(), cell, changeOf(first, cell));
         int sign = Long.signum(add.amount());
-        long taken;
-        if (first.sets(cell)) {
-          taken = draft.run().isCancelled() ? sign * add.amount() : 0;
-        } else {
-          long had = Math.min(sign * add.amount(), sign * added(was, cell));
-          taken = had <= 0 ? 0 : had - sign * added(draft.run().write(first.row()), cell);
-        }
-        if (taken > 0 && !knowingly) {
-          debts.add(new Add(first.row(), cell, -sign * taken));
+        long fix = knowingly ? 0 : fixFor(first, was, draft, cell, amended);
+        if (fix != 0) {
+          debts.add(new Add(first.row(), cell, fix));
         }
         // Its question stood for the later adds too, so the next of them is asked about.
         if (open != null
@@ -152,6 +149,39 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
         }
       }
     }
+  }
+
+  /**
+   * The add that would have done by hand what a draft does to a write. A larger amount counts only
+   * if a person has amended it: after a replay's, the next sale would look like that add.
+   */
+  private static long fixFor(
+      Write first, Write published, Revision draft, int cell, boolean amended) {
+    Write now = draft.run().write(first.row());
+    long amount = first.values().get(cell).count();
+    int sign = Long.signum(amount);
+    if (!first.sets(cell)) {
+      long had = sign * Math.min(sign * amount, sign * added(published, cell));
+      long fix = added(now, cell) - had;
+      return (sign * had > 0 && sign * fix < 0) || (amended && added(published, cell) == amount)
+          ? fix
+          : 0;
+    }
+    if (draft.run().isCancelled()) {
+      return first.isWholeRow() ? 0 : -changeOf(first, cell);
+    }
+    if (!gives(published, cell)
+        || published.values().get(cell).count() != amount
+        || now == null
+        || !gives(now, cell)) {
+      return 0;
+    }
+    long fix = now.values().get(cell).count() - amount;
+    return amended || sign * fix < 0 ? fix : 0;
+  }
+
+  private static boolean gives(Write write, int cell) {
+    return write.sets(cell) && !write.dormant() && (!write.isWholeRow() || write.values().exists());
   }
 
   static long added(@Nullable Write write, int cell) {

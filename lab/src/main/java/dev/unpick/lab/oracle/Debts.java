@@ -105,6 +105,7 @@ final class Debts {
     boolean revised = !subject.recorded().revisions().isEmpty();
     Run first = subject.action().run();
     if (revised) {
+      given(subject, first).forEach(amount -> sets.putIfAbsent(amount.counter(), Position.START));
       for (Run run : List.of(first, subject.earlier().current())) {
         changes(subject, run).forEach(amount -> sets.putIfAbsent(amount.counter(), Position.START));
       }
@@ -143,10 +144,19 @@ final class Debts {
     if (now.run().isCancelled() && !undone) {
       Amount.addedBy(subject, before.run()).forEach(amount -> takeBack(subject, amount));
     }
-    boolean decided =
-        undone
-            || (before.awaitsDecision()
-                && !before.verdicts().entries().equals(now.verdicts().entries()));
+    boolean amended = !before.verdicts().entries().equals(now.verdicts().entries());
+    boolean decided = undone || (before.awaitsDecision() && amended);
+    List<Amount> published = given(subject, before.run());
+    for (Amount first : decided ? List.<Amount>of() : given(subject, subject.action().run())) {
+      for (Amount right : given(subject, now.run())) {
+        long by = right.added() - first.added();
+        if (right.counter().equals(first.counter())
+            && published.contains(first)
+            && (amended || by * Long.signum(first.added()) < 0)) {
+          owe(subject, first.of(Long.signum(by)), Math.abs(by));
+        }
+      }
+    }
     Debt standsFor = before.awaitsDecision() ? Objects.requireNonNull(before.doubt()).debt() : null;
     List<Amount> adds = Amount.addedBy(subject, subject.action().run());
     for (Amount first : changes(subject, subject.action().run())) {
@@ -161,10 +171,13 @@ final class Debts {
               : had > 0 ? had - sign * addedTo(subject, first, now.run()) : 0;
       if (!decided) {
         owe(subject, first.of(-sign), lost);
+        if (amended
+            && adds.contains(first)
+            && addedTo(subject, first, before.run()) == first.added()) {
+          owe(subject, first.direction(), -lost);
+        }
       }
-      boolean gone =
-          now.run().isCancelled()
-              || (Fallback.ran(now) && addedTo(subject, first, now.run()) != first.added());
+      boolean gone = now.run().isCancelled() || isPassedOver(subject, first, now);
       if (standsFor != null
           && !standsFor.exact()
           && first.isOn(standsFor)
@@ -194,6 +207,21 @@ final class Debts {
         owe(subject, first.of(-sign), 1);
       }
     }
+  }
+
+  /** The values that a run gives to counters, by sets or in new rows. */
+  private List<Amount> given(Subject subject, Run run) {
+    var given = new ArrayList<Amount>();
+    for (Write write : run.writes()) {
+      boolean counts = !write.dormant() && (!write.isWholeRow() || write.values().exists());
+      for (int cell : counts ? deployed.counters(subject, write.row()) : List.<Integer>of()) {
+        if (write.sets(cell)) {
+          given.add(
+              new Amount(subject.partition(), write.row(), cell, write.values().get(cell).count()));
+        }
+      }
+    }
+    return given;
   }
 
   /** By how much a run has moved counters, by adds or by sets. */
@@ -257,9 +285,7 @@ final class Debts {
       balance.noted = true;
       return debt;
     }
-    if (Fallback.ran(now)
-        ? addedTo(subject, amount, now.run()) != amount.added()
-        : !cites(subject, amount)) {
+    if (isPassedOver(subject, amount, now)) {
       return null;
     }
     if (matched || !Fallback.ran(now)) {
@@ -272,6 +298,13 @@ final class Debts {
     balance.asked = isUnsetSince(amount, balance.last);
     balance.open = balance.debts = 0;
     return debt;
+  }
+
+  /** Whether an add has another amount now, or its action is in a doubt about something else. */
+  private static boolean isPassedOver(Subject subject, Amount add, Revision now) {
+    return Fallback.ran(now)
+        ? addedTo(subject, add, now.run()) != add.added()
+        : !cites(subject, add);
   }
 
   private static boolean cites(Subject subject, Amount counter) {

@@ -10,6 +10,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.Decision;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -209,6 +210,26 @@ final class FixByHandTest {
     ActionId fix = depot.charge("clerk", 30);
 
     unpick.revoke("bot");
+
+    assertAskedAbout(fix);
+  }
+
+  @Test
+  void soIsOneOfAStocktakeThatIsAmended() {
+    ActionId stocktake = unpick.as("owner").set(Depot.OWED, "ann", 10L).action();
+    ActionId fix = depot.charge("clerk", 90);
+
+    unpick.amend(Depot.change(stocktake, "fields", Map.of("owed", 100)));
+
+    assertAskedAbout(fix);
+  }
+
+  @Test
+  void andOneOfAnAddThatIsAmendedUpwards() {
+    ActionId typo = depot.charge("till", 10);
+    ActionId fix = depot.charge("clerk", 90);
+
+    unpick.amend(Depot.change(typo, "amount", 100));
 
     assertAskedAbout(fix);
   }
