@@ -196,9 +196,9 @@ final class Rerun {
         && orders.isNone();
   }
 
-  /** A fact is run again for a patch. Any other code may run it only on what it saw. */
+  /** A patch runs a fact again. One that was in doubt or cancelled runs only on what it saw. */
   private boolean isGivenCode(Run last, String input) {
-    return (past.voids().isEmpty() && hearing.isRecoded())
+    return (past.voids().isEmpty() && hearing.isRecoded() && published.isExecuted())
         || (!patches.isEmpty()
             && last.input().equals(input)
             && source.firstChange(last.reads()) == null);

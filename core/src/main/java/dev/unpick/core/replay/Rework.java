@@ -42,11 +42,12 @@ final class Rework {
             && hearing.orders.restored().isEmpty());
   }
 
-  /** A patch passes over what is cancelled, so that is made up for when it comes back. */
+  /** A patch reaches only the last run, and none of an action that is cancelled. */
   private boolean recodes() {
     return !hearing.isCancelled()
         && (hearing.isRecoded()
-            || (!hearing.patches.isEmpty() && hearing.published.run().isCancelled()));
+            || (!hearing.patches.isEmpty()
+                && (takesBack() || hearing.published.run().isCancelled())));
   }
 
   /** Gives the hearing its past, once. Returns whether that has changed it. */

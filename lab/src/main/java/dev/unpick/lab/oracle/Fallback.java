@@ -97,7 +97,7 @@ final class Fallback {
         isAnother = !next.equals(ranOn) && (isAnother || (withdrawn && !next.equals(offered)));
         offered = next;
       }
-      withdrawn = next == null;
+      withdrawn = next == null && (withdrawn || index == 0 || all.get(index - 1).offered() != null);
       Doubt doubt = revision.doubt();
       if (!isJudged
           && ran(revision)

@@ -195,7 +195,8 @@ final class Judge {
   /** A kept run that was reworked, or is patched, is what today's code makes of what it saw. */
   private Run redone(Subject subject, Run kept) {
     Revision latest = subject.recorded().latest();
-    boolean due = isRecoded(subject) || (latest != null && latest.reworked() != null);
+    boolean due =
+        patches(subject).lastOrder() != 0 || (latest != null && latest.reworked() != null);
     Deployed.Choice code = due && kept.isDone() ? code(subject, kept.input()) : null;
     if (code == null || code.presence() != Presence.LOADED) {
       return kept;
@@ -320,14 +321,13 @@ final class Judge {
     return latest != null && orders(subject).hasInputFrom(latest.repair());
   }
 
-  /** A patch runs a fact again. So does its end, or any repair that leaves all that it saw. */
+  /** Patched code runs a fact on what it saw, and on what the patch itself has changed. */
   private boolean isGivenCode(Subject subject, String input) {
     var fallback = new Fallback(subject, rulings);
-    Patches.Naming patches = patches(subject);
-    if (patches.lastOrder() != 0 && stands(subject, fallback.run(false), input)) {
-      return true;
-    }
-    return (fallback.newlyVoid.isEmpty() || isRecodedSince(subject)) && isRecoded(subject);
+    return (patches(subject).lastOrder() != 0 && stands(subject, fallback.run(false), input))
+        || ((fallback.newlyVoid.isEmpty() || isRecodedSince(subject))
+            && isRecoded(subject)
+            && Fallback.ran(subject.earlier().standing()));
   }
 
   private @Nullable Cause causeAfterRunning(Subject subject, Run last, Run run, String input) {

@@ -97,7 +97,9 @@ public record PastRuns(
       instead.put(reworked.repair(), reworked);
     }
     var offers = new Offers(offered);
-    for (Revision revision : revised.revisions().reversed()) {
+    List<Revision> all = revised.revisions();
+    for (int index = all.size() - 1; index >= 0; index--) {
+      Revision revision = all.get(index);
       if (ended.contains(revision.repair())) {
         continue;
       }
@@ -105,7 +107,10 @@ public record PastRuns(
       if (revision.reworked() != null) {
         instead.putIfAbsent(revision.reworked().repair(), revision.reworked());
       }
-      offers.before(revision.offered());
+      // A withdrawal counts only for the repair that made it.
+      if (revision.offered() != null || index == 0 || all.get(index - 1).offered() != null) {
+        offers.before(revision.offered());
+      }
       if (isWanted.test(revision)) {
         return offers.isSameCall(revision.offered())
             ? instead.getOrDefault(revision.repair(), revision)

@@ -257,10 +257,10 @@ final class VoidRunsTest {
   void revokingAnAmendersAuthorEndsTheRunsThatItCausedElsewhere() {
     ActionId price = unpick.as("clerk").set(Depot.PRICE, "ann", Depot.UNLUCKY).action();
     depot.place();
-    var raise = Amendment.replace(price, Depot.members("fields", Map.of("price", 999_998)));
+    var raise = Amendment.replace(price, Depot.members("fields", Map.of("price", 998)));
     var order = new AmendmentOrder(List.of(raise), "a test", null, null);
     unpick.apply(depot.operator.amend(new Control.Author("rogue", "a test", ""), order));
-    depot.assertOwed(999_998);
+    depot.assertOwed(998);
 
     unpick.revoke("rogue");
 
@@ -282,6 +282,51 @@ final class VoidRunsTest {
 
     assertThat(depot.card()).containsExactly(999L);
     assertThat(depot.note()).isEqualTo("second");
+    assertThat(depot.asked()).containsExactly("fact-changed");
+  }
+
+  @Test
+  void aPatchRunsAFactThatIsInDoubtOnWhatItSaw() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("bot", 999);
+    depot.place();
+    unpick.revoke("bot");
+    depot.decide("keep");
+    depot.deploy(Depot.ledger(3).fact());
+
+    unpick.patch(Depot.CHARGE, 2, 3);
+
+    depot.assertOwed(1002);
+    assertThat(depot.asked()).containsExactly("fact-changed");
+  }
+
+  @Test
+  void aPatchOutlastsTheReopeningOfAnAmendment() {
+    depot.price("bot", 999);
+    ActionId charge = depot.citingCharge("till", 100);
+    unpick.revoke("bot");
+    RepairView amendment = unpick.amend(Depot.change(charge, "amount", 200));
+    depot.deploy(Depot.ledger(3));
+    unpick.patch(Depot.CHARGE, 1, 3);
+
+    depot.reopen(amendment);
+
+    depot.assertOwed(103);
+  }
+
+  @Test
+  void aWithdrawalThatIsTakenBackMakesNoNewCallOfAFact() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("bot", 999);
+    ActionId sale = unpick.as("till").call(Depot.PLACE, new Depot.Order("ann")).action();
+    ActionId fact = depot.lastCall();
+    RepairView withdrawal = unpick.amend(Amendment.undo(sale));
+    depot.reopen(unpick.amend(Amendment.undo(fact)));
+    unpick.revoke("bot");
+
+    depot.reopen(withdrawal);
+
+    depot.assertOwed(999);
     assertThat(depot.asked()).containsExactly("fact-changed");
   }
 }
