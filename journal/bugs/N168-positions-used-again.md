@@ -10,7 +10,7 @@ restore takes longer than the ceiling's 250 ms, so this needs positions that a f
 **Fix.** A partition goes past its lost positions as soon as the coordinator or a peer shows it a stamp of them. For what it records before that, a leader whose
 ceiling is over a second ahead first skips up to a million positions, by the time of day (`Clock.skipLost`). That makes a collision unlikely, and not impossible.
 
-**What failed.** Skipping half of the time since the ceiling was set excluded collisions, but [a slow clock made it skip minutes](N324-a-slow-clock-puts-positions-ahead.md).
+**What failed.** Skipping half of the time since the ceiling was set excluded collisions, but [a slow clock made it skip minutes](N326-a-slow-clock-puts-positions-ahead.md).
 
 **Not chosen.** Comparing the calls themselves would have left an effect's key, which comes from the position, to be used twice.
 

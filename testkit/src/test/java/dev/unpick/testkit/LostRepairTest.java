@@ -173,6 +173,33 @@ final class LostRepairTest {
   }
 
   @Test
+  void norIfTheStopIsWhatWasLost() {
+    RepairView repair = withhold();
+    Group.Point point = shop.ledger.point();
+    unpick.stop(repair);
+    int requests = unpick.receivers().log().size();
+
+    resume(shop.ledger, point);
+
+    assertBothHold("aPb");
+    assertThat(unpick.receivers().log()).hasSize(requests);
+  }
+
+  @Test
+  void aVoidThatLeftBetweenTwoLostRepairsIsMadeUpForOrAskedAbout() {
+    Group.Point point = shop.ledger.point();
+    unpick.revoke("bot");
+    RepairView reinstatement = withhold(new Control.Reinstate(unpick.author(), "bot", false));
+    resume(shop.ledger, point);
+
+    unpick.apply(reinstatement);
+
+    assertBothHold("aPb");
+    int standing = unpick.receivers().standing(TillAndLedger.PAYMENT).size();
+    KnownBug.stillBreaks(() -> assertThat(standing + causes().size()).isOne());
+  }
+
+  @Test
   void aPatchAndAnAmendmentAreCarriedOutAgain_once() {
     Table bins = Table.of("depot", "bins");
     Field<Long> size = bins.integer("size");
@@ -205,10 +232,13 @@ final class LostRepairTest {
   record Fill(String bin, long size) {}
 
   private RepairView withhold() {
-    shop.ledger.holdRepair(true);
     var revocation = new Ruling.Revoke("bot", 0, Long.MAX_VALUE);
-    RepairView repair =
-        unpick.order(new Control.Revoke(unpick.author(), List.of(revocation), false));
+    return withhold(new Control.Revoke(unpick.author(), List.of(revocation), false));
+  }
+
+  private RepairView withhold(Control plan) {
+    shop.ledger.holdRepair(true);
+    RepairView repair = unpick.order(plan);
     unpick.order(new Control.Apply(unpick.author(), repair.id(), 0L));
     shop.ledger.holdRepair(false);
     unpick.await(repair, RepairView.State.NEEDS_APPROVAL);

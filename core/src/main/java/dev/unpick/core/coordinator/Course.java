@@ -104,6 +104,10 @@ final class Course {
     return caughtUpRulings == repair.rulings.size();
   }
 
+  boolean redoes() {
+    return repair.redo != null;
+  }
+
   boolean isOverLimit() {
     return overLimit;
   }

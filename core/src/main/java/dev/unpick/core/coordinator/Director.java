@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class Director {
 
   void direct(Books books, RevocationLog revocations, Collection<Course> courses, long now) {
     Directive.Standing standing = books.standing(revocations.version());
+    boolean redoing = courses.stream().anyMatch(Course::redoes);
     long furthestClock = reports.furthestClock();
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
@@ -59,7 +61,7 @@ final class Director {
               books.followUpsTaken.getOrDefault(partition, 0L),
               books.changedEffects,
               books.nettingLostThrough.getOrDefault(partition, 0L),
-              List.copyOf(books.withheld),
+              withheld(books, report, redoing),
               List.copyOf(books.awaitingResults),
               courses.stream().map(course -> course.drive(partition)).toList());
       Last last = sent.get(partition);
@@ -75,6 +77,13 @@ final class Director {
                 ControlCodec.DIRECTIVE.encode(directive), Lineage.Mandate.CODEC.encode(mandate)));
       }
     }
+  }
+
+  /** A partition that went back may lack the take-back of a repair that has been released since. */
+  private static List<Long> withheld(Books books, @Nullable Report report, boolean redoing) {
+    return redoing && report != null
+        ? Stream.concat(books.withheld.stream(), report.withheld().stream()).distinct().toList()
+        : List.copyOf(books.withheld);
   }
 
   private static long lastChange(Directive directive) {
