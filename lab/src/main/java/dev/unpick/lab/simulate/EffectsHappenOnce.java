@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private final Catalog heard;
   private final Checker changes;
+  private final List<Decision> left = new ArrayList<>();
   private final MemoryCluster cluster;
   private final Replicas replicas;
   private final Repairs repairs;
@@ -39,7 +40,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
     heard = application.asHeard();
     changes =
         application.changesKinds()
-            ? new EffectsOutliveDeployments(application, cluster, replicas, rollout)
+            ? new EffectsOutliveDeployments(application, cluster, replicas, rollout, left)
             : new Checker() {};
     this.cluster = cluster;
     this.replicas = replicas;
@@ -62,6 +63,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   void left(Decision question) {
     EffectId effect = EffectId.parse(question.id());
     audit.resolved(effect);
+    left.add(question);
     if (question.repair() != 0) {
       words.add(Map.entry(effect, question.repair()));
     }

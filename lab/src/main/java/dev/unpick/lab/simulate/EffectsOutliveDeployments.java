@@ -6,11 +6,13 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
+import dev.unpick.model.view.Decision;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.testkit.Group;
@@ -29,7 +31,11 @@ import java.util.Set;
  * other has one. No deployment leaves an effect or a result to a person.
  */
 record EffectsOutliveDeployments(
-    Application application, MemoryCluster cluster, Replicas replicas, Rollout rollout)
+    Application application,
+    MemoryCluster cluster,
+    Replicas replicas,
+    Rollout rollout,
+    List<Decision> left)
     implements Checker {
   @Override
   public void ended() {
@@ -53,9 +59,14 @@ record EffectsOutliveDeployments(
     }
   }
 
-  /** The services, kinds and references of the effects whose receivers have left them in doubt. */
+  /** The services and references of the effects that wait for a person, or that one has left. */
   private Set<String> inDoubt() {
     var doubts = new HashSet<String>();
+    for (Decision question : left) {
+      int partition = EffectId.parse(question.id()).action().partition();
+      doubts.add(
+          serviceOf(partition) + " " + Objects.requireNonNull(question.effect()).reference());
+    }
     for (Group group : cluster.partitions()) {
       List<EffectView> all =
           Outbox.reading(group.store(), application.catalog(), group.number())
