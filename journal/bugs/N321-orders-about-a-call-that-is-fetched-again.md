@@ -12,4 +12,10 @@ and the repair says `done`.
 **Tried.** Only on paper. The order could note each call's parent and index, and the [redo](../going-back-in-time.md#repairs) could wait for the fetched calls and
 look them up by those. That misses the calls that these make in turn, whose parents have new positions too.
 
+Two more designs were worked through, and not built either.
+
+- The callee tells the caller of each verdict on its call, and the call is fetched as that left it. That also misses the calls further down, and the action would lack the verdict, so nobody could take it back.
+- A person is asked. The redo can see that a verdict names no action, but not which call it meant, nor whether it meant a lost request. So it must ask about every fetched call whose parent is older,
+  and a caller that is down can deliver those long after the redo is done. That needs the orphaned verdicts stored, a repair when the calls come, and a new cause. It is the design to build.
+
 **Test.** `LostRepairTest.aCallThatIsFetchedAgainStaysUndone`, expected to fail.

@@ -96,6 +96,7 @@ final class VerdictOrders {
           plan.amendedActions() + page.size() <= AmendmentOrder.MAX_PER_REPAIR,
           Problem.CONFLICT,
           "One repair takes " + AmendmentOrder.MAX_PER_REPAIR + " amendments");
+      requireNoOtherSender(plan, author.principal());
       RepairView.Order last = plan.orders.getLast();
       if (!plan.incomplete
           || !last.equals(
@@ -111,6 +112,21 @@ final class VerdictOrders {
     plan.incomplete = command.more();
     docket.save(plan);
     return plan;
+  }
+
+  /** Another's last order would mark the plan complete, with a part of the first one's missing. */
+  private static void requireNoOtherSender(Repair plan, String principal) {
+    String sender =
+        plan.orders.reversed().stream()
+            .filter(order -> order.command().equals("amend"))
+            .map(RepairView.Order::principal)
+            .findFirst()
+            .orElse(principal);
+    require(
+        !plan.incomplete || sender.equals(principal),
+        Problem.CONFLICT,
+        "Plan %d awaits the rest of %s's amendments. Wait for those, or discard it"
+            .formatted(plan.id, sender));
   }
 
   private Repair planOrThrow(long id) {

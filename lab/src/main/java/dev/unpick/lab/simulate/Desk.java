@@ -27,8 +27,10 @@ import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -56,6 +58,10 @@ final class Desk {
   private final MemoryCluster cluster;
   private final OrdersAreAsGiven orders;
   private final Set<ActionId> amended = new HashSet<>();
+
+  /** By plan, who has yet to send the rest of its amendments. */
+  private final Map<Long, Viewer> senders = new HashMap<>();
+
   private int count;
 
   /** An answer that was taken, and whether it has to be applied as a plan. */
@@ -179,14 +185,16 @@ final class Desk {
         }
       }
     }
-    Viewer viewer = anOperator();
+    Viewer viewer = senders.getOrDefault(plan, anOperator());
     for (int left = TRIES; left > 0; left--) {
       String reason = "amendment " + count++;
       var order = new AmendmentOrder(List.copyOf(page), reason, plan, more);
       var author = new Control.Author(viewer.caller().principal(), reason, reason);
       orders.note(viewer.caller(), order);
       try {
-        return withRetries(() -> cluster.inspector(viewer).amend(author, order));
+        RepairView sent = withRetries(() -> cluster.inspector(viewer).amend(author, order));
+        senders.compute(sent.id(), (_, _) -> more ? viewer : null);
+        return sent;
       } catch (Refusal e) {
         Set<String> named =
             Set.copyOf(

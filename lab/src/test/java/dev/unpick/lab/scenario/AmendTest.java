@@ -54,6 +54,19 @@ class AmendTest extends Scenario {
   }
 
   @Test
+  void anotherOperatorCannotCompleteAPlanThatIsHalfSent() {
+    ActionId first = a.call(Shop.TAKE, new Amount("tea", 5)).action();
+    ActionId second = a.call(Shop.TAKE, new Amount("tea", 7)).action();
+    RepairView plan = send(null, true, Amendment.undo(first));
+    var order = new AmendmentOrder(List.of(Amendment.undo(second)), "mine", plan.id(), false);
+    var colleague = new Control.Author("colleague", "mine", "");
+
+    assertThatThrownBy(
+            () -> cluster.inspector(Viewer.operator("colleague")).amend(colleague, order))
+        .hasMessageContaining("awaits the rest");
+  }
+
+  @Test
   void aPlanCannotBeAppliedUntilItsLastOrderHasCome() {
     ActionId first = a.call(Shop.TAKE, new Amount("tea", 5)).action();
     ActionId second = a.call(Shop.TAKE, new Amount("tea", 7)).action();
