@@ -210,7 +210,7 @@ final class Rerun {
    */
   private boolean neverHappened(Run last, String input) {
     Run first = action.run();
-    boolean live = action.position().isLive();
+    boolean live = action.home().position().isLive();
     // Before 0.4.0, a withdrawn call's input was not recorded.
     boolean asSent =
         !live || first.isDone() || first.input().isEmpty() || first.input().equals(input);

@@ -269,12 +269,12 @@ final class Judge {
     boolean isFact = handler != null && handler.isFact();
     // A reinstatement brings acknowledged work back, also a call that had not run yet.
     boolean owed =
-        subject.action().position().isLive()
+        subject.action().home().position().isLive()
             && subject.action().run().isCancelled()
             && last.isCancelled();
     Run sent = subject.action().run();
     boolean rewritten =
-        subject.action().position().isLive()
+        subject.action().home().position().isLive()
             && !sent.isDone()
             && !List.of("", input).contains(sent.input())
             && !replaced;
