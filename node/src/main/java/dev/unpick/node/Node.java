@@ -205,7 +205,7 @@ public final class Node implements AutoCloseable {
         .collect(toMap(NodeSpec::name, node -> new Address(node.host(), node.peerPort())));
   }
 
-  private static Placement placement(Cluster cluster, NodeSpec self) throws IOException {
+  private static Placement placement(Cluster cluster, NodeSpec self) {
     return new Placement(
         cluster.groups().stream().map(GroupSpec::nodeNames).toList(),
         cluster.nodes().stream()

@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -219,6 +221,22 @@ class DiskRuleTest {
       group.folders.clear();
 
       assertThat(group.start("b").disk()).isEqualTo(UNPROVEN);
+    }
+  }
+
+  @Test
+  void theMarkOfAnEarlierReleaseProvesNothing() throws IOException {
+    try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+      List.of("a", "b", "c").forEach(group::kill);
+      try (Stream<Path> marks = Files.list(root.resolve("marks-a"))) {
+        for (Path mark : marks.filter(file -> !file.toString().endsWith(".in")).toList()) {
+          Files.write(
+              mark,
+              ByteBuffer.allocate(40).put(Files.readAllBytes(mark), 0, 40).putLong(0, 1).array());
+        }
+      }
+
+      assertThat(group.start("a").disk()).isEqualTo(UNPROVEN);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.unpick.storage;
 
 import dev.unpick.storage.file.Folders;
 import dev.unpick.storage.history.HistoryState;
+import dev.unpick.storage.values.RocksTables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ final class CheckpointFiles {
     for (String name : history.fileNames()) {
       files.add(describe(staging.resolve(name), known.get(name)));
     }
+    RocksTables.verifyManifest(rocksCheckpoint);
     for (Path source : Folders.list(rocksCheckpoint)) {
       Checkpoint.File earlier = known.get(Folders.name(source));
       Path target =

@@ -112,6 +112,31 @@ class DamageTest {
   }
 
   @Test
+  void norForAManifestOfRocksDbThatEndsEarly(@TempDir Path fresh) throws IOException {
+    try (var store = DiskStore.open(fresh, RandomWork.SMALL)) {
+      Path manifest;
+      try (Stream<Path> files = Files.walk(fresh)) {
+        manifest =
+            files
+                .filter(file -> Folders.name(file).startsWith("MANIFEST"))
+                .findFirst()
+                .orElseThrow();
+      }
+      long record = Files.size(manifest);
+      work.play(store, 1);
+      store.checkpoint(1).join();
+      try (var bytes = new RandomAccessFile(manifest.toFile(), "rw")) {
+        // The high byte of that record's length.
+        bytes.seek(record + 5);
+        bytes.write(0x40);
+      }
+
+      assertThatThrownBy(() -> store.checkpoint(2).join())
+          .hasCauseInstanceOf(CorruptStoreException.class);
+    }
+  }
+
+  @Test
   void aTornOrMissingFileIsReportedOnOpening() throws IOException {
     for (Path file : nonEmptyFiles()) {
       byte[] intact = Files.readAllBytes(file);

@@ -39,7 +39,7 @@ public final class SecretsCommand {
     protected Secrets run(Terminal terminal) throws IOException {
       Cluster cluster = clusterOption.read();
       KeyRing ring = KeyRing.createIfMissing(cluster.secrets());
-      Founders.noteIfMissing(cluster);
+      Founders.note(cluster);
       List<String> issued = cluster.tls() ? Certificates.issue(cluster, renew) : List.of();
       terminal.say("The secrets are in " + cluster.secrets());
       if (cluster.tls()) {

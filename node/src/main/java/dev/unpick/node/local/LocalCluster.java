@@ -1,6 +1,7 @@
 package dev.unpick.node.local;
 
 import dev.unpick.node.auth.Certificates;
+import dev.unpick.node.auth.Founders;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
@@ -80,6 +81,11 @@ public final class LocalCluster {
       return;
     }
     KeyRing.createIfMissing(cluster.secrets());
+    try {
+      Founders.note(cluster);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     if (cluster.tls()) {
       Certificates.issue(cluster, false);
     }

@@ -232,25 +232,6 @@ class LostCopiesTest {
   }
 
   @Test
-  @EnabledOnOs(OS.LINUX)
-  void aNodeWhoseSharedLogIsUnreadableCatchesUpAndStartsItAfresh() throws IOException {
-    try (var cluster = new CounterCluster(root, List.of(THREE, THREE)).startAll()) {
-      cluster.add(0);
-      cluster.kill("c");
-      Files.write(
-          GroupsConfig.logFolder(cluster.data("c"), 0).resolve("shared-log-token"), new byte[8]);
-      Path shared = GroupsConfig.sharedLogFolder(cluster.data("c"));
-      Folders.delete(shared);
-      Path file = Files.createDirectory(shared).resolve("00000000000000000001.log1");
-      Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
-
-      cluster.start("c");
-      cluster.awaitCaughtUp("c");
-      await("the file is gone", () -> !Files.isSymbolicLink(file));
-    }
-  }
-
-  @Test
   void rotInTheLogIsFound_andASnapshotSavesWhatItHeld() throws IOException {
     try (var cluster = new CounterCluster(root, List.of(List.of("a")))) {
       cluster.scrubPeriod = Duration.ofMillis(200);

@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Mark implements Closeable {
-  private static final long VERSION = 1;
+  /** Marks of version 1 have no serial numbers, and prove nothing. */
+  private static final long VERSION = 2;
+
   private static final int BYTES = 5 * Long.BYTES;
   private static final byte[] NO_BYTES = {};
 

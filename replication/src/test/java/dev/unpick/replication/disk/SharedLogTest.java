@@ -2,6 +2,7 @@ package dev.unpick.replication.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.Position;
@@ -37,6 +38,24 @@ class SharedLogTest {
     }
     opened.clear();
     start();
+  }
+
+  @Test
+  void aReplicaCanDoWithoutAnUnreadableOne_whichThenStartsAfresh(@TempDir Path node)
+      throws IOException {
+    Path own = Files.createDirectory(node.resolve("own"));
+    Files.write(own.resolve(SharedTail.TOKEN_FILE), new byte[Long.BYTES]);
+    Path unreadable = Files.createDirectories(Segment.pathOf(node.resolve("shared"), 1));
+    try (var log = new SharedLog(node.resolve("shared"))) {
+      assertThatIOException().isThrownBy(() -> new ReplicaDisk(own, null, log, Position.START));
+
+      ReplicaDisk.forgoSharedEntries(own);
+      new ReplicaDisk(own, null, log, Position.START).close();
+      log.discardIfUnreadable();
+
+      assertThat(unreadable).doesNotExist();
+      assertThat(log.append(List.of())).isTrue();
+    }
   }
 
   @Test
