@@ -8,7 +8,7 @@ result handlers, in one of two versions, or none. The ledger's handler gains a s
 `EffectsHappenOnce` judges them as before, with kinds that read either payload. It excuses whatever waits for a person, which would hide most of these faults. So `EffectsOutliveDeployments` allows only the questions that have a reason,
 and checks the receiver of each compensation, and each booking's result.
 
-Four planted faults show that it fires: `void-at-new-receiver`, `result-by-newest-release`, `posting-needs-active-version` and `old-payload-in-new-form`.
+Three planted faults show that it fires: `void-at-new-receiver` at seed 60, `result-by-newest-release` at 18 and `old-payload-in-new-form` at 291. It met a fourth, `posting-needs-active-version`, in one of 100 such runs, so a test holds that.
 
 It found three bugs: [a queued result](bugs/N587-result-cut-for-another-version.md), [a missing copy](bugs/N588-answer-without-its-release.md) and [a moved posting](bugs/N589-moved-posting-finds-no-version.md). Two checks were wrong too.
 The oracle judged a handler's kinds by today's release. The test kit's receivers shared their keys, so a repeat at another receiver was deduplicated.

@@ -10,6 +10,6 @@
 
 **Test.** `BouncedCorrectionsTest`, with seeded stories of repairs, lost answers and late bounces that are judged by what the recipient last got.
 
-**What failed.** Making them take turns was not enough. The stories then found four more ways to a wrong belief: [two corrections taken for one](N590-two-corrections-taken-for-one.md), a bounce that was reported after the price had come back, an offshoot that corrected a message which had been withdrawn, and one that became right without telling its origin. A doubt that had been left was at first dropped by the next repair, which an outside load script showed to lose a mail. It is now asked about again.
+**What failed.** Making them take turns was not enough. The stories then found four more ways to a wrong belief: [two corrections taken for one](N590-two-corrections-taken-for-one.md), a bounce that was reported after the price had come back, an offshoot that corrected a message which had been withdrawn, and one that became right without telling its origin. A doubt that had been left was at first dropped by the next repair, which an outside load script showed to lose a mail. It is now asked about again. With `leave` among the words, the first 23,000 seeds pass. The next failure is the story's own: it takes a question's `sent` for the mail in doubt, and so answers untruthfully.
 
 **Cost.** Two keys in the entry for each correction.

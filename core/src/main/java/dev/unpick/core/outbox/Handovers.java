@@ -55,12 +55,16 @@ final class Handovers {
       return null;
     }
     Run.Effect had = had(entry, byPayload);
-    boolean isCurrent = !entry.left && entry.listing(round.repair) != null;
-    if (had == null && entry.operation == null && entry.question == Cause.LEFT_BEFORE) {
-      // It has only a person's word against sending what it once wanted.
-      had = byPayload || isCurrent ? entry.listings.getLast().subject() : null;
-    }
     return (entry.left && !byPayload) || fits(had, wanted(entry, round), byPayload) ? null : had;
+  }
+
+  /** What an entry once wanted, and has only a person's word against sending, if anything. */
+  Run.@Nullable Effect word(Entry entry, Round round) {
+    if (entry.held != null || entry.operation != null || entry.question != Cause.LEFT_BEFORE) {
+      return null;
+    }
+    Run.Effect left = entry.listings.getLast().subject();
+    return fits(left, wanted(entry, round), false) ? null : left;
   }
 
   /** What an entry wants and does not have, if anything. */
@@ -103,7 +107,8 @@ final class Handovers {
   /** Null if there is nothing to give any more. */
   @Nullable Entry give(Match match, Round round, long now) {
     Entry giver = book.findOrDelivered(match.giver());
-    if (surplus(giver, round, round.byPayload) == null || !detach(giver, now)) {
+    boolean hasWord = !round.byPayload && word(giver, round) != null;
+    if ((!hasWord && surplus(giver, round, round.byPayload) == null) || !detach(giver, now)) {
       return null;
     }
     Entry taker = book.find(match.taker());

@@ -111,6 +111,12 @@ final class Netting {
         if (round.byPayload) {
           offer(round, entry, true);
         }
+        // A word must not take the place of a twin that was sent, so it waits for the second pass.
+        Run.Effect word = handovers.word(entry, round);
+        round.hasMatches |= word != null;
+        if (!round.byPayload) {
+          offer(round, entry, word, true, false);
+        }
       }
       round.cursor = id;
       budget--;
@@ -146,7 +152,12 @@ final class Netting {
 
   private void offer(
       Round round, Entry entry, Run.@Nullable Effect effect, boolean isSurplus, boolean byPayload) {
-    if (effect == null || (!byPayload && isCorrected(entry, effect))) {
+    if (effect == null) {
+      return;
+    }
+    // In the second pass a message that is needed can only meet a word against that very message.
+    boolean isMessage = !byPayload && isCorrected(entry, effect);
+    if (isMessage && (round.byPayload || (isSurplus && handovers.word(entry, round) == null))) {
       return;
     }
     long digest = Hashes.of(Hashes.of(0, effect.kind()), effect.reference());
@@ -155,7 +166,7 @@ final class Netting {
     if (!round.peers.contains(home)) {
       home = round.peers.get(Math.floorMod(digest, round.peers.size()));
     }
-    digest = byPayload ? Hashes.of(digest, effect.payload()) : digest;
+    digest = byPayload || isMessage ? Hashes.of(digest, effect.payload()) : digest;
     send(round, home, new Offer(digest, isSurplus, byPayload, entry.id));
   }
 

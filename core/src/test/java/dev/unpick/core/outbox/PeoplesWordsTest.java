@@ -18,6 +18,8 @@ import dev.unpick.model.history.Status;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each question has a truthful answer, after which the record says what the receiver holds. */
 class PeoplesWordsTest {
@@ -372,5 +374,23 @@ class PeoplesWordsTest {
 
     assertThat(rig.soon()).map(it -> text(it.payload())).containsExactly("-20");
     assertThat(rig.view(id).cause()).isEqualTo(Cause.OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aMailThatWasLeftTakesNotThePlaceOfItsTwinThatWasSent(int gained) {
+    EffectId sent = rig.delivered(effect(MAIL, "ann", "5"));
+    EffectId left = rig.request(effect(MAIL, "ann", "5"));
+    rig.answer(rig.next(), REFUSED);
+    say("LEAVE");
+
+    rig.repair(sent, null);
+    rig.revise(left, null);
+    for (int twin = 0; twin < gained; twin++) {
+      rig.revise(rig.request(null), effect(MAIL, "ann", "5"));
+    }
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).hasSize(gained - 1);
   }
 }
