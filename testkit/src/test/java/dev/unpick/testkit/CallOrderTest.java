@@ -2,11 +2,22 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.view.ActionLabel;
+import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -225,5 +236,45 @@ final class CallOrderTest {
     clerk.call(both, new Item("one", ""));
 
     assertThat(unpick.get(stamp, "one")).doesNotContain(unpick.get(code, "one"));
+  }
+
+  @Test
+  void aRulingOnAPlanFollowsItsCallWhenThePlanMovesThatAgain() {
+    closeWith("ab", "ba");
+    RepairView plan = unpick.plan("bot0");
+    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    List<ActionLabel> listed =
+        Page.all(
+                paging ->
+                    operator.effects(
+                        plan.id(), new EffectFilter(null, null, null, null, false), paging))
+            .stream()
+            .map(AffectedAction::action)
+            .toList();
+    ActionId moved =
+        listed.stream()
+            .filter(each -> each.handler().equals("claim") && !each.id().position().isLive())
+            .findFirst()
+            .orElseThrow()
+            .id();
+    ActionId slot =
+        Page.all(paging -> operator.requests("clerk", TimeRange.ALL, paging)).stream()
+            .filter(
+                each ->
+                    each.action().handler().equals(Action.EDIT)
+                        && each.action().service().equals("hall"))
+            .findFirst()
+            .orElseThrow()
+            .action()
+            .id();
+    ObjectNode asBefore = Json.MAPPER.valueToTree(Map.of("fields", Map.of("bidders", "ba")));
+
+    for (Amendment next : List.of(Amendment.undo(moved), Amendment.replace(slot, asBefore))) {
+      operator.amend(unpick.author(), new AmendmentOrder(List.of(next), "a test", plan.id(), null));
+      unpick.settle();
+    }
+    unpick.apply(plan);
+
+    assertThat(unpick.get(claims, "vase")).isEqualTo("a");
   }
 }

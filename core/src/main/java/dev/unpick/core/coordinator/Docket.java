@@ -176,7 +176,9 @@ final class Docket {
       String name = ruling.principal();
       for (long id : ruling instanceof Ruling.Unblock ? List.<Long>of() : deciders.of(name)) {
         Repair other = Objects.requireNonNull(find(id));
-        if (other.discarded || (other.doneMicros != 0 && other.doneMicros < books().horizon)) {
+        if (other.discarded
+            || (other.doneMicros != 0
+                && Math.max(other.doneMicros, other.latestClock) < books().horizon)) {
           continue;
         }
         Predicate<@Nullable Authority> isCovered =

@@ -58,6 +58,9 @@ final class Repair {
   /** No action that a person decided about or amended in it is earlier. */
   long earliestClock;
 
+  /** Nor is any later. It is 0 if an earlier release took the orders. */
+  long latestClock;
+
   /** The last repair that took its decisions back, or 0. */
   long reopenedBy;
 

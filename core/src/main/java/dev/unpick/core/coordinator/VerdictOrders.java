@@ -68,6 +68,7 @@ final class VerdictOrders {
   private void note(Repair repair, List<Ruling.Verdict> verdicts, int order) {
     for (Ruling.Verdict verdict : verdicts) {
       repair.earliestClock = Math.min(repair.earliestClock, verdict.action().position().clock());
+      repair.latestClock = Math.max(repair.latestClock, verdict.action().position().clock());
     }
     answers.note(repair, order, verdicts);
   }

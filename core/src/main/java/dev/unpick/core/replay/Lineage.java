@@ -71,7 +71,10 @@ final class Lineage {
     for (Position position : positions) {
       StoredAction stored = view.stored(position, null);
       Revised other = stored.revised();
-      if (other != null && other.action().home().equals(home)) {
+      if (other == null) {
+        known.add(
+            position); // Only a draft has had it there, and an order on that plan may name it.
+      } else if (other.action().home().equals(home)) {
         known.add(position);
         first = position.equals(home.position()) ? other.action() : first;
         for (int index = 0; index < other.revisions().size(); index++) {

@@ -1,11 +1,13 @@
 package dev.unpick.lab.oracle;
 
+import dev.unpick.core.history.AddedFields;
 import dev.unpick.lab.oracle.Oracle.Presence;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
@@ -37,6 +39,7 @@ final class Deployed {
   private final Catalog catalog;
   private final List<Store> stores;
   private final List<List<Activation>> activations = new ArrayList<>();
+  private final List<List<AddedFields.Addition>> added = new ArrayList<>();
   private final List<Long> numberedThrough = new ArrayList<>();
   private final BiFunction<Long, Long, Presence> copies;
 
@@ -45,6 +48,9 @@ final class Deployed {
     this.stores = stores;
     this.copies = copies;
     for (Store store : stores) {
+      byte[] fields = store.get(Spaces.META, new byte[] {'n'});
+      added.add(
+          fields == null ? List.of() : Codec.json(AddedFields.class).decode(fields).additions());
       byte[] recorded = store.get(Spaces.META, new byte[] {Releases.TAG});
       Deployment service = catalog.ofPartition(activations.size() + 1);
       activations.add(
@@ -120,6 +126,13 @@ final class Deployed {
       found = activation.clock() < clock ? activation : found;
     }
     return found;
+  }
+
+  /** Whether a table has gained a field since an action. */
+  boolean hasGrownSince(Subject subject, int table) {
+    return added.get(subject.partition() - 1).stream()
+        .anyMatch(
+            field -> field.table() == table && field.clock() >= subject.id().position().clock());
   }
 
   boolean isFact(Subject subject) {

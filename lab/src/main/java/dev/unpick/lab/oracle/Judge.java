@@ -18,8 +18,11 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that say what becomes of one action, given the world just before it. */
@@ -29,6 +32,9 @@ final class Judge {
   private final Deployed deployed;
   private final boolean thorough;
   private final HandFixes handFixes;
+
+  /** By partition and key, where a thorough replay has met a revised action. */
+  private final Set<List<Object>> revisedKeys = new HashSet<>();
 
   Judge(World world, Rulings rulings, Deployed deployed, boolean thorough) {
     this.world = world;
@@ -41,6 +47,9 @@ final class Judge {
   /** Call it once for each action, in the order of its partition. */
   Judgement judge(Subject here) {
     Subject subject = rulings.moves.whole(here, rulings);
+    if (thorough && !subject.recorded().revisions().isEmpty()) {
+      revisedKeys.add(List.of(subject.partition(), subject.action().key()));
+    }
     Judgement right = weigh(subject);
     Orders.Standing orders = orders(subject);
     if (right.cause() != null
@@ -111,10 +120,21 @@ final class Judge {
     return patches(subject).lastOrder() >= (latest == null ? 1 : rulings.order(latest.repair()));
   }
 
-  /** History does not say when a field was added, so this only checks that a row has come back. */
+  /** A question needs a row that has come back. One from before a field needs a question. */
   private Judgement withQuestionAboutRows(Subject subject, Judgement replayed) {
     Revision latest = subject.recorded().latest();
     Doubt claimed = latest != null && latest.restoresIncompleteRow() ? latest.doubt() : null;
+    if (claimed == null
+        && latest != null
+        && !rulings.verdicts.names(subject.id())
+        && restoresOlderRow(subject, replayed.run())) {
+      return new Judgement(
+          replayed.run(),
+          Cause.ROW_INCOMPLETE,
+          false,
+          replayed.wouldSucceed(),
+          replayed.executed());
+    }
     if (claimed == null || !bringsRowBack(subject, replayed.run())) {
       return replayed;
     }
@@ -122,6 +142,30 @@ final class Judge {
     boolean kept = orders.keeps(claimed.seen());
     return new Judgement(
         replayed.run(), claimed.cause(), kept, replayed.wouldSucceed(), replayed.executed());
+  }
+
+  /** Whether it no longer deletes a row, or newly creates one, of a table that has grown since. */
+  private boolean restoresOlderRow(Subject subject, Run run) {
+    Run before = subject.earlier().standing().run();
+    Rows rows = world.rows(subject.partition());
+    return Stream.concat(before.writes().stream(), run.writes().stream())
+        .map(Write::row)
+        .filter(row -> deployed.hasGrownSince(subject, row.table()))
+        .anyMatch(
+            row -> {
+              Write was = before.write(row);
+              Write is = run.write(row);
+              boolean there = rows.get(row).exists();
+              return there
+                  ? was != null
+                      && was.isWholeRow()
+                      && !was.values().exists()
+                      && (is == null || !is.isWholeRow())
+                  : was == null
+                      && is != null
+                      && is.values().exists()
+                      && !Value.Flag.TRUE.equals(before.reads().cell(row, 0));
+            });
   }
 
   private static boolean bringsRowBack(Subject subject, Run run) {
@@ -164,14 +208,16 @@ final class Judge {
         && (plain.isDone() || !replaced)
         && (!failedCall || subject.recorded().revisions().isEmpty())
         && stands(subject, plain, input)) {
-      // What it replaces is no read, so the limit's verdict stands too, whatever is there now.
+      // What it replaces is no read, so the limit's verdict stands once a repair has been at its
+      // key.
+      boolean asFound = !revisedKeys.contains(List.of(subject.partition(), action.key()));
       boolean again =
           thorough
-              && !plain.wasTooLarge()
+              && (asFound || !plain.wasTooLarge())
               && code(subject, input).presence() == Presence.LOADED
               && subject.recorded().revisions().stream()
                   .allMatch(one -> one.verdicts().sum().codeClock() == 0);
-      Run run = again ? execute(world, subject, input, plain) : plain;
+      Run run = again ? execute(world, subject, input, asFound ? null : plain) : plain;
       Cause failure = action.version() == 0 ? Cause.HANDLER_MISSING : Cause.CALL_FAILED;
       return new Judgement(run, failedCall ? failure : null, false, false, true);
     }

@@ -214,7 +214,9 @@ final class Orders {
         case Ruling.OnPrincipal ruled -> {
           withOtherRulings.add(repair.id());
           authors.add(repair.id(), ruled);
-          named.add(ruled.principal());
+          if (!(ruled instanceof Ruling.Unblock)) {
+            named.add(ruled.principal());
+          }
         }
         case Ruling.OnHandler _ -> withOtherRulings.add(repair.id());
         default -> {}

@@ -84,6 +84,13 @@ final class ReportsAreExact implements Checker {
   /** Whether the path ends at an action that one of the repair's own rulings names. */
   private boolean isRuled(Why why) {
     ActionLabel last = why.steps().getLast().affected().action();
+    Revised revised = revised(last.id());
+    // Its run was one of a repair that this one takes back, or whose author it revokes.
+    if (revised != null
+        && revised.revisions().stream()
+            .anyMatch(each -> each.repair() == why.repair() && !each.voids().isEmpty())) {
+      return true;
+    }
     return why.repair() != 0
         && repairs.of(why.repair()).view.rulings().stream()
             .anyMatch(
@@ -92,17 +99,7 @@ final class ReportsAreExact implements Checker {
                         ? homeOf(verdict.action()).equals(homeOf(last.id()))
                         : ruling instanceof Ruling.OnHandler on
                             ? on.patch().handler().equals(last.handler())
-                            : voids(ruling, last.id())
-                                || (last.principal() != null
-                                    && !last.principal().equals(Clients.STAFF)));
-  }
-
-  /** Whether it takes back a repair that had revised the action. */
-  private boolean voids(Ruling ruling, ActionId action) {
-    Revised revised = revised(action);
-    return ruling instanceof Ruling.TakeBack back
-        && revised != null
-        && revised.revisions().stream().anyMatch(revision -> revision.repair() == back.repair());
+                            : last.principal() != null && !last.principal().equals(Clients.STAFF));
   }
 
   private @Nullable Revised revised(ActionId action) {

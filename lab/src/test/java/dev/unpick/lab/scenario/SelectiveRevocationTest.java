@@ -5,6 +5,7 @@ import static dev.unpick.lab.scenario.Shop.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.lab.scenario.Shop.Amount;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -66,6 +67,22 @@ class SelectiveRevocationTest extends Scenario {
 
     assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+  }
+
+  @Test
+  void norIfItsClockHadJumpedAheadUnheard() {
+    Group shop = cluster.partitionOf("shop", "tea");
+    Network.Hold silence = cluster.network().hold((_, _) -> true);
+    shop.skew(Duration.ofMinutes(1));
+    a.call(Shop.TAKE, new Amount("tea", 5));
+    shop.stop(0);
+    RepairView repair = unpick.order(ofTheOffice());
+    shop.start();
+    silence.release();
+    unpick.finish(repair);
+
+    Long stock = unpick.get(STOCK, "tea");
+    KnownBug.stillBreaks(() -> assertThat(stock).isEqualTo(95));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.unpick.testkit.orders;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -266,6 +267,21 @@ final class VoidRunsTest {
 
     depot.assertOwed(0);
     assertThat(depot.asked()).containsExactly("call-failed");
+  }
+
+  @Test
+  void alsoIfTheAmendmentHadJoinedAnotherPlan() {
+    ActionId price = unpick.as("clerk").set(Depot.PRICE, "ann", Depot.UNLUCKY).action();
+    depot.place();
+    var raise = Amendment.replace(price, Depot.members("fields", Map.of("price", 998)));
+    var order = new AmendmentOrder(List.of(raise), "a test", unpick.plan("bot").id(), null);
+    unpick.apply(depot.operator.amend(new Control.Author("rogue", "a test", ""), order));
+    depot.assertOwed(998);
+
+    unpick.revoke("rogue");
+
+    assertThat(depot.asked()).hasSize(1);
+    KnownBug.stillBreaks(() -> depot.assertOwed(0));
   }
 
   @Test
