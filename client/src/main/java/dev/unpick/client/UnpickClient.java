@@ -330,6 +330,12 @@ public final class UnpickClient implements AutoCloseable {
       done.join();
     }
     calls.close();
-    vertx.close().await();
+    // It can wait for ever for a TLS connection that was given up while it was being made.
+    vertx
+        .close()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .completeOnTimeout(null, 10, TimeUnit.SECONDS)
+        .join();
   }
 }

@@ -89,7 +89,11 @@ final class ShopCluster implements AutoCloseable {
   }
 
   private ShopCluster onceHealthy() {
-    try (UnpickClient client = client()) {
+    // A process's first TLS handshake can outlast one attempt.
+    try (UnpickClient client =
+        Clients.builder(cluster, token("admin", Role.OPERATOR))
+            .connectWithin(Duration.ofMinutes(1))
+            .connect()) {
       Operator operator = client.operator(token("admin", Role.OPERATOR));
       long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
       ClusterStatus status;
