@@ -20,4 +20,4 @@ to survive a replay, and no repair can keep them dense: an undone invoice's numb
 | Issue a number only once the frontier has reached its action | One round of all partitions for each such action |
 
 A plan only previews numbers, so a repair that is applied once its plan is complete takes none for a passing draft.
-`WhatRepairsLeaveTest.aRepairThatIsPlannedFirstLeavesNoGapInSerialNumbers` holds that, in place of the test that demanded it of every repair.
+`WhatRepairsLeaveTest.aRepairThatIsPlannedFirstLeavesNoGapInSerialNumbers` holds that. `norDoesOneThatIsAppliedAtOnce` is expected to fail.

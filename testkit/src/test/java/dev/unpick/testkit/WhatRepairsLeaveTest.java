@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -162,22 +163,32 @@ final class WhatRepairsLeaveTest {
     assertThat(behind).containsExactly("ann", "bob", "bot", "cat");
   }
 
-  /**
-   * In the plan, the offer's replay learns of the right seats before it learns of the right share.
-   */
-  @Test
-  void aRepairThatIsPlannedFirstLeavesNoGapInSerialNumbers() {
+  /** The offer's replay learns of the right seats before it learns of the right share. */
+  private @Nullable Long firstTicketAfter(Runnable repair) {
     unpick.as("bot").set(seats, "a", 0L);
     unpick.as("bot").set(quota, "a", 5L);
     passTheQuotaAround(3);
     ann.call(offer, PAIR);
 
-    unpick.apply(unpick.plan("bot"));
+    repair.run();
 
     assertThat(unpick.get(ticket, "a")).isNull();
     ann.set(share, "a", 5L);
     ann.call(offer, PAIR);
-    assertThat(unpick.get(ticket, "a")).isEqualTo(1);
+    return unpick.get(ticket, "a");
+  }
+
+  @Test
+  void aRepairThatIsPlannedFirstLeavesNoGapInSerialNumbers() {
+    assertThat(firstTicketAfter(() -> unpick.apply(unpick.plan("bot")))).isEqualTo(1);
+  }
+
+  @Test
+  void norDoesOneThatIsAppliedAtOnce() {
+    Long first = firstTicketAfter(() -> unpick.revoke("bot"));
+
+    assertThat(first).isNotNull();
+    KnownBug.stillBreaks(() -> assertThat(first).isEqualTo(1));
   }
 
   /** The seats are soon redrafted, and the quota's long history keeps the repair going. */

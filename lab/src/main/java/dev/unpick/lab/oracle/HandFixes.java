@@ -92,7 +92,7 @@ final class HandFixes {
     boolean stays =
         isNew
             ? asks(subject.earlier().latest()) && !rulings.bringsBack(latest.repair())
-            : hanging.stream().noneMatch(doubt -> isBack(subject, doubt.debt()));
+            : hanging.stream().noneMatch(doubt -> isBack(subject, doubt.debt(), repeated));
     return stays || hanging.stream().anyMatch(doubt -> isOwed(subject, doubt.debt(), repeated));
   }
 
@@ -122,11 +122,12 @@ final class HandFixes {
         && (rulings.isBeforeLastOrder(subject.action()) || asks(subject.recorded().latest()));
   }
 
-  private boolean isBack(Subject subject, @Nullable Debt debt) {
+  private boolean isBack(Subject subject, @Nullable Debt debt, List<Amount> repeated) {
     Cause cause = debt == null ? null : causeOf(subject, debt);
     return debt != null
         && cause != null
         && cause.broughtBack
+        && repeated.stream().anyMatch(add -> add.isOn(debt))
         && debts.isNeverSetSince(
             new Amount(subject.partition(), debt.row(), debt.cell(), 0), debt.at());
   }

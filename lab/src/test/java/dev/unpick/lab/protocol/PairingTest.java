@@ -44,6 +44,10 @@ final class PairingTest extends ThreeDepots {
     group(north).restart();
     unpick.finish(repair);
 
-    assertThat(unpick.decisions()).noneMatch(decision -> decision.action().equals(delivery));
+    // The reservation is the first take after the bot's restock, and so has the counter's question.
+    assertThat(unpick.decisions())
+        .singleElement()
+        .matches(
+            it -> !it.action().equals(delivery) && it.doubt().detail().startsWith("It added -3"));
   }
 }

@@ -58,13 +58,14 @@ class HandFixTest extends Scenario {
     add(h, 30);
     add(a, -30);
     add(a, -30);
-    List<ActionId> fixes = List.of(add(h, 30), add(b, 30));
-    add(h, 29);
+    ActionId nearMiss = add(h, 29);
+    ActionId first = add(h, 30);
+    ActionId second = add(b, 30);
     add(h, 30);
 
     unpick.revoke("A");
 
-    assertThat(asked()).isEqualTo(fixes);
+    assertThat(asked()).containsExactly(nearMiss, first, second);
   }
 
   @Test

@@ -48,7 +48,7 @@ class TpccRepairTest {
       stepBoth();
     }
 
-    repairUnderLoad();
+    repairUnderLoad(57);
   }
 
   /** Every later order of a district gets another number, and other orders get delivered. */
@@ -62,7 +62,7 @@ class TpccRepairTest {
       stepBoth();
     }
 
-    repairUnderLoad();
+    repairUnderLoad(73);
   }
 
   @Test
@@ -80,7 +80,7 @@ class TpccRepairTest {
     twin.step("clerk", false);
   }
 
-  private void repairUnderLoad() {
+  private void repairUnderLoad(int questions) {
     assertThat(damaged.column(Customer.BALANCE)).isNotEqualTo(twin.column(Customer.BALANCE));
     TestCluster unpick = damaged.unpick;
 
@@ -96,7 +96,12 @@ class TpccRepairTest {
     assertThat(unpick.decisions())
         .allMatch(each -> each.doubt().cause() == Doubt.Cause.FIXED_BY_HAND)
         .allMatch(each -> each.doubt().subject().equals(Customer.BALANCE.toString()))
-        .hasSizeLessThan(80);
+        .hasSize(questions)
+        .extracting(
+            each ->
+                Objects.requireNonNull(each.doubt().debt()).row()
+                    + each.doubt().detail().replaceAll("It added (-?).*", "$1"))
+        .doesNotHaveDuplicates();
     assertThat(report.changedActions()).isGreaterThan(300);
     assertThat(damaged.brokenConditions()).isEmpty();
     for (Field<Long> field :

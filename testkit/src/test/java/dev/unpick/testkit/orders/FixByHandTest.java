@@ -270,6 +270,7 @@ final class FixByHandTest {
 
     assertAskedAbout(fix);
     assertThat(unpick.decisions().getFirst().doubt().detail()).contains("If so, undo it");
+    depot.assertOwed(-5);
   }
 
   @Test
@@ -283,6 +284,7 @@ final class FixByHandTest {
     unpick.reinstate("bot");
 
     assertAskedAbout();
+    depot.assertOwed(0);
   }
 
   @Test
