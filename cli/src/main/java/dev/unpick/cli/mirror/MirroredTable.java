@@ -243,19 +243,22 @@ final class MirroredTable {
 
   /** The statement that ends a copy. */
   String deletionUnless(int copy) {
-    return "delete from " + qualified + " where _copy <> " + copy;
+    return "delete " + gone(copy);
   }
 
-  /** Deletions of some of the rows that a copy has not named, and that have no refused change. */
+  /** A row whose change was refused is not gone, and deleting it could cascade. */
+  private String gone(int copy) {
+    return """
+    from %s mirrored where _copy <> %s and not exists (
+      select from %s where service = %s and name = %s || mirrored._key collate "default")
+    """
+        .formatted(qualified, copy, RefusedRows.TABLE, Sql.literal(service), Sql.literal(table + " "));
+  }
+
+  /** Deletions of some of the rows that a copy has not named. */
   List<FeedPage.Row> uncopied(int copy, String after, int most) throws SQLException {
-    String query =
-        """
-        select _key from %s mirrored where _copy <> ? and _key > ? and not exists (
-          select from %s where service = ? and name = ? || mirrored._key collate "default")
-        order by _key limit ?
-        """
-            .formatted(qualified, RefusedRows.TABLE);
-    return sql.texts(query, copy, storable(after), service, table + " ", most).stream()
+    String query = "select _key " + gone(copy) + " and _key > ? order by _key limit ?";
+    return sql.texts(query, storable(after), most).stream()
         .map(key -> new FeedPage.Row(table, original(key), null))
         .toList();
   }

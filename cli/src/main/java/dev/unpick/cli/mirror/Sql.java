@@ -15,6 +15,10 @@ record Sql(Connection connection) {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
+  static String literal(String name) {
+    return "'" + name.replace("'", "''") + "'";
+  }
+
   /** Returns how many rows it changed. */
   int run(String statement, @Nullable Object... parameters) throws SQLException {
     try (PreparedStatement bound = bind(statement, parameters)) {

@@ -238,6 +238,21 @@ class MirrorTest extends MirrorFixture {
   }
 
   @Test
+  void aCopyDeletesNoRowWhoseChangeWasRefused() throws Exception {
+    test.as("ann").insert(THING, "tea", Map.of("select", "short"));
+    test.as("ann").insert(SECRET, "tea", Map.of());
+    mirror();
+    sql("alter table \"Shop\".order add check (length(\"select\") < 10)");
+    sql("alter table \"Shop\".secret add foreign key (_key) references \"Shop\".order on delete cascade");
+    test.advance(Duration.ofHours(2));
+    test.as("ann").set(NOTE, "tea", "far too long");
+
+    assertThatThrownBy(this::mirror).hasMessageContaining("the row Shop.order tea");
+
+    assertThat(keys("secret")).containsExactly("tea");
+  }
+
+  @Test
   void rowsThatSwapValuesUnderAUniqueIndexArrive() throws Exception {
     test.as("ann").insert(THING, "a", Map.of("select", "one", "sold", 1));
     test.as("ann").insert(THING, "b", Map.of("select", "two", "sold", 2));

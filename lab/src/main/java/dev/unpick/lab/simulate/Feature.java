@@ -94,7 +94,8 @@ enum Feature {
     if (drawn.contains(PATCHES)) {
       drawn.add(DEPLOYMENTS);
     }
-    if (drawn.contains(OLD_DAMAGE)) {
+    // Traffic that lasts through all turns can make one seed as long as a hundred others.
+    if (drawn.contains(OLD_DAMAGE) || drawn.contains(ENDLESS_TRAFFIC)) {
       drawn.remove(TURNS);
     }
     return drawn;
