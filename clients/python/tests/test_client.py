@@ -165,6 +165,20 @@ class ClientTest(unittest.TestCase):
         session.save(*held)
         self.assertEqual(client.session().get("shop", "items", "py-repeat")["note"], "held")
 
+    def test_repeating_a_save_leaves_other_fields_of_a_newer_read_alone(self):
+        client = self.connect()
+        session, item = client.session(), ("shop", "items", "py-reread")
+        session.insert(*item, {"price": 1, "note": "old"})
+        row = {**session.get(*item), "price": 2}
+        client.session().set(*item, {"note": "new"})
+        lossy = self.connect([self.proxy(LosesAnswers)], deadline=1)
+        with mock.patch.object(client, "_connection", lossy._connection), self.assertRaises(Refused):
+            session.save(*item, row, idempotency_key="reread")
+        session.get(*item)
+        session.save(*item, row, idempotency_key="reread")
+        session.save(*item, row)
+        self.assertEqual(client.session().get(*item)["note"], "old")
+
     def test_a_save_puts_back_what_a_save_with_no_answer_changed(self):
         client = self.connect()
         session = client.session()

@@ -93,6 +93,8 @@ class Session:
         self._citations = Citations()
         # By row, and then by the fields selected, in the order of reading.
         self._copies: dict[tuple[str, str, str], dict[Hashable, RowCopy]] = {}
+        # By row and fields, the saves that may have been saved: their base, and what that held then.
+        self._doubted: dict[Hashable, tuple[RowCopy, list[dict[str, Any]]]] = {}
 
     @property
     def receipts(self) -> list[str]:
@@ -147,11 +149,24 @@ class Session:
         # The cluster compares it with the latest read of all that is saved.
         base = next((copy for copy in reversed(copies) if copy.covers(row)), RowCopy((), {}))
         left = {"left": base.left()} if base.left() else {}
+        name = (service, table, key, _json.dumps(row))
+        first = self._doubted.get(name) if idempotency_key else None
+        # A repeat means what it first meant, whatever has been read since.
+        reread = first is not None and first[0] not in copies
+        base, before = first if first and reread else (base, base.rows())
+        if reread:
+            left = {"left": before}
 
         # Only a save shows the caller's copy of the row. Other edits leave that copy as it was.
         def apply(action: str | None) -> None:
+            self._doubted.pop(name, None)
+            if action is None:
+                self._doubted[name] = (base, before)
             for copy in copies:
-                copy.apply(row, base.select or None, action)
+                if reread:
+                    copy.overlap(row, before)
+                else:
+                    copy.apply(row, base.select or None, action)
 
         try:
             saved = self._write("save", idempotency_key, service=service, table=table, key=key, fields=row, **left)

@@ -23,6 +23,19 @@ class RowCopy:
     def left(self) -> list[dict[str, Any]]:
         return self._possible if self._edited else []
 
+    def rows(self) -> list[dict[str, Any]]:
+        return self._possible
+
+    def overlap(self, fields: Mapping[str, Any], before: Sequence[Mapping[str, Any]]) -> None:
+        """Takes in what a save changed, which may have come before this read or after it."""
+        now = _snapshot(fields)
+        changed = {name for was in before for name in (*was, *now) if _differ(was, now, name)}
+        changed &= set(self.select or changed)
+        new = {name: now[name] for name in changed if name in now}
+        rows = [{**{name: row[name] for name in row if name in now or name not in changed}, **new} for row in self._possible]
+        self._possible = list({_json.dumps(row): row for row in (*self._possible, *rows)}.values())
+        self._edited |= len(self._possible) > 1
+
     def apply(self, fields: Mapping[str, Any], clear: Sequence[str] | None, action: str | None) -> None:
         """Takes in a save. `clear` is None for all fields, and `action` if the outcome is unknown."""
         if action in self._applied:
@@ -48,6 +61,10 @@ class RowCopy:
             rows = [after(row) for row in self._possible]
         self._possible = list({_json.dumps(row): row for row in rows}.values())
         self._edited = True
+
+
+def _differ(one: Mapping[str, Any], other: Mapping[str, Any], name: str) -> bool:
+    return (name in one, one.get(name)) != (name in other, other.get(name))
 
 
 def _snapshot(fields: Mapping[str, Any]) -> dict[str, Any]:

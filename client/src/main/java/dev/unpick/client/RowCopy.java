@@ -3,7 +3,6 @@ package dev.unpick.client;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,9 +23,6 @@ final class RowCopy {
   private final Set<String> doubted = new HashSet<>();
 
   private @Nullable String lastSaved;
-
-  /** The saves of it that have no answer yet. */
-  final List<Request.Edit> underway = new ArrayList<>();
 
   RowCopy(Request.Get read, ObjectNode fields) {
     this.read = read;
@@ -50,12 +46,21 @@ final class RowCopy {
   }
 
   List<String> left() {
-    if (!edited && underway.isEmpty()) {
-      return List.of();
+    return edited ? possible.stream().map(Json::write).toList() : List.of();
+  }
+
+  List<ObjectNode> possible() {
+    return possible;
+  }
+
+  /** Takes in a save that may have come before this read, or after it, or not at all. */
+  void overlap(OpenSave save) {
+    Stream<ObjectNode> saved = possible.stream().map(save::onto);
+    if (!read.fields().isEmpty()) {
+      saved = saved.map(row -> row.retain(read.fields()));
     }
-    Stream<ObjectNode> coming =
-        underway.stream().map(it -> after(possible.getLast(), it, selection()));
-    return Stream.concat(possible.stream(), coming).distinct().map(Json::write).toList();
+    possible = Stream.concat(possible.stream(), saved).distinct().toList();
+    edited |= possible.size() > 1;
   }
 
   /**
@@ -85,7 +90,7 @@ final class RowCopy {
     possible = rows.distinct().toList();
   }
 
-  private static ObjectNode after(ObjectNode before, Request.Edit edit, List<String> replaced) {
+  static ObjectNode after(ObjectNode before, Request.Edit edit, List<String> replaced) {
     ObjectNode row = before.deepCopy();
     if (replaced.isEmpty()) {
       row.removeAll();

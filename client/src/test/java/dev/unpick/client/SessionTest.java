@@ -1,6 +1,7 @@
 package dev.unpick.client;
 
 import static dev.unpick.client.UnpickClient.await;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +72,27 @@ class SessionTest {
     while (!session.receipts().contains("saved")) {
       Thread.sleep(10);
     }
+  }
+
+  @Test
+  void theAnswerToASaveLeavesOtherFieldsOfANewerReadAlone() {
+    Request.Get get = Request.get("shop", "items", "tea");
+    node.answer = _ -> "\"fields\":{\"count\":1,\"note\":\"old\"},\"receipt\":\"first\"";
+    ObjectNode row = requireNonNull(await(session.get(get)).fields());
+    node.answer =
+        request ->
+            request.path("op").asText().equals("get")
+                ? "\"fields\":{\"count\":1,\"note\":\"new\"},\"receipt\":\"second\""
+                : FakeNode.refusal(Problem.OVERLOADED);
+    var slow = session.write(Request.save("shop", "items", "tea", row.put("count", 2)));
+    await(session.get(get));
+    node.answer = _ -> FakeNode.SAVED;
+    await(slow);
+
+    await(save(3));
+
+    assertThat(List.copyOf(node.received).getLast().path("left"))
+        .hasToString("[{\"count\":1,\"note\":\"new\"},{\"count\":2,\"note\":\"new\"}]");
   }
 
   @Test

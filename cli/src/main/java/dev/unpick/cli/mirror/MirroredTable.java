@@ -252,7 +252,8 @@ final class MirroredTable {
     from %s mirrored where _copy <> %s and not exists (
       select from %s where service = %s and name = %s || mirrored._key collate "default")
     """
-        .formatted(qualified, copy, RefusedRows.TABLE, Sql.literal(service), Sql.literal(table + " "));
+        .formatted(
+            qualified, copy, RefusedRows.TABLE, Sql.literal(service), Sql.literal(table + " "));
   }
 
   /** Deletions of some of the rows that a copy has not named. */

@@ -243,7 +243,9 @@ class MirrorTest extends MirrorFixture {
     test.as("ann").insert(SECRET, "tea", Map.of());
     mirror();
     sql("alter table \"Shop\".order add check (length(\"select\") < 10)");
-    sql("alter table \"Shop\".secret add foreign key (_key) references \"Shop\".order on delete cascade");
+    sql(
+        "alter table \"Shop\".secret add foreign key (_key) references \"Shop\".order on delete"
+            + " cascade");
     test.advance(Duration.ofHours(2));
     test.as("ann").set(NOTE, "tea", "far too long");
 
