@@ -176,11 +176,26 @@ final class Audit {
           () -> "revised twice, out of order or by a repair not done: " + subject);
       findings.add(
           CHANGED_OUTSIDE_CLOSURE,
-          changesSomething(revision, before) ? 0 : 1,
+          (changesSomething(revision, before) || endsLastRun(subject, revision, before)) ? 0 : 1,
           () -> "needlessly revised by repair " + revision.repair() + ": " + subject);
       before = before.plus(revision);
       lastOrder = order;
     }
+  }
+
+  /** An action that stays cancelled is revised if it would now come back with another run. */
+  private boolean endsLastRun(Subject subject, Revision revision, Revised before) {
+    return revision.run().isCancelled()
+        && (revision.reworked() != null
+            || (!revision.voids().isEmpty() && rulings.moves.original(subject.id()) != null)
+            || before.revisions().stream()
+                .anyMatch(
+                    each ->
+                        revision.voids().contains(each.repair())
+                            && (Fallback.ran(each)
+                                || each.offered() == null
+                                || each.reworked() != null
+                                || !each.voids().isEmpty())));
   }
 
   private static boolean changesSomething(Revision revision, Revised before) {
@@ -190,8 +205,6 @@ final class Audit {
     return !Objects.equals(revision.offered(), before.offered())
         || !before.plus(revision).verdicts().equals(before.verdicts())
         || !Objects.equals(revision.doubt(), previous == null ? null : previous.doubt())
-        || !revision.voids().isEmpty()
-        || revision.reworked() != null
         || revision.wouldSucceed() != (previous != null && previous.wouldSucceed())
         || !Runs.sameResults(run, old)
         || !Runs.sameReads(run.reads(), old.reads())

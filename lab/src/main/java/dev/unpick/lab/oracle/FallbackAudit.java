@@ -6,6 +6,7 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.VerdictLog;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,11 @@ final class FallbackAudit {
         return "it voids a run from before what is taken back";
       }
     }
+    for (Revision earlier : all.subList(0, all.size() - 1)) {
+      if (Fallback.ran(earlier) && isPassedOver(earlier) && !mayRest(earlier)) {
+        return "it passes over a later run that had nothing of what is taken back";
+      }
+    }
     Revision again = latest.reworked();
     if (again != null && !isPatched && rulings.order(again.repair()) < reach) {
       return "it reworks a run from before what is taken back";
@@ -66,6 +72,44 @@ final class FallbackAudit {
       return "the run that it keeps has not the input that the standing orders gave it";
     }
     return hasTakenBackValue(kept) ? "the run that it keeps has a value that is taken back" : null;
+  }
+
+  /** Whether the latest revision is the first to void it, though its own repair stands. */
+  private boolean isPassedOver(Revision run) {
+    return latest.voids().contains(run.repair())
+        && !takenBack().contains(run.repair())
+        && all.subList(0, all.size() - 1).stream()
+            .noneMatch(each -> each.voids().contains(run.repair()));
+  }
+
+  private Set<Long> takenBack() {
+    var gone = new HashSet<>(rulings.verdicts.turnedBy(latest.repair(), subject.id()));
+    gone.addAll(rulings.verdicts.disownedBy(latest.repair()));
+    gone.add(rulings.verdicts.takenBackBy(latest.repair()));
+    return gone;
+  }
+
+  /**
+   * Whether it had an order that has ended, or a value that this repair changes or one of those
+   * brought.
+   */
+  private boolean mayRest(Revision run) {
+    if (all.stream()
+            .anyMatch(each -> each.reworked() != null && each.reworked().repair() == run.repair())
+        || !run.verdicts().markedAs(latest.verdicts()).sum().equals(run.verdicts().sum())) {
+      return true;
+    }
+    Revision published = all.get(all.size() - 2);
+    Set<Object> suspect = valuesIn(published.offered(), published.run().reads());
+    suspect.removeAll(
+        valuesIn(subject.offered(), world.now(subject.partition(), published.run().reads())));
+    for (Revision each : all.subList(0, all.indexOf(run))) {
+      if (takenBack().contains(each.repair())) {
+        suspect.addAll(valuesIn(each.offered(), each.run().reads()));
+      }
+    }
+    return !Collections.disjoint(suspect, valuesIn(run.offered(), run.run().reads()))
+        || !world.stillShows(run.run().reads().citations());
   }
 
   /** One that came with that repair, has been there ever since, and is gone now. */

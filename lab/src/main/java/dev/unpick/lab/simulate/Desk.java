@@ -6,13 +6,17 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.lab.simulate.Blueprint.Job;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
@@ -81,6 +85,9 @@ final class Desk {
 
   /** Answers some of the questions of a plan, or of those that are open. */
   List<Answer> decide(@Nullable Long plan) {
+    if (features.contains(Feature.UNCHECKED_DECISIONS) && dice.percent(50)) {
+      return decideUnchecked(plan);
+    }
     Viewer viewer =
         plan == null && features.contains(Feature.REVOKED_DECIDERS) && dice.percent(25)
             ? Viewer.agent(dice.pick(Clients.CALLERS))
@@ -106,6 +113,34 @@ final class Desk {
       }
     }
     return answers;
+  }
+
+  /** Keeps or undoes actions, postings too, whether or not anybody is asked about them. */
+  private List<Answer> decideUnchecked(@Nullable Long plan) {
+    boolean keeps = dice.percent(50);
+    var verdicts = new ArrayList<Ruling.Verdict>();
+    for (Group partition : cluster.partitions()) {
+      new Archive(partition.store())
+          .revisedOrFailed()
+          .forEach(
+              revised -> {
+                var id = new ActionId(partition.number(), revised.action().position());
+                Doubt doubt = revised.standing().doubt();
+                if (keeps && doubt != null && dice.percent(50)) {
+                  verdicts.add(new Ruling.Verdict(id, Ruling.Choice.KEEP, "", doubt.seen()));
+                } else if (!keeps && dice.percent(doubt == null ? 3 : 30)) {
+                  verdicts.add(new Ruling.Verdict(id, Ruling.Choice.UNDO, "", 0));
+                }
+              });
+    }
+    String reason = "decision " + count++;
+    List<String> ids = verdicts.stream().map(each -> each.action().toString()).toList();
+    orders.note(Caller.of(OPERATOR), DecisionOrder.of(keeps ? "keep" : "undo", reason, ids));
+    var order = new Control.Decide(new Control.Author(OPERATOR, reason, reason), plan, verdicts);
+    return cluster.call(cluster.coordinator(), order)
+            instanceof Reply.Repairs(List<RepairView> taken)
+        ? List.of(new Answer(taken.getFirst().id(), false))
+        : List.of();
   }
 
   /** Keeps every action in doubt and leaves every effect, so that nothing holds expiry. */

@@ -68,7 +68,9 @@ enum Feature {
   /** Agents and a second operator give decisions and amendments too, and are revoked. */
   REVOKED_DECIDERS(35),
   /** Weeks pass after people have cleared their inbox, and while a repair waits for approval. */
-  EXPIRY_AMID_ORDERS(10);
+  EXPIRY_AMID_ORDERS(10),
+  /** Some decisions skip the checks, as those that an earlier release stored may have. */
+  UNCHECKED_DECISIONS(15);
 
   private final int percent;
 
