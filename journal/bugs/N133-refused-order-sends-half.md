@@ -12,4 +12,4 @@
 
 **The race after the check.** A colleague could still answer one effect between the check and the order, which then got 409 though other partitions had acted. Claims taken at the check were considered and dropped: a repair or a
 receiver's late report changes a question too, and neither can be made to wait for a node that may have died. So the answer now tells the truth instead. It is refused only if nothing was settled. Otherwise it has the count, the rest in `remaining`,
-and the `refusal`, also on a retry. The command line then fails, and says so. `PostingsTest.anOrderThatAColleagueOvertakesAfterItsCheckSaysWhatItHasSettled` replaces the expected failure, which demanded that nothing be settled.
+and the `refusal`, also on a retry. The command line then fails, and says so. `PostingsTest.anOrderThatAColleagueOvertakesAfterItsCheckSaysWhatItHasSettled` shows that. That such an order is not all or nothing stays a known issue, in the same test.

@@ -207,6 +207,8 @@ final class PostingsTest {
       assertThat(answer.refusal()).contains(ids.getFirst());
     }
     assertThat(open()).isEmpty();
+    // An order by ids should be all or nothing.
+    KnownBug.stillBreaks(() -> assertThat(open()).containsExactly(ids.getLast()));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
@@ -108,10 +109,60 @@ class BouncedCorrectionsTest {
     assertThat(deliverAll()).containsExactly("30>10");
   }
 
+  private void moveToAnotherAction() {
+    EffectId taker = rig.request(null);
+    repairTo(null);
+    rig.revise(taker, effect(MAIL, "ann", "20"));
+    assertThat(deliverAll()).isEmpty();
+  }
+
+  @Test
+  void aBounceAfterTheMessageHasMovedIsMadeUpForWithTheRightOne() {
+    repairTo("20");
+    rig.answer(rig.next(), DONE);
+    moveToAnotherAction();
+
+    rig.resolve(Resolution.FAILED, "", id);
+    say(Resolution.SEND);
+
+    List<String> told = deliverAll();
+    KnownBug.stillBreaks(() -> assertThat(told).containsExactly("30>20"));
+  }
+
+  @Test
+  void aMessageThatMovesWhileItsResentCorrectionIsInDoubtIsNotWithdrawn() {
+    bounceAndResend(NO_ANSWER);
+    moveToAnotherAction();
+
+    say(Resolution.HAPPENED);
+
+    List<String> told = deliverAll();
+    KnownBug.stillBreaks(() -> assertThat(told).isEmpty());
+  }
+
+  @Test
+  void anEarlierReleasesBounceDoesNotHideItsLaterCorrection() {
+    repairTo("20");
+    rig.answer(rig.next(), DONE);
+    EffectView first = rig.view(id);
+    repairTo("10");
+    rig.answer(rig.next(), DONE);
+    rig.upgrade(id);
+    deliverAll();
+    assertThat(rig.resolve(Resolution.FAILED, first, "{\"repair\":1}"))
+        .isInstanceOf(Reply.Accepted.class);
+
+    repairTo("30");
+
+    List<String> told = deliverAll();
+    KnownBug.stillBreaks(() -> assertThat(told).containsExactly("10>30"));
+  }
+
   @Test
   void afterAnyTruthfulWordsTheRecipientBelievesWhatIsRight() {
     for (int seed = 0; seed < Integer.getInteger("seeds", 300); seed++) {
-      new BouncedCorrectionsTest().new Story(seed).play();
+      new BouncedCorrectionsTest().new Story(seed).play(false);
+      new BouncedCorrectionsTest().new Story(seed).play(true);
     }
   }
 
@@ -134,12 +185,12 @@ class BouncedCorrectionsTest {
       believed.put(id.key("rig", 0), "30");
     }
 
-    void play() {
+    void play(boolean mayLeave) {
       for (int step = 0; step < 20; step++) {
         switch (random.nextInt(6)) {
           case 0 -> repair();
           case 2 -> reportBounces();
-          case 1 -> answerQuestions(true);
+          case 1 -> answerQuestions(mayLeave);
           default -> deliver(true);
         }
       }
@@ -150,7 +201,7 @@ class BouncedCorrectionsTest {
         deliver(false);
         repairTo(right);
       }
-      for (int round = 0; round < 12; round++) {
+      for (int round = 0; round < (hasLeft ? 12 : 8); round++) {
         deliver(false);
         answerQuestions(false);
       }

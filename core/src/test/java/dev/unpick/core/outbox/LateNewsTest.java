@@ -7,6 +7,7 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
@@ -144,5 +145,22 @@ class LateNewsTest {
 
     assertThat(rig.resolve(Resolution.HAPPENED, "", id)).isInstanceOf(Reply.Refused.class);
     assertThat(rig.view(id).status()).isEqualTo(Status.PENDING);
+  }
+
+  @Test
+  void aPaymentThatMovedInDoubt_wasCalledLostAndArrivesIsAskedAbout() {
+    EffectId giver = rig.request(effect(CHARGE, "ann", "99"));
+    Attempt payment = inDoubt();
+    EffectId taker = rig.request(null);
+    rig.repair(giver, null);
+    rig.revise(taker, effect(CHARGE, "ann", "99"));
+    rig.soon();
+    rig.repair(taker, null);
+    rig.soon();
+    say(Resolution.LOST);
+
+    arrives(payment);
+
+    KnownBug.stillBreaks(() -> assertThat(rig.parked()).isNotEmpty());
   }
 }

@@ -286,6 +286,7 @@ final class Rig implements Outbox.Host {
     for (EffectId id : ids) {
       Entry entry = book.findOrDelivered(id);
       entry.release = null;
+      entry.told = List.of();
       entry.listings =
           entry.listings.stream()
               .map(

@@ -3,6 +3,7 @@ package dev.unpick.lab.simulate;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * What {@link EffectsHappenOnce} cannot see when releases change kinds. An effect is taken back at
@@ -59,14 +61,9 @@ record EffectsOutliveDeployments(
     }
   }
 
-  /** The services and references of the effects that wait for a person, or that one has left. */
+  /** The services and references of the effects that wait for a person. */
   private Set<String> inDoubt() {
     var doubts = new HashSet<String>();
-    for (Decision question : left) {
-      int partition = EffectId.parse(question.id()).action().partition();
-      doubts.add(
-          serviceOf(partition) + " " + Objects.requireNonNull(question.effect()).reference());
-    }
     for (Group group : cluster.partitions()) {
       List<EffectView> all =
           Outbox.reading(group.store(), application.catalog(), group.number())
@@ -121,7 +118,7 @@ record EffectsOutliveDeployments(
         Attempt booking = Objects.requireNonNull(sent.get(ticket));
         require(taken.add(ticket), () -> "Two results stand for " + booking);
         require(
-            standing.containsKey(ticket) || inDoubt.contains(accountOf(booking)),
+            standing.containsKey(ticket) || isWithAPerson(booking, inDoubt),
             () -> "A result stands for what was voided: " + booking);
       }
     }
@@ -130,8 +127,36 @@ record EffectsOutliveDeployments(
             require(
                 taken.contains(key)
                     || !isPromisedAResult(booking)
-                    || inDoubt.contains(accountOf(booking)),
+                    || isWithAPerson(booking, inDoubt),
                 () -> "No result stands for " + booking));
+  }
+
+  /**
+   * One that was left may have been handed the booking by another effect, which a repair changed.
+   */
+  private boolean isWithAPerson(Attempt booking, Set<String> inDoubt) {
+    ActionId sender = booking.effect().action();
+    boolean mayHaveMoved =
+        new Archive(replicas.stores().get(sender.partition() - 1)).revised(sender.position())
+            != null;
+    return inDoubt.contains(accountOf(booking))
+        || left.stream()
+            .anyMatch(
+                it ->
+                    it.id().equals(booking.effect().toString())
+                        || (mayHaveMoved
+                            && it.group().endsWith(":" + booking.kind())
+                            && Objects.requireNonNull(it.effect())
+                                .reference()
+                                .equals(booking.reference())));
+  }
+
+  private long resultsFirstGiven(String ticket) {
+    return replicas.stores().stream()
+        .flatMap(store -> new Archive(store).actions(0, Integer.MAX_VALUE).stream())
+        .filter(
+            it -> it.origin() instanceof Origin.Result && it.run().input().contains(ticket + '"'))
+        .count();
   }
 
   private String accountOf(Attempt attempt) {
@@ -150,11 +175,15 @@ record EffectsOutliveDeployments(
         if (!input.isEmpty()) {
           String ticket = Json.read(input, JsonNode.class).path("ticket").asText();
           // Of an answer that a repair passes on, only what its first handler took is left.
-          boolean isOwn = archive.revised(result.action()) == null;
+          var own = new EffectId(new ActionId(partition, result.action()), result.effect());
+          BooleanSupplier isOwn =
+              () ->
+                  (ticket.isEmpty() || EffectId.tokenOf(ticket).equals(own.token()))
+                      && resultsFirstGiven(ticket) <= (answer == null ? 1 : 0);
           boolean fails =
               (revised == null ? action.run() : revised.current()).status() == Run.Status.FAILED;
           require(
-              !ticket.isEmpty() && !(isOwn && fails),
+              !ticket.isEmpty() && !(fails && isOwn.getAsBoolean()),
               () -> "An answer does not fit its handler: " + input + " in " + action);
           tickets.add(ticket);
         }

@@ -1,0 +1,9 @@
+# The bounce of an old correction hides a later one that arrived
+
+**Found by** an outside check of the fixes, by a model.
+
+**Cause.** Entries from before 0.4.0 have no record of their corrections in order, so the belief falls back to what the failed one was to take back.
+
+**Not fixed,** and not tried, for lack of time. That record could be rebuilt from the entry's listings when `failed` comes.
+
+**Test.** `BouncedCorrectionsTest.anEarlierReleasesBounceDoesNotHideItsLaterCorrection`, which is expected to fail.
