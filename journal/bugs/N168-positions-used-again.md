@@ -12,6 +12,9 @@ ceiling is over a second ahead first skips up to a million positions, by the tim
 
 **What failed.** Skipping half of the time since the ceiling was set excluded collisions, but [a slow clock made it skip minutes](N326-a-slow-clock-puts-positions-ahead.md).
 
+A review found that going past the lost positions only when they were over a second ahead left the case of a survivor whose clock is behind by about
+its outage. A wait in the seeded test had hidden that. The test now has that skew in place of the wait, and 20 of its 150 seeds failed before the fix.
+
 **Not chosen.** Comparing the calls themselves would have left an effect's key, which comes from the position, to be used twice.
 
 **Wrong guess.** That the follow-up repair was only waiting beside the test's plan.

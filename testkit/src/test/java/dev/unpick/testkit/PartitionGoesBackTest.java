@@ -264,7 +264,10 @@ final class PartitionGoesBackTest {
     }
     shop.till.goBackTo(till);
     shop.ledger.goBackTo(ledger);
-    unpick.cluster().timeline().runFor(Duration.ofSeconds(1)); // No restore is quicker.
+    // The survivor's clock may be behind by as long as it was down.
+    Duration outage = Duration.ofMillis(seed % 3 * 500L);
+    unpick.cluster().timeline().runFor(outage);
+    shop.till.skew(outage.negated());
     shop.till.start();
     shop.ledger.start();
 
@@ -278,7 +281,6 @@ final class PartitionGoesBackTest {
     }
 
     assertThat(shop.sold()).startsWith("ab").endsWith("pqrstuvwxyz");
-    unpick.advance(Duration.ofMinutes(1)); // A follow-up waits that long beside a plan.
     assertBothHold(shop.sold());
     String withoutBot = shop.sold().replace("!", "");
     unpick.apply(plan);

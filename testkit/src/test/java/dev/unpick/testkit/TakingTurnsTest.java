@@ -221,7 +221,6 @@ final class TakingTurnsTest {
     for (int step = 0; step < 10; step++) {
       if (step == loss) {
         loser.goBackTo(point);
-        runFor(Duration.ofSeconds(1)); // No restore is quicker.
       }
       switch (random.nextInt(5)) {
         case 0, 1 -> tillsTurn(item++ + "*".repeat(random.nextInt(3)));

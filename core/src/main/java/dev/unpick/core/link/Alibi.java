@@ -57,7 +57,7 @@ public final class Alibi {
       admitted.put(witness, heard);
       setbacks.set(Math.max(setbacks.get() + 1, now));
       // The wall clock may have yet to reach the lost positions, which must not be used again.
-      clock.advance(heard.mark() > now + UNSTAMPED_MICROS ? heard.mark() + UNSTAMPED_MICROS : 0);
+      clock.advance(heard.mark() + UNSTAMPED_MICROS);
     }
     post.send(witness, new Frame.Vouch(heard, stamp()));
     return lost;
