@@ -23,10 +23,12 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Large actions](large-actions.md) | Legal calls and repairs that filled the heap of every leader in turn |
 | [Too deep](too-deep.md) | Letting a person finish a chain that a replay had stopped |
 | [Ending under load](ending-under-load.md) | Bounded run-ahead, the wide fence and its clients' retries, for damage that spreads as fast as it is repaired |
+| [Never up together](never-up-together.md) | Passing packets through the coordinator, between partitions that take turns to be down |
 | [One fence](one-fence.md) | Merging fence and siege, and which rejected requests must wait for a repair |
 | [The outbox](outbox.md) | One reconciling function for every state of an outside effect |
 | [Inspection](inspection.md) | Queries between live writes, and deciding a group that is still growing |
 | [Effects that move](effects-that-move.md) | Netting across keys and partitions, unknown outcomes, failing effects, and a planted fault that was missed twice |
+| [Changing kinds](changing-kinds.md) | Deployments that change effects, in the simulator |
 | [Rules that were wrong](rules-that-were-wrong.md) | Fixes by hand, kept writes, a plan's serial numbers, and fields that came while a row was away |
 | [Stopping a repair](stopping-a-repair.md) | Over-limit repairs, taking rulings back, and cascades of decisions |
 | [The revocation log](revocation-log.md) | Why a revocation's cost grew, and how a returning partition learns of one |
@@ -41,7 +43,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Failed syncs](failed-syncs.md) | Bytes that only the page cache has |
 | [Empty and rolled-back disks](disk-rule.md) | Keeping a replica that has forgotten from voting |
 | [Moves, resumes and disks](moves-resumes-and-disks.md) | Founding a group once, choosing one survivor, and never destroying the only copy |
-| [Going back in time](going-back-in-time.md) | Numbers that are issued again after a resume or a restore, and calls that only one side remembers |
+| [Going back in time](going-back-in-time.md) | Numbers that are issued again after a resume or a restore, calls that only one side remembers, and repairs that are done again |
 | [Elections](elections.md) | Telling a dead leader from a slow one |
 | [Catching up](catching-up.md) | Why skipping files by name copied the whole store, and the scrub |
 | [The cost of an entry](cheap-entries.md) | Cold caches, links without Vert.x, the shared log, fixed threads, and what is left |

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each: who found it, how it showed, its cause, the fix and its test. The open ones are among the known issues in the repository's README.
+One file for each: who found it, how it showed, its cause, the fix and its test. The open ones are in the [known issues](../../README.md#known-issues).
 
 - [N1: One lost disk during a move founded the group anew](N1-lost-disk-in-a-move.md)
 - [N2: A wiped replica elected a lagging one](N2-wiped-replica-elects-a-laggard.md)
@@ -153,7 +153,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N148: `down` said that no node was running while one took writes](N148-down-misses-running-nodes.md)
 - [N149: Retiring a key as root left it in force](N149-retire-key-as-root.md)
 - [N150: A resume right after the loss did nothing](N150-resume-comes-too-soon.md)
-- [N151: A partition that goes back to before a repair's end stays unrepaired](N151-a-partition-loses-a-repair.md)
+- [N151: A partition that went back to before a repair's end stayed unrepaired](N151-a-partition-loses-a-repair.md)
 - [N152: A legal batch deposed its leaders](N152-batch-deposes-leaders.md)
 - [N161: After a caller was resumed, calls that it had held ran twice](N161-held-calls-run-twice.md)
 - [N162: A resumed callee fetched calls that a repair had undone](N162-fetched-calls-ignore-repairs.md)
@@ -161,7 +161,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N164: A resume of the coordinator sent a withheld repair's effects](N164-resume-releases-withheld-effects.md)
 - [N165: A plan that was open while its callee was resumed never ended](N165-plan-across-a-resume-never-ends.md)
 - [N167: A plan that was open while its caller was resumed left the revoked price](N167-plan-across-a-resume-keeps-a-price.md)
-- [N168: A resumed caller whose positions are ahead of its clock uses some again](N168-positions-used-again.md)
+- [N168: A resumed caller whose positions were ahead of its clock used some again](N168-positions-used-again.md)
 - [N181: Orders and take-backs missed a call that a replay had moved](N181-orders-miss-moved-call.md)
 - [N182: Reopening an amendment charged a revoked agent's price again](N182-reopen-brings-price-back.md)
 - [N183: A narrowed revocation voided the runs of a decision that it did not cover](N183-filter-voids-a-decision.md)
@@ -173,29 +173,133 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N189: After a rebooking, the row kept the voided label's tracking number](N189-rebooking-keeps-old-answer.md)
 - [N190: Reinstating an agent let its old answer overrule the operator's](N190-reinstated-answer-overrules.md)
 - [N191: `reopen` and `revoke` reported success on the last release's orders](N191-earlier-orders-not-taken-back.md)
+- [N201: A POST that had arrived was repeated](N201-post-taken-for-not-sent.md)
+- [N202: A payment that was left went out after a revocation and a reinstatement](N202-left-payment-after-two-repairs.md)
+- [N203: What netting had set aside, and a person had left, was charged again](N203-left-spare-is-forgotten.md)
+- [N204: After a bounce, a correction withdrew the wrong message](N204-correction-names-wrong-message.md)
+- [N205: A leader that woke from a pause finished mails that had been left](N205-paused-leader-sends-mail.md)
+- [N206: An answer that broke off lost its result](N206-cut-answer-loses-result.md)
+- [N207: Answers failed after their handler got a new input](N207-result-after-new-version.md)
+- [N208: A label whose void had failed came back without its answer](N208-failed-void-loses-answer.md)
+- [N209: A patch that added a member to a payload could send no correction](N209-patch-adds-a-member.md)
+- [N210: A posting could not be reversed once its handler's version had left the jar](N210-posting-after-its-version-left.md)
+- [N211: The check of keys refused a rollback](N211-key-check-refuses-rollback.md)
+- [N212: A receiver's deeply nested answer broke the list of decisions](N212-deep-answer-breaks-decisions.md)
+- [N221: After one field was read again, a save was acknowledged and not saved](N221-save-dropped-after-reread.md)
 - [N222: A save took back the session's own set](N222-save-takes-back-a-set.md)
 - [N223: A session that reread one row could not write after 256 rounds](N223-session-stops-at-256-reads.md)
+- [N224: A second import put back a field that a person had cleared](N224-import-refills-a-field.md)
+- [N225: Two grants under one key shared an id, so revoking one undid the other's work](N225-grants-share-an-id.md)
+- [N226: The mirror refused rows that deferred constraints allow](N226-deferred-constraints.md)
+- [N227: A restore into a new database brought revoked rows back under a running mirror](N227-restore-into-new-database.md)
+- [N228: Agents that polled their decisions during an outage crowded out other calls](N228-decision-polls-crowd-out.md)
 - [N229: Reading again did not mend a session after a stale receipt](N229-reading-again-stays-stale.md)
 - [N241: A sound handler that summed over a `HashSet` of rows was barred](N241-a-set-of-rows-bars-a-handler.md)
 - [N242: A reinstatement did not bring back waiting calls of a fact](N242-reinstated-facts-are-not-recorded.md)
-- [N243: A cancelled action uses up the pairing of a fix by hand](N243-a-cancelled-action-hides-a-fix.md)
-- [N244: A reinstatement asks about an agent's own add as a fix by hand](N244-a-dormant-question-is-needless.md)
-- [N245: A rejected call of a fact is asked about, though the right values reject it too](N245-a-rejected-fact-is-asked-about.md)
+- [N243: A cancelled action used up the pairing of a fix by hand](N243-a-cancelled-action-hides-a-fix.md)
+- [N244: A reinstatement asked about an agent's own add as a fix by hand](N244-a-dormant-question-is-needless.md)
+- [N245: A rejected call of a fact was asked about, though the right values reject it too](N245-a-rejected-fact-is-asked-about.md)
+- [N261: A stop lost a revoked decider's answer for good](N261-take-back-loses-a-revoked-answer.md)
+- [N262: A recorded fact was lost after two reinstatements](N262-reinstated-fact-is-lost.md)
+- [N263: A stop kept a run that had only read the stopped repair's value](N263-run-that-only-read-a-stopped-value.md)
+- [N264: A patched fact was asked about whenever it came back](N264-patched-fact-is-asked-for-good.md)
+- [N265: An amendment of one line landed on another](N265-an-amended-line-moves.md)
+- [N266: A repair rewrote facts whose calls were still waiting](N266-a-waiting-fact-is-rewritten.md)
+- [N267: Two amendments that were reopened, last first, left the first one's value](N267-reopened-in-turn-keeps-amendment.md)
+- [N268: Take-backs doubled a list until every node's heap was full](N268-take-backs-double-the-voids.md)
+- [N269: Revoking an amendment's author left the runs that it had caused elsewhere](N269-revoked-amendment-stays-downstream.md)
+- [N270: An amendment that came back replayed a fact, unasked](N270-restored-amendment-replays-a-fact.md)
+- [N281: After a key rotation the command line stopped citing its reads](N281-key-rotation-drops-reads.md)
+- [N282: A copy that had to delete a row under a foreign key ended the mirror at every start](N282-copy-meets-a-foreign-key.md)
+- [N283: The console's amendment pinned every member of an input](N283-console-pins-a-whole-input.md)
+- [N284: A restore of a database with other tables too brought removed rows back](N284-restore-with-other-tables.md)
+- [N285: With TLS the mirror never left a primary that hung while a page was being sent](N285-hung-tls-primary.md)
+- [N286: `amend` from a pipe made an empty plan and exited 0](N286-amend-from-a-pipe.md)
+- [N287: A refusal for the sender's daily limit was taken as final](N287-senders-limit-is-final.md)
+- [N288: While a resent correction was in doubt, a later repair corrected twice, or lost the right mail](N288-resent-correction-in-doubt.md)
+- [N289: After a resent correction bounced too, a revoked price was mailed as the right one](N289-second-bounce-sends-stale-price.md)
+- [N290: After a caller's timeout, a session's next save was acknowledged and not saved](N290-timed-out-save-hides-the-next.md)
+- [N291: Asking a handler again did not mend a session after a stale receipt](N291-asking-again-stays-stale.md)
+- [N292: A payment in doubt that was set aside and left was made again](N292-left-doubt-is-paid-again.md)
+- [N293: An effect that was left was sent when a repair moved it to another action](N293-left-effect-moves.md)
+- [N301: A rotten file got a valid checksum, and was copied to every new disk](N301-rot-gets-a-valid-checksum.md)
+- [N302: A node whose log was on its hung disk said for good that it led](N302-a-hung-log-stops-the-event-loop.md)
+- [N303: A bad sector in the shared log failed every replica of its node](N303-a-bad-sector-in-the-shared-log.md)
+- [N304: Expired history freed no disk until the next snapshot](N304-expiry-frees-no-disk.md)
+- [N305: A release that never became active took its new field's place for good](N305-inactive-release-takes-a-field.md)
+- [N306: `unpick down` missed nodes whose entry had been edited](N306-down-misses-edited-nodes.md)
+- [N321: An order about a call is lost when the call is fetched again](N321-orders-about-a-call-that-is-fetched-again.md)
+- [N322: A resumed partition that had published all of its part refunded twice](N322-a-finished-part-refunds-twice.md)
+- [N323: A reinstatement dropped the question whether a void had left](N323-a-reinstatement-drops-maybe-sent.md)
+- [N324: A partition that lost a stop sent the withheld effects](N324-a-lost-stop-sends-withheld-effects.md)
+- [N325: A redo of several repairs misses an effect that left between them](N325-a-redo-nets-a-sent-refund-away.md)
+- [N326: A slow clock put its successor's positions minutes ahead](N326-a-slow-clock-puts-positions-ahead.md)
+- [N341: After an `undo`, the fixes of later debts were never asked about](N341-undo-ends-the-walk.md)
+- [N342: An add that was kept in an unrelated repair paid the debt](N342-a-kept-action-pays-the-debt.md)
+- [N343: The change to an item that had gone landed on its neighbour](N343-a-gone-item-passes-its-change.md)
+- [N344: An amendment on a plan counted places in the old list](N344-an-amendment-on-a-plan-hits-another-line.md)
+- [N345: A patch rewrote the facts that were in doubt](N345-patch-rewrites-a-fact.md)
+- [N348: Reopening an amendment lost a patch that had been applied meanwhile](N348-take-back-loses-a-patch.md)
+- [N349: A fix by hand of an amended set counted twice](N349-fix-of-an-amended-set.md)
+- [N350: An order about a withdrawn fact made a later reopening lose it](N350-two-reopenings-lose-a-fact.md)
+- [N361: After every machine had rebooted, a node's old machine was trusted again](N361-serials-restart-after-a-power-cut.md)
+- [N362: One rotten bit in RocksDB's manifest lost rows on every replica](N362-a-rotten-manifest-gets-a-valid-checksum.md)
+- [N363: A cluster that `up` had made was still founded twice](N363-founded-twice-without-founders.md)
+- [N364: A machine that was left before the upgrade was trusted after it](N364-old-marks-have-no-serial.md)
+- [N365: A renewal by root left nodes that could not start](N365-founders-unreadable.md)
+- [N381: The end of a copy deleted a row whose change PostgreSQL had refused](N381-copy-deletes-a-refused-row.md)
+- [N382: The word to leave an unsent mail took the place of its twin that was sent](N382-word-takes-a-twins-place.md)
+- [N383: The answer to a save spoilt a newer read of its row](N383-late-answer-spoils-a-newer-read.md)
+- [N384: A correction that bounces after its message has moved is made good by withdrawing the right message](N384-bounce-after-a-move.md)
+- [N385: A message that moves while its resent correction is in doubt is withdrawn](N385-move-during-a-resent-correction.md)
+- [N386: The bounce of an old correction hides a later one that arrived](N386-old-bounce-hides-a-correction.md)
+- [N387: A late report is dropped if its effect has moved](N387-late-report-after-a-move.md)
+- [N501: A lone voter led without proving its disk](N501-a-lone-voter-passes-the-gate.md)
+- [N502: Nothing watched the certificate authority's expiry](N502-the-authority-expires-unwatched.md)
+- [N503: The upgrade from 0.3.0 converted every decision in one batch](N503-verdicts-converted-in-one-batch.md)
+- [N504: A machine that had been replaced under the same name could lead](N504-two-machines-with-one-name.md)
+- [N505: One disk error made a kept release unloadable until a restart](N505-a-release-stays-unloadable.md)
+- [N506: Closing a client hung after its first TLS handshake was given up](N506-closing-a-client-hangs.md)
+- [N521: A repair did not say that it reached into expired history](N521-plan-silent-about-expiry.md)
+- [N522: A question about a fix by hand stayed on record after its cause was back](N522-kept-question-outlives-its-cause.md)
+- [N523: A ruling on a plan was lost when the plan moved its call again](N523-ruling-lost-when-a-plan-moves-its-call.md)
+- [N524: A revocation skipped orders whose actions had not expired](N524-revocation-skips-an-order-by-its-date.md)
+- [N541: A passing draft overruled a `keep`](N541-a-draft-overrules-a-keep.md)
+- [N542: Passing a counter's question on crashed the job](N542-passing-a-question-on-crashes.md)
+- [N561: `repair apply` approved what a colleague had added to the plan since it was shown](N561-apply-approves-more-than-was-shown.md)
+- [N562: A session stops citing values that it has read again, past 256 receipts](N562-session-drops-old-rereads.md)
+- [N563: A mirrored column that was dropped and added again stayed empty](N563-column-added-again.md)
+- [N564: Two rows that swapped values under a unique index were refused for good](N564-rows-swap-under-a-unique-index.md)
+- [N565: Repeating an older save's key hid a later save](N565-repeat-of-an-older-save.md)
+- [N566: Another operator's amendment completed a half-sent plan](N566-another-completes-a-half-sent-plan.md)
+- [N581: A new effect that was withheld for days left unasked](N581-withheld-effect-is-never-late.md)
+- [N582: `happened` for a pending void could land on the rebooking](N582-happened-lands-on-rebooking.md)
+- [N583: A compensation in doubt was repeated because a later release declared deduplication](N583-deduplication-added-in-doubt.md)
+- [N584: A call that a posting made was taken back twice](N584-undone-call-of-a-posting.md)
+- [N585: An order by ids could make a choice that its question does not offer](N585-choices-by-id.md)
+- [N586: After one 202, a receiver that had forgotten the request was asked for 45 days](N586-pending-for-good.md)
+- [N587: A result failed if its handler's input changed while it was queued](N587-result-cut-for-another-version.md)
+- [N588: An answer was dropped, or invented, while the copy of its effect's release was missing](N588-answer-without-its-release.md)
+- [N589: A posting that had moved to a younger action could not be reversed](N589-moved-posting-finds-no-version.md)
+- [N590: The failure of a correction was refused as reported already](N590-two-corrections-taken-for-one.md)
+- [N601: A partition that went back forgot who had read it](N601-a-lost-reader.md)
+- [N602: A partition that lost its part of a round of netting waited for good](N602-a-lost-round-of-netting.md)
 - [K4: A node that was declared gone came back and won](K4-gone-node-returns.md)
 - [K6: Another request under a used key was acknowledged and not saved](K6-key-collision.md)
 - [K7: A resume was missing from the audit trail](K7-resume-leaves-no-audit-entry.md)
-- [K8: Some fixes by hand count twice, unasked](K8-hand-fix-counts-twice.md)
+- [K8: Some fixes by hand counted twice, unasked](K8-hand-fix-counts-twice.md)
 - [K9: An unanswered question about a fix by hand vanished](K9-hand-fix-question-vanishes.md)
 - [K10: With a slow clock, a write after a narrowed revocation stood](K10-slow-clock-slip.md)
 - [K11: With a fast clock and a restart, a narrowed revocation undid sound work](K11-fast-clock-after-restart.md)
 - [K12: A customer got two corrections](K12-two-corrections.md)
 - [K14: Hidden state gave a wrong repair](K14-hidden-state.md)
-- [K15: On 0.3.0's history, a handler that was edited in place is replayed with its new logic](K15-edited-handler-on-old-history.md)
+- [K15: On 0.3.0's history, a handler that was edited in place was replayed with its new logic](K15-edited-handler-on-old-history.md)
 - [K20: A TLS handshake that failed turned effects into decisions](K20-failed-handshakes.md)
+- [K21: A request that was rejected on a wrong value stays rejected](K21-rejected-on-a-wrong-value.md)
 - [K21: Rejections and patches miss work done on a wrong value](K21-work-that-escapes-repair.md)
 - [K22: A revoked agent's decisions survived](K22-decisions-outlive-revocation.md)
 - [K26: A counter wrapped in a repair](K26-counter-wraps.md)
-- [K27: `why` misses a deleted row, and a repair skips a serial number](K27-deleted-rows-and-serial-gaps.md)
+- [K27: `why` missed a deleted row, and a repair can skip a serial number](K27-deleted-rows-and-serial-gaps.md)
 - [K28: A decision's `seen` gave a hidden value away](K28-seen-gives-hidden-values-away.md)
 - [K29: Unread streams with no token filled the heap](K29-unread-streams-fill-the-heap.md)
 - [K30: A revoked operator could force a resume](K30-revoked-operator-resumes.md)
@@ -206,10 +310,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K37: One name stuck every replica](K37-unmetered-patterns.md)
 - [K39: A replica with a bad sector was never rebuilt](K39-bad-sector.md)
 - [K41: A repair never ended while two damaged services took turns to be down](K41-outages-hold-a-repair.md)
-- [K42: Writes to a hot row wait about as long as its damage took to write](K42-hot-row-waits.md)
+- [K42: Writes to a hot row waited about as long as its damage took to write](K42-hot-row-waits.md)
 - [K46: A request that its handler rejects waits as long as the repair](K46-rejections-wait.md)
 - [K49: After any repair, a write that cited an older receipt needed that receipt's source](K49-receipts-need-their-source.md)
 - [K51: Deep chains of replay-only calls log more than linear work](K51-deep-chains-are-not-linear.md)
+- [K57: The upgrade check had no recorded pass](K57-the-upgrade-check-had-no-pass.md)
 - [Faults in the fixes of outside effects](effects-after-the-fixes.md)
 - [A full disk was taken for damage](full-disk-taken-for-damage.md)
 - [A node that only collects garbage did not stop after 10 s](heap-watch-starts-again.md)
