@@ -18,14 +18,15 @@
 
 The last two are limits: a fix of another amount through a fact, and a top-up, are recorded just like a delivery and a sale.
 
-| Seed 1, one run each, on a busy machine | Before | After |
-|---|---|---|
-| `demo --rate 1500`: questions about fixes by hand | 50 | 51 |
-| `lab bench night --history 0 --scale 0.3 --rate 2500`: the same, of all decisions | 74 of 730 | 77 of 738 |
-| Its log bytes for each repaired action | 837 | 919 |
-| Its repair, in CPU and in wall seconds | 67 and 14 | 66 and 22 |
+| Seed 1, one run each, on a busy machine | Before | After | After the later fixes |
+|---|---|---|---|
+| `demo --rate 1500`: questions about fixes by hand | 50 | 51 | 49 |
+| `lab bench night --history 0 --scale 0.3 --rate 2500`: the same, of all decisions | 74 of 730 | 77 of 738 | 69 of 724 |
+| Its log bytes for each repaired action | 837 | 919 | 932 |
+| Its repair, in CPU and in wall seconds | 67 and 14 | 66 and 22 | 50 and 7 |
 
 TPC-C's payments are no facts, since they read. Its two repairs now ask about 57 and 73 of them, of 581 and 833 changed actions, where they asked nothing. One order answers a handler's group.
+A load on 50 services asked about 29 sales, among 1,227 decisions.
 
 **Cost.** One more posting for each add that is no fact's. History from before 0.4.0 has none, so there a repair reads a counter's later adds until it meets one in the right direction.
 Two tests had demanded that no sale is asked about, which was the bug. They now demand that only the first is.
