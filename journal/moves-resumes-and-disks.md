@@ -48,6 +48,22 @@ A limit on a mark's age was dropped. It would halt a majority that restarts late
 the learner when the leader lost its disk. The floor came from that log, which no voter could reach. A learner's log now gives the floor only if half of the voters are empty.
 Another seed failed by the test's own fault: it expected a survivor to keep an entry that it had applied, but not yet synced, when its power went.
 
+## Fault runs and planted faults
+
+All on one machine that other work kept busy, at times with six runnable threads to a core. The last four drew mostly faults of disks and placements.
+
+| Code | Replicas | Seed | Faults | Result |
+|---|---|---|---|---|
+| fabb7c43 | 3 | 171481484534319 | 50 | Right |
+| fabb7c43 | 5 | 83538143803281 | 38 | Right |
+| 3fa9ff1a | 3 | 272502746271157 | 3 | Wrong: 2 `stalled_writes`, and nothing else. The group had a leader 1.3 s after the kill, but live p99 was 57 s before any fault, and a node took 41 s to start |
+| 3fa9ff1a | 5 | 25449268566563 | 4 | Right |
+| 0aea8621 | 3 | 52935912297966 | 6 | Right |
+| 0aea8621 | 3 | 272502746271157 | 17 | Right, once the machine was less busy. A seed does not repeat the timing, so this does not prove that load was the cause |
+
+`MoveSimulationTest` caught `blank-replicas-ask-nobody`, `resume-takes-any-log` and `old-machine-is-trusted`. `GoingBackTest` caught `lost-packets-unnoticed`,
+`lost-calls-unnoticed` and `lost-orders-unnoticed`. A fault run caught `three-are-everyone`, with 492 `lost_writes`.
+
 ## What cannot be mended
 
 A majority of gone nodes that still have their marks, and reach no survivor, sees just what a majority sees after an ordinary restart beside a dead node.
