@@ -254,6 +254,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N385: A message that moves while its resent correction is in doubt is withdrawn](N385-move-during-a-resent-correction.md)
 - [N386: The bounce of an old correction hides a later one that arrived](N386-old-bounce-hides-a-correction.md)
 - [N387: A late report is dropped if its effect has moved](N387-late-report-after-a-move.md)
+- [N388: The bounce of a merged correction skipped a member whose next send was open](N388-bounce-skips-an-open-member.md)
 - [N501: A lone voter led without proving its disk](N501-a-lone-voter-passes-the-gate.md)
 - [N502: Nothing watched the certificate authority's expiry](N502-the-authority-expires-unwatched.md)
 - [N503: The upgrade from 0.3.0 converted every decision in one batch](N503-verdicts-converted-in-one-batch.md)

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -156,6 +157,27 @@ class BouncedCorrectionsTest {
 
     List<String> told = deliverAll();
     KnownBug.stillBreaks(() -> assertThat(told).containsExactly("10>30"));
+  }
+
+  @Test
+  void aMergedCorrectionAlsoBouncesForAMemberWhoseNextSendIsOpen() {
+    EffectId other = rig.delivered(effect(MAIL, "ann", "2"));
+    repairTo("20");
+    rig.revise(other, null);
+    Attempt merged = rig.next();
+    assertThat(text(merged.payload())).isEqualTo("30>20,2>null");
+    rig.answer(merged, NO_ANSWER);
+    rig.repair(other, effect(MAIL, "ann", "3"));
+    say(Resolution.HAPPENED);
+    rig.answer(rig.next(), Outcome.refused("The mailbox is full"));
+
+    assertThat(rig.resolve(Resolution.FAILED, "", id)).isInstanceOf(Reply.Accepted.class);
+    rig.parked().forEach(asked -> rig.resolve(Resolution.SEND, asked));
+
+    List<String> told = deliverAll().stream().flatMap(it -> Stream.of(it.split(","))).toList();
+    assertThat(told).contains("30>20", "3");
+    assertThat(rig.parked()).isEmpty();
+    KnownBug.stillBreaks(() -> assertThat(told).containsExactlyInAnyOrder("30>20", "2>null", "3"));
   }
 
   @Test
