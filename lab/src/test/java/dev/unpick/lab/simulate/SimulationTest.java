@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,20 @@ final class SimulationTest {
   @Test
   void aKeptQuestionEndsWithItsCause() {
     assertThat(new Campaign(934, 1, 1).run(1, _ -> {}).failed()).isEmpty();
+  }
+
+  @Test
+  void whyLeadsFromEveryActionOfARepairToARuling() {
+    var failed = new Campaign(644896632052L, 1, 1).run(1, _ -> {}).failed();
+
+    KnownBug.stillBreaks(() -> assertThat(failed).isEmpty());
+  }
+
+  @Test
+  void noResultStandsForABookingThatWasVoided() {
+    var failed = new Campaign(644896633089L, 1, 1).run(1, _ -> {}).failed();
+
+    KnownBug.stillBreaks(() -> assertThat(failed).isEmpty());
   }
 
   @Test
