@@ -265,6 +265,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N522: A question about a fix by hand stayed on record after its cause was back](N522-kept-question-outlives-its-cause.md)
 - [N523: A ruling on a plan was lost when the plan moved its call again](N523-ruling-lost-when-a-plan-moves-its-call.md)
 - [N524: A revocation skipped orders whose actions had not expired](N524-revocation-skips-an-order-by-its-date.md)
+- [N525: A void that waited for weeks left its result in place](N525-late-void-keeps-its-result.md)
 - [N541: A passing draft overruled a `keep`](N541-a-draft-overrules-a-keep.md)
 - [N542: Passing a counter's question on crashed the job](N542-passing-a-question-on-crashes.md)
 - [N561: `repair apply` approved what a colleague had added to the plan since it was shown](N561-apply-approves-more-than-was-shown.md)
@@ -285,6 +286,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N590: The failure of a correction was refused as reported already](N590-two-corrections-taken-for-one.md)
 - [N601: A partition that went back forgot who had read it](N601-a-lost-reader.md)
 - [N602: A partition that lost its part of a round of netting waited for good](N602-a-lost-round-of-netting.md)
+- [N603: `why` finds no ruling behind an action of a repair](N603-why-finds-no-ruling.md)
+- [N604: A result stands for a booking that was voided](N604-a-result-outlives-its-void.md)
 - [K4: A node that was declared gone came back and won](K4-gone-node-returns.md)
 - [K6: Another request under a used key was acknowledged and not saved](K6-key-collision.md)
 - [K7: A resume was missing from the audit trail](K7-resume-leaves-no-audit-entry.md)
