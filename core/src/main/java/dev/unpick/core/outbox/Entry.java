@@ -58,7 +58,7 @@ final class Entry {
 
     /** Of two corrections for one repair, only the second's failure leaves anything wrong. */
     Listing correctedAgain(String key) {
-      return isOpen() && takenBack != null
+      return takenBack != null
           ? new Listing(
               repair,
               status,

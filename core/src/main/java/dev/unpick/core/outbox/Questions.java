@@ -149,9 +149,7 @@ final class Questions {
   /** The listings whose compensation was confirmed, and has not been said to have failed. */
   List<Entry.Listing> mayHaveFailed(Entry entry) {
     return entry.listings.stream()
-        .filter(
-            it ->
-                it.status() == Status.COMPENSATED && book.find(entry.linkedId(it.repair())) == null)
+        .filter(it -> it.status() == Status.COMPENSATED && !book.hasFailed(entry, it))
         .toList();
   }
 

@@ -174,7 +174,10 @@ final class Reconciler {
     Entry origin = family.originOf(entry);
     var told = new Told(heldKey(entry), key, Objects.requireNonNull(entry.held), after, false);
     origin.told = Entry.plus(origin.told, told);
-    entry.listings = entry.listings.stream().map(it -> it.correctedAgain(key)).toList();
+    entry.listings =
+        entry.listings.stream()
+            .map(it -> it.isOpen() && !book.hasFailed(entry, it) ? it.correctedAgain(key) : it)
+            .toList();
     book.save(origin);
     if (after == null && family.isOneMessage(origin, entry) && !family.isUnderWay(origin)) {
       // Whatever is right by now is a new message, which only the origin sends.

@@ -210,8 +210,7 @@ final class Resolver {
           "was compensated in the repairs %s. Say whose has failed, with the input {\"repair\": ID} (--repair)"
               .formatted(open.stream().map(Entry.Listing::repair).toList()));
     }
-    if (entry.listings.stream()
-        .anyMatch(it -> isOne(it, listing) && book.find(entry.linkedId(it.repair())) != null)) {
+    if (entry.listings.stream().anyMatch(it -> isOne(it, listing) && book.hasFailed(entry, it))) {
       throw conflict(entry, "has had this failure reported already");
     }
     plan.failures.put(entry.id, new Failure(listing, Cause.FAILED_LATER));
@@ -227,8 +226,9 @@ final class Resolver {
       return;
     }
     for (Entry member : shared.isEmpty() ? List.<Entry>of() : book.correctedBy(shared)) {
-      questions.mayHaveFailed(member).stream()
-          .filter(it -> it.compensation().equals(shared))
+      // Its listing may still be open, for the step that follows this correction.
+      member.listings.stream()
+          .filter(it -> it.compensation().equals(shared) && !book.hasFailed(member, it))
           .forEach(it -> plan.failures.put(member.id, new Failure(it, Cause.FAILED_LATER)));
     }
   }

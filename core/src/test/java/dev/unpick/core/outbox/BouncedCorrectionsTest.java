@@ -159,25 +159,53 @@ class BouncedCorrectionsTest {
     KnownBug.stillBreaks(() -> assertThat(told).containsExactly("10>30"));
   }
 
-  @Test
-  void aMergedCorrectionAlsoBouncesForAMemberWhoseNextSendIsOpen() {
+  /** Returns the second member, whose step towards 3 was refused before the bounce. */
+  private EffectId bounceWithAnOpenMember(@Nullable String price) {
     EffectId other = rig.delivered(effect(MAIL, "ann", "2"));
     repairTo("20");
-    rig.revise(other, null);
+    rig.revise(other, price == null ? null : effect(MAIL, "ann", price));
     Attempt merged = rig.next();
-    assertThat(text(merged.payload())).isEqualTo("30>20,2>null");
+    assertThat(text(merged.payload())).isEqualTo("30>20,2>" + price);
     rig.answer(merged, NO_ANSWER);
     rig.repair(other, effect(MAIL, "ann", "3"));
     say(Resolution.HAPPENED);
     rig.answer(rig.next(), Outcome.refused("The mailbox is full"));
-
     assertThat(rig.resolve(Resolution.FAILED, "", id)).isInstanceOf(Reply.Accepted.class);
-    rig.parked().forEach(asked -> rig.resolve(Resolution.SEND, asked));
+    rig.restart();
+    return other;
+  }
 
+  private List<String> sendAll() {
+    rig.parked().forEach(asked -> rig.resolve(Resolution.SEND, asked));
     List<String> told = deliverAll().stream().flatMap(it -> Stream.of(it.split(","))).toList();
-    assertThat(told).contains("30>20", "3");
     assertThat(rig.parked()).isEmpty();
-    KnownBug.stillBreaks(() -> assertThat(told).containsExactlyInAnyOrder("30>20", "2>null", "3"));
+    return told;
+  }
+
+  @Test
+  void aMergedCorrectionAlsoBouncesForAMemberWhoseNextSendIsOpen() {
+    bounceWithAnOpenMember(null);
+
+    assertThat(sendAll()).containsExactlyInAnyOrder("30>20", "2>null", "3");
+  }
+
+  @Test
+  void aMemberWhoseNextCorrectionIsOpenStartsFromWhatItsRecipientHas() {
+    EffectId other = bounceWithAnOpenMember("5");
+
+    rig.repair(other, effect(MAIL, "ann", "5"));
+
+    assertThat(sendAll()).containsExactlyInAnyOrder("30>20", "2>5");
+  }
+
+  @Test
+  void suchAMembersNextCorrectionCanBounceToo() {
+    EffectId other = bounceWithAnOpenMember("5");
+    assertThat(sendAll()).containsExactlyInAnyOrder("30>20", "2>3");
+
+    assertThat(rig.resolve(Resolution.FAILED, "", other)).isInstanceOf(Reply.Accepted.class);
+
+    assertThat(sendAll()).contains("2>3");
   }
 
   @Test
