@@ -198,6 +198,9 @@ final class Liaison {
 
   /** A report may be the last for a long time, and cannot speak for the actions after it. */
   private long pinClock(long now) {
+    if (followUpsTaken.get() < followUpsMade.get()) {
+      return 0; // A report leaves them out while a repair is being applied.
+    }
     Position undecided =
         Objects.requireNonNullElse(parts.listings().nextUndecided(Position.START), Position.END);
     Position pin = Position.min(undecided, Position.min(outbox.pin(), earlierFailures.pin()));

@@ -2,7 +2,6 @@ package dev.unpick.lab.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
@@ -48,6 +47,6 @@ final class LateVoidTest extends Scenario {
     historyHasExpired();
     String tracking = trackingAfterAVoidThatWaits(40);
 
-    KnownBug.stillBreaks(() -> assertThat(tracking).isEqualTo("null"));
+    assertThat(tracking).isEqualTo("null");
   }
 }
