@@ -7,6 +7,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.AddedFields;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Field;

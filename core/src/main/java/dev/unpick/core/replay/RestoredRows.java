@@ -1,12 +1,12 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.exec.Source;
-import dev.unpick.core.history.AddedFields;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.history.AddedFields;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;

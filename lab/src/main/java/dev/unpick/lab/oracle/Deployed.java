@@ -1,6 +1,5 @@
 package dev.unpick.lab.oracle;
 
-import dev.unpick.core.history.AddedFields;
 import dev.unpick.lab.oracle.Oracle.Presence;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
@@ -9,6 +8,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.AddedFields;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Releases;

@@ -1,4 +1,4 @@
-package dev.unpick.core.history;
+package dev.unpick.model.history;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -6,7 +6,7 @@ import java.util.List;
 
 /** When a partition's tables gained fields, oldest first. A table's first fields are not listed. */
 public record AddedFields(List<Addition> additions) {
-  static final AddedFields NONE = new AddedFields(List.of());
+  public static final AddedFields NONE = new AddedFields(List.of());
 
   /** Every action up to the clock value ran before the table had this cell. */
   public record Addition(int table, int cell, long clock) {}
