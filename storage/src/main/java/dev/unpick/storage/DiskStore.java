@@ -4,6 +4,7 @@ import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
+import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.file.Background;
 import dev.unpick.storage.file.Folders;
@@ -170,7 +171,12 @@ public final class DiskStore implements Store, AutoCloseable {
             () -> {
               Background.await(valuesWritten);
               HistoryState state = Background.await(historyLinked);
-              List<Checkpoint.File> files = checkpointFiles.gather(staging, state, rocks);
+              List<Checkpoint.File> files;
+              try {
+                files = checkpointFiles.gather(staging, state, rocks);
+              } catch (CorruptStoreException e) {
+                throw e.ofWorkingFile();
+              }
               new Manifest(logIndex, batch, state, files).write(staging);
               Checkpoint committed = Checkpoint.read(folder.commit(staging));
               latestCheckpoint = committed;

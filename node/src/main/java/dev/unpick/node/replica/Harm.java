@@ -12,6 +12,14 @@ final class Harm {
   /** Opening the same files again cannot help. */
   static boolean isDamage(Throwable error) {
     return causes(error)
+        .anyMatch(
+            it ->
+                it instanceof CorruptionException
+                    || (it instanceof CorruptStoreException corrupt && corrupt.needsRebuilding()));
+  }
+
+  static boolean isRot(Throwable error) {
+    return causes(error)
         .anyMatch(it -> it instanceof CorruptionException || it instanceof CorruptStoreException);
   }
 

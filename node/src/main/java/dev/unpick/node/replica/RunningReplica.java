@@ -326,7 +326,7 @@ final class RunningReplica implements AutoCloseable {
 
   /** The last snapshot and the log have all that a working file had, so this is not damage. */
   private void reopenIfRotten(@Nullable Throwable error) {
-    if (error != null && Harm.isDamage(error)) {
+    if (error != null && Harm.isRot(error)) {
       post(
           () -> {
             throw new IllegalStateException("A working file has rotted: " + error.getMessage());
