@@ -32,9 +32,9 @@ record Replicas(List<ReplicaStatus> replicas) {
     return replicas.stream().filter(it -> it.state() == ReplicaStatus.State.LEADER).findFirst();
   }
 
-  /** Whether the leader's log has exactly these members. */
+  /** Whether the group has exactly these members. One that is changing its leader has not moved. */
   boolean areOn(List<String> nodes) {
-    return leader().filter(it -> Set.copyOf(it.members()).equals(Set.copyOf(nodes))).isPresent();
+    return ReplicaStatus.membersOf(replicas).equals(Set.copyOf(nodes));
   }
 
   /** Whether there is a leader, and no majority of its members answers. */

@@ -27,6 +27,37 @@ class ReplicasTest {
         .isFalse();
   }
 
+  @Test
+  void aGroupThatIsBetweenTwoLeadersNeedsNoMove() {
+    assertThat(of(State.FOLLOWER, State.FOLLOWER, State.FOLLOWER).areOn(MEMBERS)).isTrue();
+    assertThat(of(State.FOLLOWER, State.FOLLOWER, State.FOLLOWER).areOn(List.of("a", "b", "d")))
+        .isFalse();
+  }
+
+  @Test
+  void withNoLeaderAMoveHasEndedOnlyIfMostLogsAndTheNewestSaySo() {
+    List<String> moved = List.of("a", "b", "d");
+    Replicas begun =
+        new Replicas(List.of(log("a", 10, moved), log("b", 9, MEMBERS), log("c", 9, MEMBERS)));
+    Replicas ended =
+        new Replicas(List.of(log("a", 10, moved), log("b", 10, moved), log("c", 9, MEMBERS)));
+
+    assertThat(begun.areOn(moved)).isFalse();
+    assertThat(begun.areOn(MEMBERS)).isFalse();
+    assertThat(ended.areOn(moved)).isTrue();
+  }
+
+  @Test
+  void emptyReplicasOnlyRepeatTheClusterFile() {
+    assertThat(new Replicas(List.of(log("a", 0, MEMBERS), log("b", 0, MEMBERS))).areOn(MEMBERS))
+        .isFalse();
+  }
+
+  private static ReplicaStatus log(String node, long last, List<String> members) {
+    return new ReplicaStatus(
+        1, node, State.FOLLOWER, null, 2, last, last, members, 0, null, 0, false);
+  }
+
   private static Replicas of(State... states) {
     return new Replicas(
         IntStream.range(0, states.length)

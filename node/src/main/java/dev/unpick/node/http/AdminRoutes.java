@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Changes to which nodes hold a group. Each answers with how the group's replicas then stand. */
@@ -23,7 +24,19 @@ final class AdminRoutes {
   private final Groups groups;
   private final AuditRoutes audit;
 
-  record Replicas(List<ReplicaStatus> replicas) {}
+  record Replicas(List<ReplicaStatus> replicas) {
+    /** A replica that a move has removed takes itself for a follower until it has retired. */
+    static Replicas of(List<ReplicaStatus> surveyed, List<String> placed) {
+      Set<String> members = ReplicaStatus.membersOf(surveyed);
+      Predicate<ReplicaStatus> removed =
+          it ->
+              it.healthy()
+                  && !members.isEmpty()
+                  && !members.contains(it.node())
+                  && !placed.contains(it.node());
+      return new Replicas(surveyed.stream().filter(removed.negate()).toList());
+    }
+  }
 
   AdminRoutes(Supplier<Cluster> cluster, Groups groups, AuditRoutes audit) {
     this.audit = audit;
@@ -64,7 +77,7 @@ final class AdminRoutes {
   }
 
   private Replicas survey(GroupSpec group) {
-    return new Replicas(groups.status(group.number()).join());
+    return Replicas.of(groups.status(group.number()).join(), group.nodeNames());
   }
 
   private GroupSpec group(Exchange exchange) {

@@ -1,6 +1,8 @@
 package dev.unpick.node.replica;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,31 @@ public record ReplicaStatus(
 
   static ReplicaStatus idle(int group, String node, State state, @Nullable String problem) {
     return new ReplicaStatus(group, node, state, null, 0, 0, 0, List.of(), 0, problem, 0, false);
+  }
+
+  /**
+   * Where the group is: its leader's members or, between two leaders, those of the newest log if
+   * most of them say the same. Empty if these replicas cannot tell.
+   */
+  public static Set<String> membersOf(List<ReplicaStatus> all) {
+    List<ReplicaStatus> logs = all.stream().filter(it -> it.lastIndex > 0).toList();
+    Comparator<ReplicaStatus> byWeight =
+        Comparator.comparingLong(ReplicaStatus::term)
+            .thenComparing(it -> it.state == State.LEADER)
+            .thenComparingLong(ReplicaStatus::lastIndex);
+    return logs.stream()
+        .max(byWeight)
+        .filter(newest -> newest.state == State.LEADER || newest.isBorneOutBy(logs))
+        .map(newest -> Set.copyOf(newest.members))
+        .orElse(Set.of());
+  }
+
+  private boolean isBorneOutBy(List<ReplicaStatus> logs) {
+    Set<String> own = Set.copyOf(members);
+    return logs.stream()
+            .filter(it -> own.contains(it.node) && own.equals(Set.copyOf(it.members)))
+            .count()
+        > own.size() / 2;
   }
 
   ReplicaStatus failed(String why) {
