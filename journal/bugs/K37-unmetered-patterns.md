@@ -6,4 +6,12 @@
 - **Fix.** The predicates and the other splits are metered. `MethodReferences` turns a reference to any rewritten method into a call in the same class.
 - **Test.** `ServiceJarTest.endlessCodeIsStoppedAndTheNextHandlerRuns`.
 - **A `Scanner`** matches in a buffer of its own, so `MeteredScanner` peeks at what is ahead and rehearses each match on metered text. That matches everything twice, and a delimiter is tried on all the text at once.
-- **Costs and what failed.** Reflection or a `synchronized` deadlock can still hang a handler. A call that does so is tried by each leader in turn.
+
+## Hangs that no meter can end
+
+- **How it showed.** A call that hung through reflection, or in a `synchronized` deadlock, was tried by each leader in turn, and again after each restart. So was a request that its client retried. A replay that hung held its repair for good, and nothing said so.
+- **Fix.** The engine names each piece of a service's code before it runs: release, handler and input. `Stall` says which one a thread is stuck in, and `Culprits` tells the other nodes before the leader hands over, and keeps it in a file for a restart. Such a piece fails without running, which already puts a call or a replay to a person. The threads of repairs are now watched too, and replaced.
+- **Who is not accused.** A thread that waits inside the engine, as for a disk, or that could run and gets no core. Its leader hands over as before.
+- **Tests.** `StuckCallTest`, `CulpritsTest`, `StallTest`.
+- **Options dropped.** Running handlers on a thread that can be left behind costs a switch for each action. Marking a call in the log before it runs costs a commit. Naming the action and not the input would let a client's next key stick the next leader.
+- **Costs, and what is left.** One small object for each run. A stuck thread cannot be ended, so its node needs a restart, and three different inputs that hang stop three replicas until then. Each restart gets past one for good. A harmless run of the same input fails too meanwhile, even if the hang came from the data.

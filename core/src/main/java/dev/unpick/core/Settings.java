@@ -2,6 +2,7 @@ package dev.unpick.core;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * What a host chooses for its machines.
@@ -18,6 +19,8 @@ import java.util.function.BooleanSupplier;
  *     says whether it was free
  * @param overtime whether the host has been waiting for so long that no more live actions should
  *     start before the next drain
+ * @param watch hears of each piece of a service's code that is about to run. It throws an {@link
+ *     IllegalArgumentException} for one that must not
  */
 public record Settings(
     String cluster,
@@ -27,7 +30,8 @@ public record Settings(
     Runnable beforeHandler,
     long actionBytes,
     BooleanSupplier largeTurn,
-    BooleanSupplier overtime) {
+    BooleanSupplier overtime,
+    Consumer<Piece> watch) {
   private static final long USUAL_HEAP_BYTES = 512 << 20;
 
   /** Less than the largest entry of the log, by what shares a batch with such an action. */
@@ -50,17 +54,53 @@ public record Settings(
         beforeHandler,
         actionBytesFor(USUAL_HEAP_BYTES),
         () -> true,
-        () -> false);
+        () -> false,
+        _ -> {});
   }
 
   public Settings withOvertime(BooleanSupplier late) {
     return new Settings(
-        cluster, retention, cacheEntries, sliceSteps, beforeHandler, actionBytes, largeTurn, late);
+        cluster,
+        retention,
+        cacheEntries,
+        sliceSteps,
+        beforeHandler,
+        actionBytes,
+        largeTurn,
+        late,
+        watch);
   }
 
   public Settings withLargeTurn(BooleanSupplier turn) {
     return new Settings(
-        cluster, retention, cacheEntries, sliceSteps, beforeHandler, actionBytes, turn, overtime);
+        cluster,
+        retention,
+        cacheEntries,
+        sliceSteps,
+        beforeHandler,
+        actionBytes,
+        turn,
+        overtime,
+        watch);
+  }
+
+  public Settings withWatch(Consumer<Piece> other) {
+    return new Settings(
+        cluster,
+        retention,
+        cacheEntries,
+        sliceSteps,
+        beforeHandler,
+        actionBytes,
+        largeTurn,
+        overtime,
+        other);
+  }
+
+  /** Call it before each piece of a service's code. */
+  public void begin(Piece piece) {
+    beforeHandler.run();
+    watch.accept(piece);
   }
 
   public static long actionBytesFor(long heapBytes) {

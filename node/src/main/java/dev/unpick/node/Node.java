@@ -171,7 +171,8 @@ public final class Node implements AutoCloseable {
         beforeHandler,
         Settings.actionBytesFor(Runtime.getRuntime().maxMemory()),
         () -> true,
-        () -> false);
+        () -> false,
+        usual.watch());
   }
 
   private static LinkConfig links(Cluster cluster, NodeSpec self) {

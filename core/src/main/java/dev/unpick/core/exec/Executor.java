@@ -1,5 +1,6 @@
 package dev.unpick.core.exec;
 
+import dev.unpick.core.Piece;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -44,7 +45,7 @@ public final class Executor {
   /** Throws an {@link IllegalArgumentException} if the input does not fit. */
   public <I extends Record> Program.Handled<I> bind(
       Catalog release, Handler<I> handler, String input) {
-    settings.beforeHandler().run();
+    begin(release, Piece.Part.DECODING, handler, input);
     return new Program.Handled<>(release, handler, Json.read(input, handler.endpoint().input()));
   }
 
@@ -143,7 +144,7 @@ public final class Executor {
       case Program.Handled<?> handled -> {
         Program.Handled<?> fresh =
             handled.isSpent() ? bind(handled.release(), handled.handler(), input) : handled;
-        settings.beforeHandler().run();
+        begin(handled.release(), Piece.Part.HANDLER, handled.handler(), input);
         Object answer = fresh.run(execution);
         if (handled.isReadOnly()) {
           execution.requireNoChange();
@@ -155,6 +156,10 @@ public final class Executor {
       case Program.Missing missing -> throw new IllegalArgumentException(missing.reason());
     }
     return "";
+  }
+
+  private void begin(Catalog release, Piece.Part part, Handler<?> handler, String input) {
+    settings.begin(new Piece(release, part, service.name(), handler.endpoint().name(), input));
   }
 
   private static String brief(String reason) {

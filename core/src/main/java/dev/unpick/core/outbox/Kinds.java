@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.core.Piece;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -111,6 +112,7 @@ final class Kinds {
               ? newest
               : firstThat(
                       Stream.of(newest, forRight),
+                      subject.payload() + right.payload(),
                       type ->
                           Json.readBack(subject.payload(), type) != null
                               && Json.readBack(right.payload(), type) != null)
@@ -305,18 +307,27 @@ final class Kinds {
                 .filter(wanted);
     String payload = effect.payload();
     // A member may be missing because it was null, and not because it had yet to be added.
-    return firstThat(candidates.get(), type -> Json.fits(payload, type))
-        .or(() -> firstThat(candidates.get(), type -> Json.readBack(payload, type) != null))
+    return firstThat(candidates.get(), payload, type -> Json.fits(payload, type))
+        .or(
+            () ->
+                firstThat(candidates.get(), payload, type -> Json.readBack(payload, type) != null))
         .orElse(oldest);
   }
 
+  /** Call it before a kind's own code. */
+  void begin(Catalog release, Piece.Part part, EffectKind<?> kind, String payload) {
+    settings.begin(
+        new Piece(release, part, catalog.ofPartition(partition).name(), kind.name(), payload));
+  }
+
   /** Decoding runs the service's constructors, which may throw or loop. */
-  private Optional<Declared> firstThat(Stream<Declared> candidates, Predicate<Class<?>> reads) {
+  private Optional<Declared> firstThat(
+      Stream<Declared> candidates, String payload, Predicate<Class<?>> reads) {
     return candidates
         .filter(
             declared -> {
               try {
-                settings.beforeHandler().run();
+                begin(declared.release, Piece.Part.DECODING, declared.kind, payload);
                 return reads.test(declared.kind.payload());
               } catch (OutOfMemoryError e) {
                 throw e;

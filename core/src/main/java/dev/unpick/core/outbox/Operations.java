@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.core.Piece;
 import dev.unpick.core.Settings;
 import dev.unpick.core.exec.Inputs;
 import dev.unpick.core.outbox.Operation.Step;
@@ -148,7 +149,7 @@ final class Operations {
   private <P extends Record> Operation compose(
       Catalog release, EffectKind<P> kind, Operation operation, Supplier<P> code) {
     try {
-      settings.beforeHandler().run();
+      kinds.begin(release, Piece.Part.COMPENSATION, kind, operation.subject.payload());
       String payload =
           Inputs.payload(release, kind, Objects.requireNonNull(code.get(), "It returned null"));
       if (payload.length() > Limits.OUTPUT_CHARS) {

@@ -25,8 +25,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -113,12 +115,14 @@ final class HostedGroups implements Groups {
             new RepairWorkers(
                 Runtime.getRuntime().availableProcessors(),
                 new HeapRoom(config.settings().actionBytes(), HeapRoom.USUAL_PATIENCE)),
+            new Culprits(config.data()),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
     links.serve(Lane.ADMIN, admin);
     hearsay = new Hearsay(links, replicas.values(), WORKERS);
     links.serve(Lane.HEARSAY, hearsay);
+    links.serve(Lane.CULPRITS, services.culprits());
     links.serve(Lane.REACH, services.reach());
     services.fastestClock().retain(Set.copyOf(locator.nodes()));
     links.serve(Lane.CLOCKS, services.fastestClock());
@@ -342,6 +346,18 @@ final class HostedGroups implements Groups {
         .forEach(node -> links.send(node, Lane.CLOCKS, times));
   }
 
+  /** A stuck leader hands over a round later at the earliest. */
+  private void tellCulprits() {
+    var stuck = new ArrayList<>(services.workers().look());
+    replicas.values().stream().map(Replica::culprit).filter(Objects::nonNull).forEach(stuck::add);
+    byte[] news = services.culprits().keepUp(stuck);
+    if (news != null) {
+      locator.nodes().stream()
+          .filter(node -> !node.equals(links.self()))
+          .forEach(node -> links.send(node, Lane.CULPRITS, news));
+    }
+  }
+
   private void keepUp() {
     tellTime();
     services.diskSpace().measure();
@@ -353,6 +369,7 @@ final class HostedGroups implements Groups {
       startReplicas();
     }
     replicas.values().forEach(Replica::keepUp);
+    tellCulprits();
     tidySharedLog();
     services
         .reach()

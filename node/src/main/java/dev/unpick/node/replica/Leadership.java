@@ -132,7 +132,8 @@ final class Leadership {
               services.clock().micros(),
               services
                   .workers()
-                  .forMachine(room, () -> replica.post(() -> resume(this::jobFinished))),
+                  .forMachine(
+                      replica.group(), room, () -> replica.post(() -> resume(this::jobFinished))),
               turn::claim,
               () -> driver != null && driver.isOvertime());
       var pacer =

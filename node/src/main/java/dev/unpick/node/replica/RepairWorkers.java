@@ -4,10 +4,15 @@ import dev.unpick.core.partition.Workers;
 import dev.unpick.model.Quota;
 import dev.unpick.node.services.Fuel;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The threads on which all of a node's replicas run their repairs' jobs, first come first served.
@@ -15,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * charged to it.
  */
 final class RepairWorkers implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RepairWorkers.class);
+
   private static final int LEAST_THREADS = 3;
 
   /** What a job that needs no room of its own may hold, with what it was given. */
@@ -26,6 +33,37 @@ final class RepairWorkers implements AutoCloseable {
   /** For how long this thread's job has waited for room, which is not charged to the budget. */
   private static final ThreadLocal<Long> WAITED_NANOS = ThreadLocal.withInitial(() -> 0L);
 
+  /** Nobody waits for a job as for a replica's thread, so a slow one is given longer. */
+  private static final int PATIENCE_LOOKS = 10;
+
+  private record Job(int group, Runnable work) {}
+
+  /** One thread. Another takes its place while it is stuck. */
+  private final class Worker {
+    final Thread thread = Fuel.thread("repair-" + workers.size(), this::run);
+    final Stall stall = new Stall(thread, PATIENCE_LOOKS);
+    volatile int group;
+    volatile boolean replaced;
+
+    private void run() {
+      try {
+        for (Job job; !replaced && (job = take()) != null; ) {
+          group = job.group;
+          long start = System.nanoTime();
+          WAITED_NANOS.set(0L);
+          job.work.run();
+          long now = System.nanoTime();
+          budget.spent(replaced ? 0 : now - start - WAITED_NANOS.get(), now);
+        }
+      } catch (InterruptedException _) {
+        // Nothing interrupts it but the end of the process.
+      } finally {
+        workers.remove(this);
+      }
+    }
+  }
+
+  private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final RepairBudget budget;
   private final HeapRoom room;
 
@@ -34,8 +72,8 @@ final class RepairWorkers implements AutoCloseable {
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition added = lock.newCondition();
-  private final Queue<Runnable> urgent = new ArrayDeque<>();
-  private final Queue<Runnable> ordinary = new ArrayDeque<>();
+  private final Queue<Job> urgent = new ArrayDeque<>();
+  private final Queue<Job> ordinary = new ArrayDeque<>();
   private final int size;
   private boolean started;
   private boolean closed;
@@ -60,7 +98,7 @@ final class RepairWorkers implements AutoCloseable {
   }
 
   /** For one machine. The callback follows each of its jobs, on the job's thread. */
-  Workers forMachine(HeapRoom.Share share, Runnable finished) {
+  Workers forMachine(int group, HeapRoom.Share share, Runnable finished) {
     return new Workers() {
       // More than can run, so that no thread waits for a merge, if there is memory for them.
       @Override
@@ -75,12 +113,12 @@ final class RepairWorkers implements AutoCloseable {
 
       @Override
       public void start(Runnable job) {
-        add(ordinary, job, finished);
+        add(ordinary, group, job, finished);
       }
 
       @Override
       public void startUrgent(Runnable job) {
-        add(urgent, job, finished);
+        add(urgent, group, job, finished);
       }
 
       @Override
@@ -93,41 +131,63 @@ final class RepairWorkers implements AutoCloseable {
     };
   }
 
-  private void add(Queue<Runnable> queue, Runnable job, Runnable finished) {
+  /** Once a second, from one thread. Returns what the jobs are stuck in. */
+  List<Stall.Culprit> look() {
+    var stuck = new ArrayList<Stall.Culprit>();
+    for (Worker worker : workers) {
+      worker.stall.look(0);
+      Stall.Culprit culprit = worker.stall.culprit();
+      if (culprit != null) {
+        stuck.add(culprit);
+        if (!worker.replaced) {
+          worker.replaced = true;
+          LOG.error("group-{}: {}. Restart this node", worker.group, worker.stall.problem());
+          startWorker();
+        }
+      }
+    }
+    return stuck;
+  }
+
+  /** Null unless one of the group's jobs is stuck. */
+  @Nullable String problemOf(int group) {
+    for (Worker worker : workers) {
+      if (worker.group == group && worker.stall.culprit() != null) {
+        return worker.stall.problem();
+      }
+    }
+    return null;
+  }
+
+  private void startWorker() {
+    var worker = new Worker();
+    workers.add(worker);
+    worker.thread.start();
+  }
+
+  private void add(Queue<Job> queue, int group, Runnable job, Runnable finished) {
     lock.lock();
     try {
       // Most nodes never repair anything.
       for (int number = 0; !started && number < size; number++) {
-        Fuel.thread("repair-" + number, this::run).start();
+        startWorker();
       }
       started = true;
       queue.add(
-          () -> {
-            job.run();
-            finished.run();
-          });
+          new Job(
+              group,
+              () -> {
+                job.run();
+                finished.run();
+              }));
       added.signal();
     } finally {
       lock.unlock();
     }
   }
 
-  private void run() {
-    try {
-      for (Runnable job; (job = take()) != null; ) {
-        long start = System.nanoTime();
-        WAITED_NANOS.set(0L);
-        job.run();
-        long now = System.nanoTime();
-        budget.spent(now - start - WAITED_NANOS.get(), now);
-      }
-    } catch (InterruptedException _) {
-      // Nothing interrupts it but the end of the process.
-    }
-  }
-
   /** Null once it is closed. */
-  private @Nullable Runnable take() throws InterruptedException {
+  private @Nullable Job take() throws InterruptedException {
     lock.lock();
     try {
       while (!closed) {

@@ -111,7 +111,8 @@ final class Replica implements LocalReplica, Whereabouts {
       State state = stopping ? State.STOPPING : failure == null ? State.STARTING : State.FAILED;
       return ReplicaStatus.idle(group, services.self(), state, failure);
     }
-    String fault = stall.problem() == null ? misfit : stall.problem();
+    String stuck = stall.problem() == null ? services.workers().problemOf(group) : stall.problem();
+    String fault = stuck == null ? misfit : stuck;
     ReplicaStatus own = current.status();
     if (fault != null) {
       return own.failed(fault);
@@ -122,6 +123,10 @@ final class Replica implements LocalReplica, Whereabouts {
     return awaitsFounders && isBlank(own)
         ? own.as(State.FOUNDING, "Its group is new, and starts once all its nodes have restarted")
         : own;
+  }
+
+  Stall.@Nullable Culprit culprit() {
+    return stall.culprit();
   }
 
   private static boolean isBlank(ReplicaStatus own) {

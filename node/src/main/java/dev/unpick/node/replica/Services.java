@@ -32,6 +32,7 @@ record Services(
     LargeEntries largeEntries,
     HeapRoom followersRoom,
     RepairWorkers workers,
+    Culprits culprits,
     IntFunction<CompletableFuture<Survey>> survey) {
 
   /** {@link Machine#open}, or a test's stand-in. */
@@ -61,7 +62,11 @@ record Services(
     return machines.open(
         group,
         config.catalog(),
-        config.settings().withLargeTurn(largeTurn).withOvertime(overtime),
+        config
+            .settings()
+            .withLargeTurn(largeTurn)
+            .withOvertime(overtime)
+            .withWatch(culprits::admit),
         store,
         term,
         now,

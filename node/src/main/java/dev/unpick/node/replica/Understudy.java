@@ -9,6 +9,7 @@ import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
 import java.time.Duration;
 import java.util.List;
@@ -63,7 +64,9 @@ final class Understudy {
     Machine machine = null;
     for (Batch.Append record : next.records()) {
       Action action = HistoryCodec.ACTION.decode(record.bytes());
-      if (action.origin() instanceof Origin.Request request) {
+      // One that failed may have done so because it sticks a thread.
+      if (action.origin() instanceof Origin.Request request
+          && action.run().status() != Run.Status.FAILED) {
         machine = machine == null ? open(now) : machine;
         machine.submit(requestsLeft--, commandOf(action, request), now);
       }

@@ -1,10 +1,12 @@
 package dev.unpick.node.services;
 
 import com.sun.management.ThreadMXBean;
+import dev.unpick.core.Piece;
 import dev.unpick.sdk.Context;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,7 @@ public final class Fuel {
   private static final class MeteredThread extends Thread {
     Fuel fuel = endless();
     final AtomicLong refills = new AtomicLong();
+    final AtomicReference<@Nullable Piece> piece = new AtomicReference<>();
 
     MeteredThread(String name, Runnable task) {
       super(null, task, name, STACK_BYTES);
@@ -118,6 +121,18 @@ public final class Fuel {
   /** It stands still while the thread is inside one handler. Any thread may ask. */
   public static long refillsOf(Thread thread) {
     return thread instanceof MeteredThread metered ? metered.refills.get() : 0;
+  }
+
+  /** Notes what this thread is about to run. */
+  public static void note(Piece piece) {
+    if (Thread.currentThread() instanceof MeteredThread thread) {
+      thread.piece.lazySet(piece);
+    }
+  }
+
+  /** What a thread began last. Any thread may ask. */
+  public static @Nullable Piece pieceOf(Thread thread) {
+    return thread instanceof MeteredThread metered ? metered.piece.get() : null;
   }
 
   /** Whether this is a handler's budget, and not that of a tool or of code that runs once. */

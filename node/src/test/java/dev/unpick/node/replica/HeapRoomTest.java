@@ -18,8 +18,8 @@ final class HeapRoomTest {
   @Test
   void anotherMachinesJobWaitsUntilALargeOneIsCommitted() throws Exception {
     try (var workers = new RepairWorkers(1, room)) {
-      Workers one = workers.forMachine(workers.newShare(), () -> {});
-      Workers other = workers.forMachine(workers.newShare(), () -> {});
+      Workers one = workers.forMachine(1, workers.newShare(), () -> {});
+      Workers other = workers.forMachine(2, workers.newShare(), () -> {});
       var claim = new CompletableFuture<Workers.Room>();
       one.start(() -> claim.complete(one.awaitRoom()));
       claim.get().shrinkTo(ACTION);

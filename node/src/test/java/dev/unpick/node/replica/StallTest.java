@@ -2,6 +2,8 @@ package dev.unpick.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.Piece;
+import dev.unpick.model.Catalog;
 import dev.unpick.node.services.Fuel;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.Semaphore;
@@ -28,6 +30,7 @@ class StallTest {
         () -> {
           for (int action = 0; action < 10; action++) {
             Fuel.refill();
+            Fuel.note(new Piece(new Catalog(), Piece.Part.HANDLER, "shop", "sell", "{}"));
             handler.run();
           }
         };
@@ -46,6 +49,7 @@ class StallTest {
       stall.look(0);
     }
     assertThat(stall.problem()).contains("stuck in shop.jar");
+    assertThat(stall.culprit()).as("It waits in the node's own code, as for a disk").isNull();
     release.release();
   }
 }

@@ -14,5 +14,6 @@ public enum Lane {
   CLOCKS,
   REACH,
   HEARSAY,
-  DETOURS
+  DETOURS,
+  CULPRITS
 }

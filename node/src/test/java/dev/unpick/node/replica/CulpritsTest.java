@@ -1,0 +1,110 @@
+package dev.unpick.node.replica;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import dev.unpick.core.Piece;
+import dev.unpick.core.partition.Workers;
+import dev.unpick.model.Catalog;
+import dev.unpick.node.services.Fuel;
+import dev.unpick.node.services.Hang;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class CulpritsTest {
+  private static final Piece ENDLESS = piece(1, "endless");
+  private static final List<Stall.Culprit> STUCK = List.of(new Stall.Culprit(ENDLESS, "line 7"));
+
+  private static Piece piece(long release, String input) {
+    return new Piece(
+        new Catalog().withFingerprint(release), Piece.Part.HANDLER, "shop", "check", input);
+  }
+
+  private static void assertRefuses(Culprits culprits) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> culprits.admit(ENDLESS))
+        .withMessageContaining("line 7");
+  }
+
+  private static void assertAdmits(Culprits culprits, Piece piece) {
+    assertThatNoException().isThrownBy(() -> culprits.admit(piece));
+  }
+
+  @Test
+  void othersRefuseOnlyThatCodeAndInput_andOnlyWhileItIsStuck(@TempDir Path a, @TempDir Path b) {
+    var stuck = new Culprits(a);
+    var other = new Culprits(b);
+    assertThat(stuck.keepUp(List.of())).isNull();
+
+    other.handle("a", requireNonNull(stuck.keepUp(STUCK)), _ -> {});
+    assertRefuses(other);
+    assertAdmits(other, piece(1, "plain"));
+    assertAdmits(other, piece(2, "endless"));
+
+    other.handle("a", requireNonNull(stuck.keepUp(List.of())), _ -> {});
+    assertAdmits(other, ENDLESS);
+    assertAdmits(new Culprits(a), ENDLESS);
+  }
+
+  @Test
+  void aNodeRemembersForAWhileAfterARestart_andSoDoThoseThatHeardOfIt(
+      @TempDir Path a, @TempDir Path b) {
+    var other = new Culprits(b);
+    other.handle("a", requireNonNull(new Culprits(a).keepUp(STUCK)), _ -> {});
+
+    for (Culprits node : List.of(new Culprits(a), other)) {
+      for (int round = 0; round <= Culprits.ROUNDS; round++) {
+        assertRefuses(node);
+        var _ = node.keepUp(List.of());
+      }
+      assertAdmits(node, ENDLESS);
+    }
+    assertAdmits(new Culprits(a), ENDLESS);
+  }
+
+  @Test
+  void aDamagedFileStopsNoNode(@TempDir Path data) throws IOException {
+    Files.writeString(data.resolve("stuck"), "rot");
+
+    assertAdmits(new Culprits(data), ENDLESS);
+  }
+
+  @Test
+  void stuckJobsAreNamed_andOtherThreadsTakeTheirPlace() throws InterruptedException {
+    var release = new Semaphore(0);
+    Runnable hang = Hang.until(release);
+    try (var workers = new RepairWorkers(1, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
+      Workers ofGroup = workers.forMachine(1, workers.newShare(), () -> {});
+      for (int job = 0; job < 3; job++) {
+        ofGroup.startUrgent(
+            () -> {
+              Fuel.note(ENDLESS);
+              hang.run();
+            });
+      }
+      var ran = new CountDownLatch(1);
+      workers.forMachine(2, workers.newShare(), () -> {}).startUrgent(ran::countDown);
+
+      while (workers.look().size() < 3) {
+        Thread.sleep(1);
+      }
+
+      assertThat(workers.look()).extracting(Stall.Culprit::piece).containsOnly(ENDLESS);
+      assertThat(workers.problemOf(1)).contains("stuck in shop.jar");
+      assertThat(workers.problemOf(2)).isNull();
+      ran.await();
+    } finally {
+      release.release(3);
+    }
+  }
+}
