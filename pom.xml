@@ -7,6 +7,7 @@
   <packaging>pom</packaging>
   <modules>
     <module>knownbugs</module>
+    <module>ports</module>
     <module>sdk</module>
     <module>model</module>
     <module>core</module>

@@ -14,5 +14,6 @@
     <dependency><groupId>commons-io</groupId><artifactId>commons-io</artifactId><version>2.22.0</version><scope>test</scope></dependency>
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version><scope>test</scope></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-knownbugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-ports</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

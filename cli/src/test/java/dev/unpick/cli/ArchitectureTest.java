@@ -37,6 +37,7 @@ class ArchitectureTest {
   private static final List<String> LAYERS =
       List.of(
           "knownbugs:",
+          "ports:",
           "sdk:",
           "model: sdk",
           "core: sdk model",

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
+import dev.unpick.ports.Ports;
 import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -52,12 +53,9 @@ class CommandsTest {
     file.append("coordinator: {placement: [n3, n1, n2]}\n");
     file.append("jars: [{path: '").append(classes).append("'}]\nnodes:\n");
     for (int node = 1; node <= 4; node++) {
-      try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-          var peerPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        file.append(
-            "  - {name: n%d, port: %d, peerPort: %d, memory: 256m}\n"
-                .formatted(node, port.getLocalPort(), peerPort.getLocalPort()));
-      }
+      file.append(
+          "  - {name: n%d, port: %d, peerPort: %d, memory: 256m}\n"
+              .formatted(node, Ports.reserve(), Ports.reserve()));
     }
     clusterFile = Files.writeString(folder.resolve("cluster.yaml"), file);
     LocalCluster.of(clusterFile).up(_ -> {});

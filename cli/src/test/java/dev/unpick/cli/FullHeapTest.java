@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.node.NodeMain;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
+import dev.unpick.ports.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,19 +67,15 @@ final class FullHeapTest {
 
   private void start(String memory) throws Exception {
     Path classes = Path.of(Cafe.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    String file;
-    try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        var peerPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      file =
-          """
-          name: cafe
-          replicas: 1
-          jars: [{path: '%s'}]
-          services: [{name: cafe}]
-          nodes: [{name: only, port: %d, peerPort: %d, memory: %s}]
-          """
-              .formatted(classes, port.getLocalPort(), peerPort.getLocalPort(), memory);
-    }
+    String file =
+        """
+        name: cafe
+        replicas: 1
+        jars: [{path: '%s'}]
+        services: [{name: cafe}]
+        nodes: [{name: only, port: %d, peerPort: %d, memory: %s}]
+        """
+            .formatted(classes, Ports.reserve(), Ports.reserve(), memory);
     var local = LocalCluster.of(Files.writeString(folder.resolve("cluster.yaml"), file));
     local.createSecrets();
     node = local.node("only");

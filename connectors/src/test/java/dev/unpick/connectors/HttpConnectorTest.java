@@ -10,6 +10,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Attempt.Verb;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.ports.Ports;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -149,7 +150,7 @@ class HttpConnectorTest {
 
   @Test
   void nothingLeavesWithoutAServerOrTime() throws IOException {
-    URI nowhere = URI.create("http://127.0.0.1:" + Sender.closedPort());
+    URI nowhere = URI.create("http://127.0.0.1:" + Ports.reserve());
     try (var down = new Sender(ConnectorConfig.Http.of(nowhere))) {
       assertThat(down.attempt(Verb.SEND, "p", PAYLOAD).kind()).isEqualTo(Outcome.Kind.NOT_SENT);
     }

@@ -4,9 +4,6 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -27,12 +24,6 @@ final class Sender implements AutoCloseable {
   Sender(ConnectorConfig config, String secret) {
     connectors =
         Connectors.open(Map.of("out", config), Map.of("SECRET", secret), InstantSource.fixed(NOW));
-  }
-
-  static int closedPort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 
   Sender late() {

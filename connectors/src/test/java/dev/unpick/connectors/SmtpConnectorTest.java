@@ -8,6 +8,7 @@ import com.icegreen.greenmail.util.ServerSetupTest;
 import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.ports.Ports;
 import dev.unpick.sdk.Mail;
 import jakarta.mail.internet.MimeMessage;
 import java.io.BufferedReader;
@@ -160,7 +161,7 @@ class SmtpConnectorTest {
             null,
             null,
             1);
-    try (Sender down = to(Sender.closedPort());
+    try (Sender down = to(Ports.reserve());
         Sender plain = new Sender(needsTls);
         Sender late = to(port).late()) {
       assertThat(new Outcome.Kind[] {send(down), send(plain), send(late)})
@@ -277,7 +278,7 @@ class SmtpConnectorTest {
 
   @Test
   void aFailureNamesItsCause() throws IOException {
-    try (Sender sender = to(Sender.closedPort())) {
+    try (Sender sender = to(Ports.reserve())) {
       assertThat(sender.attempt(Attempt.Verb.SEND, "ann@example.com", MAIL).text())
           .contains("Connection refused");
     }

@@ -9,17 +9,15 @@ import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.ports.Ports;
 import dev.unpick.sdk.Service;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,11 +41,10 @@ final class ShopCluster implements AutoCloseable {
   /** The layout is the cluster file's lines about replicas and services. */
   ShopCluster(Path folder, int nodes, String moreSettings, String layout) throws IOException {
     var yaml = new StringBuilder("name: test\n" + moreSettings + "\n" + layout + "\nnodes:\n");
-    List<Integer> ports = freePorts(2 * nodes);
     for (int i = 0; i < nodes; i++) {
       yaml.append(
           "  - {name: n%d, port: %d, peerPort: %d}\n"
-              .formatted(i + 1, ports.get(2 * i), ports.get(2 * i + 1)));
+              .formatted(i + 1, Ports.reserve(), Ports.reserve()));
     }
     cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), yaml));
     tokens = new Tokens(cluster.name(), KeyRing.createIfMissing(cluster.secrets()));
@@ -55,17 +52,6 @@ final class ShopCluster implements AutoCloseable {
 
   static String onEveryNode(int nodes) {
     return "replicas: " + nodes + "\nservices: [{name: shop, partitions: 2}, {name: sales}]";
-  }
-
-  private static List<Integer> freePorts(int count) throws IOException {
-    var sockets = new ArrayList<ServerSocket>();
-    while (sockets.size() < count) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
-    return sockets.stream().map(ServerSocket::getLocalPort).toList();
   }
 
   /** Returns once every group has a leader and every replica is healthy. */

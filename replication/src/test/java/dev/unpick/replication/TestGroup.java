@@ -2,6 +2,7 @@ package dev.unpick.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.ports.Ports;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
 import java.io.IOException;
@@ -28,7 +29,8 @@ final class TestGroup implements AutoCloseable {
   TestGroup(Path root, String... members) {
     this.root = root;
     this.members = List.of(members);
-    Stream.of("a", "b", "c", "d", "e").forEach(name -> addresses.put(name, FreePorts.next()));
+    Stream.of("a", "b", "c", "d", "e")
+        .forEach(name -> addresses.put(name, new Address("127.0.0.1", Ports.reserve())));
   }
 
   TestGroup startAll() throws IOException {

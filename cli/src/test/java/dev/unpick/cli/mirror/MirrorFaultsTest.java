@@ -11,6 +11,7 @@ import dev.unpick.cli.access.Connection;
 import dev.unpick.client.Request;
 import dev.unpick.model.view.Page;
 import dev.unpick.node.local.LocalCluster;
+import dev.unpick.ports.Ports;
 import dev.unpick.sdk.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -153,7 +154,7 @@ class MirrorFaultsTest extends MirrorFixture {
     for (int node = 1; node <= 3; node++) {
       file.append(
           "  - {name: n%d, port: %d, peerPort: %d, memory: 256m}\n"
-              .formatted(node, TestPostgres.freePort(), TestPostgres.freePort()));
+              .formatted(node, Ports.reserve(), Ports.reserve()));
     }
     return Files.writeString(folder.resolve("cluster.yaml"), file);
   }

@@ -7,9 +7,8 @@ import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.TlsFiles;
+import dev.unpick.ports.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -21,7 +20,7 @@ import org.apache.commons.io.file.PathUtils;
 final class TestPostgres {
   private final Programs programs;
   private final Path folder;
-  private final int port = freePort();
+  private final int port = Ports.reserve();
   private int databases;
 
   TestPostgres() throws IOException, InterruptedException {
@@ -45,12 +44,6 @@ final class TestPostgres {
     TlsFiles files = cluster.tlsFiles(cluster.nodeOrThrow("n"));
     Programs.handOver(Files.move(files.certificate(), folder.resolve("server.crt")));
     Programs.handOver(Files.move(files.key(), folder.resolve("server.key")));
-  }
-
-  static int freePort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 
   void start() throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package dev.unpick.node.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.ports.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -21,7 +22,7 @@ class LocalClusterTest {
 
   @Test
   void aPidThatAnotherProgramNowHasIsLeftAlone() throws IOException {
-    LocalNode node = cluster(freePort()).node("only");
+    LocalNode node = cluster(Ports.reserve()).node("only");
     Process stranger = new ProcessBuilder("cat").start();
     try {
       Files.writeString(
@@ -38,7 +39,7 @@ class LocalClusterTest {
   @ParameterizedTest
   @ValueSource(strings = {"name: only, data: elsewhere,", "name: other,"})
   void aNodeIsStoppedAlthoughItsEntryHasBeenEdited(String edited) throws IOException {
-    LocalCluster local = cluster(freePort());
+    LocalCluster local = cluster(Ports.reserve());
     LocalNode node = local.node("only");
     // It only waits, with the node's arguments.
     node.start(
@@ -67,7 +68,7 @@ class LocalClusterTest {
 
   @Test
   void aNodeThatExitsIsReportedWithItsOwnWords() throws IOException {
-    LocalCluster local = cluster(freePort());
+    LocalCluster local = cluster(Ports.reserve());
     assertThatThrownBy(() -> local.up(_ -> {}))
         .hasMessageContainingAll("only has exited", "missing.jar does not exist");
   }
@@ -83,12 +84,6 @@ class LocalClusterTest {
             services: [{name: any}]
             nodes: [{name: only, port: %d, peerPort: %d}]
             """
-                .formatted(port, freePort())));
-  }
-
-  private static int freePort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
+                .formatted(port, Ports.reserve())));
   }
 }

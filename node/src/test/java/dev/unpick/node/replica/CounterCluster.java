@@ -6,12 +6,11 @@ import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.replica.ReplicaStatus.State;
+import dev.unpick.ports.Ports;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -45,16 +44,7 @@ final class CounterCluster implements AutoCloseable {
   CounterCluster(Path root, List<List<String>> replicas) throws IOException {
     this.root = root;
     placement = place(replicas);
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (String name : NODES) {
-      var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-      sockets.add(socket);
-      addresses.put(
-          name, new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort()));
-    }
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
+    NODES.forEach(name -> addresses.put(name, new Address("127.0.0.1", Ports.reserve())));
   }
 
   static void await(String what, BooleanSupplier condition) {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.replication.FreePorts;
+import dev.unpick.ports.Ports;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetAddress;
@@ -42,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LinksTest {
   private static final byte[] HELLO = "hello".getBytes(UTF_8);
 
-  private final Address address = FreePorts.next();
+  private final Address address = new Address("127.0.0.1", Ports.reserve());
   private final List<String> callers = new CopyOnWriteArrayList<>();
   private InstantSource serverClock = InstantSource.system();
   private InstantSource clientClock = InstantSource.system();
@@ -210,7 +210,9 @@ class LinksTest {
 
   private Links client(String secret, LinkConfig.@Nullable Tls tls) throws IOException {
     Map<String, Address> peers = Map.of("server", address, "other", address);
-    return Links.open(new LinkConfig("client", FreePorts.next(), peers, secret, tls), clientClock);
+    return Links.open(
+        new LinkConfig("client", new Address("127.0.0.1", Ports.reserve()), peers, secret, tls),
+        clientClock);
   }
 
   private static CompletableFuture<byte[]> ask(Links client, String peer, byte[] body) {
