@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.services.ServiceJar;
@@ -68,8 +69,11 @@ class KeptCodeTest {
     @Override
     public List<Service> services(Map<String, String> settings) {
       var pay = new Endpoint<>("shop", "pay", Pay.class, settings.getOrDefault("key", ""));
+      Handler<Pay> handler = Handler.answering(pay, 1, (_, in) -> answer(in));
       return List.of(
-          Service.named("shop").handler(Handler.answering(pay, 1, (_, in) -> answer(in))).build(),
+          Service.named("shop")
+              .handler(settings.containsKey("internal") ? handler.internal() : handler)
+              .build(),
           Service.named("sales").build());
     }
 
@@ -234,5 +238,40 @@ class KeptCodeTest {
     assertThatThrownBy(() -> startPayments("payee").close())
         .hasMessageContaining("shop.pay had the key payer");
     startPayments("payer").close();
+  }
+
+  @Test
+  void aHandlerIsInternalOnceItsReleaseIsActive_andARetryStillGetsItsAnswer() throws Exception {
+    build(Payments.class);
+    String jars = "jars: [{path: classes, settings: {key: payer}}]";
+    try (var shop = new ShopCluster(folder, 3, jars).startFromJars()) {
+      Path file = shop.cluster.file();
+      Files.writeString(file, Files.readString(file).replace("payer", "payer, internal: 'yes'"));
+      List<Service> next = ServiceJar.loadAll(ClusterFile.read(file).jars());
+
+      shop.restart("n1", next);
+      assertThat(pay(shop, "early")).isEqualTo(200);
+
+      shop.restart("n2", next);
+      shop.restart("n3", next);
+      int tries = 0;
+      while (pay(shop, "late" + tries++) != 403) {
+        Thread.sleep(50);
+      }
+      assertThat(pay(shop, "early")).isEqualTo(200);
+    }
+  }
+
+  /** The status of the first answer that is final. */
+  private static int pay(ShopCluster shop, String key) throws Exception {
+    String token = shop.token("ann", Role.AGENT);
+    String body = "{'service':'shop','handler':'pay','input':{'payer':'a','payee':'b'}}";
+    int status;
+    do {
+      status =
+          shop.send(token, "POST", "/v1/invoke", body.replace('\'', '"'), "Idempotency-Key", key)
+              .statusCode();
+    } while (status == 503);
+    return status;
   }
 }

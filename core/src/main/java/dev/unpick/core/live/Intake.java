@@ -111,7 +111,7 @@ final class Intake {
     }
     if (handler.isInternal() && !invoke.caller().equals(Caller.EFFECTS)) {
       throw new Refusal(
-          Problem.FORBIDDEN, handler.endpoint() + " is only for other services to call");
+          Problem.FORBIDDEN, handler.endpoint() + " is internal: only services call it");
     }
     if (invoke.query() && !handler.isReadOnly()) {
       throw new Refusal(

@@ -82,10 +82,7 @@ final class Admission {
                       .map(it -> it.endpoint().name())
                       .toList()));
     }
-    if (handler.isInternal()) {
-      throw new RefusedException(
-          Problem.FORBIDDEN, handler.endpoint() + " is internal: only services call it");
-    }
+    // Whether it is internal is for its partition to say, which knows the active release.
     identity.requireToInvoke(handler);
     String input = required("input", request.input);
     checkLength("input", input.length(), Limits.INPUT_CHARS);
