@@ -40,8 +40,8 @@ shows it to be later. The coordinator stores those positions every 5 s (`Moments
 | Have the question raise each partition's dates to the order's | Nothing to store, but one fast clock would misdate all services. |
 | Ask about all that a silent partition had not reported | No clock at all. But a revoked agent's real slips would stand until somebody answers, at every outage. |
 
-**What is left.** A request at a silent partition that is dated after every clock that the coordinator's nodes have heard is undone. It can be earlier work only if a majority of that
-group restarted with a faster clock, took the request, and reached none of the coordinator's nodes in all that time.
+**What is left.** A request at a silent partition that is dated after every clock that the coordinator's nodes have heard is undone. That is checked when the partition is back, and a faster clock turns it into a question.
+It can be earlier work only if a majority of that group restarted with a faster clock, took the request, restarted with a right one, and reached none of the coordinator's nodes in all that time.
 
 **Why the checks missed it.** The oracle takes the order's date from the record, and so did the simulator. `SlipsAreToldFromEarlierWork` now holds it to the true order of events. `GroupsTest` now kills a node whose clock is ahead,
 and `SelectiveRevocationTest` blocks plainly first.

@@ -247,7 +247,8 @@ final class Liaison {
             drafts,
             withheld.get(),
             repairs.fences(),
-            outbox.repairsAwaitingResults());
+            outbox.repairsAwaitingResults(),
+            parts.timestamps().latest(now));
     var footing =
         new Lineage.Footing(
             realignment.alibi().stamp(),

@@ -42,7 +42,8 @@ public final class ControlCodec {
         .list(report.drafts(), ControlCodec::writeProgress)
         .list(report.withheld(), Encoder::number)
         .number(report.fences())
-        .list(report.awaitingResults(), Encoder::number);
+        .list(report.awaitingResults(), Encoder::number)
+        .number(report.micros());
   }
 
   private static Report readReport(Decoder in) {
@@ -62,7 +63,8 @@ public final class ControlCodec {
         // A report that was stored in format 1 ends here.
         in.hasMore() ? in.list(Decoder::number) : List.of(),
         in.hasMore() ? in.number() : 0,
-        in.hasMore() ? in.list(Decoder::number) : List.of());
+        in.hasMore() ? in.list(Decoder::number) : List.of(),
+        in.hasMore() ? in.number() : 0);
   }
 
   private static void writeProgress(Encoder out, Report.Progress progress) {

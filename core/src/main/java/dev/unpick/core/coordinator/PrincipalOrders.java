@@ -88,9 +88,12 @@ final class PrincipalOrders {
   /** A principal that is blocked already may have slipped writes in ever since that order. */
   private Ruling.Revoke stamp(Ruling.Revoke revocation, long ordered, Ruling.Moment moment) {
     PrincipalState state = docket.stateOf(revocation.principal());
-    return state.isBlocked()
-        ? revocation.orderedAt(Math.min(state.blockedMicros(), ordered), blockedAt(state))
-        : revocation.orderedAt(ordered, moment);
+    if (!state.isBlocked()) {
+      return revocation.orderedAt(ordered, moment);
+    }
+    Ruling.Revoke stamped =
+        revocation.orderedAt(Math.min(state.blockedMicros(), ordered), blockedAt(state));
+    return docket.findOrThrow(firstBlock(state)).misdated ? OrderDates.undated(stamped) : stamped;
   }
 
   /** The moment of the first order since a principal was last unblocked. */

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 final class RevokedAgentsAreBlocked implements Checker {
   private final Repairs repairs;
   private final Replicas replicas;
+  private final boolean clocksJump;
   private final Map<String, Long> unblockedAfter = new TreeMap<>();
 
   private final Map<String, Long> unblockedBy = new TreeMap<>();
@@ -47,7 +48,8 @@ final class RevokedAgentsAreBlocked implements Checker {
   /** The revocations with no end that a reinstatement ended, and their principal's work since. */
   private record Lifted(String principal, Set<Long> revocations, List<Action> newWork) {}
 
-  RevokedAgentsAreBlocked(Repairs repairs, Replicas replicas) {
+  RevokedAgentsAreBlocked(Repairs repairs, Replicas replicas, boolean clocksJump) {
+    this.clocksJump = clocksJump;
     this.replicas = replicas;
     this.repairs = repairs;
   }
@@ -104,7 +106,10 @@ final class RevokedAgentsAreBlocked implements Checker {
                 && action.origin() instanceof Origin.Request request
                 && names(repair, new Caller(request.principal(), request.via()));
         require(
-            !slippedIn || undone.contains(action.position()) || wasReportedBefore(repair, action),
+            !slippedIn
+                || undone.contains(action.position())
+                || wasReportedBefore(repair, action)
+                || isAskedInstead(repair, action),
             () ->
                 "It slipped in after the order of repair "
                     + repair.id()
@@ -112,6 +117,17 @@ final class RevokedAgentsAreBlocked implements Checker {
                     + action);
       }
     }
+  }
+
+  /** Only a clock that jumps can spoil an order's date. */
+  private boolean isAskedInstead(RepairView repair, Action action) {
+    return clocksJump
+        && repair.rulings().stream()
+            .anyMatch(
+                ruling ->
+                    ruling instanceof Ruling.Revoke order
+                        && order.orderedMicros() == null
+                        && order.mayHaveSlipped(action));
   }
 
   /** The oracle takes the order's word for that, so this holds it to the true order of events. */

@@ -69,17 +69,39 @@ class SelectiveRevocationTest extends Scenario {
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
   }
 
-  @Test
-  void norIfItsClockHadJumpedAheadUnheard() {
+  /** Work under a clock that nobody has heard, an order, and then an outage. */
+  private void revokeAfterAJump(Duration outage, Duration leadOnceBack) {
     Group shop = cluster.partitionOf("shop", "tea");
     Network.Hold silence = cluster.network().hold((_, _) -> true);
     shop.skew(Duration.ofMinutes(1));
     a.call(Shop.TAKE, new Amount("tea", 5));
     shop.stop(0);
     RepairView repair = unpick.order(ofTheOffice());
+    cluster.timeline().runFor(outage);
+    cluster.coordinator().restart();
+    shop.skew(leadOnceBack);
     shop.start();
-    silence.release();
+    silence.drop();
     unpick.finish(repair);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT0S, PT1M", "PT2M, PT1M", "PT10S, PT0S"})
+  void norIfItsClockHadJumpedAheadUnheard(Duration outage, Duration leadOnceBack) {
+    revokeAfterAJump(outage, leadOnceBack);
+
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+    assertThat(unpick.decisions()).hasSize(1);
+
+    cluster.partitionOf("shop", "tea").skew(Duration.ZERO);
+    unpick.advance(Duration.ofMinutes(5));
+    revokeOnly(new Selector("shop", "reprice", null));
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+  }
+
+  @Test
+  void norIfThatClockWasPutRightAgainUnheard() {
+    revokeAfterAJump(Duration.ofMinutes(2), Duration.ZERO);
 
     Long stock = unpick.get(STOCK, "tea");
     KnownBug.stillBreaks(() -> assertThat(stock).isEqualTo(95));
