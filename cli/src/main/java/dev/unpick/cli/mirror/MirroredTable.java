@@ -70,11 +70,11 @@ final class MirroredTable {
   }
 
   /** Without the alias, a table named "excluded" would be mistaken for the rows that come. */
-  private String upsert() {
+  private String upsert(String when) {
     String names = each(", %s");
     return """
     insert into %s as mirrored (_copy, _key%s) select ?, _key%s from unnest(?::text[]%s) as page (_key%s)
-    on conflict (_key) do update set _copy = excluded._copy%s
+    where %s on conflict (_key) do update set _copy = excluded._copy%s
     """
         .formatted(
             qualified,
@@ -84,6 +84,7 @@ final class MirroredTable {
                 .collect(joining()),
             each(", ?::text[]"),
             names,
+            when,
             each(", %1$s = excluded.%1$s"));
   }
 
@@ -195,11 +196,11 @@ final class MirroredTable {
         || row.fields().properties().stream().allMatch(it -> columns.containsKey(it.getKey()));
   }
 
-  void write(List<FeedPage.Row> changes, int copy) throws SQLException {
+  /** Deletions go first, so that a unique index lets other rows have their values. */
+  void write(List<FeedPage.Row> changes, int copy, Changes into) {
     List<FeedPage.Row> gone = changes.stream().filter(row -> row.fields() == null).toList();
-    if (!gone.isEmpty()) {
-      sql.run("delete from " + qualified + " where _key = any (?::text[])", (Object) keys(gone));
-    }
+    String deletion = "delete from " + qualified + " where _key = any (?::text[])";
+    String when = gone.isEmpty() ? "true" : into.delete(deletion, List.of((Object) keys(gone)));
     List<FeedPage.Row> rows = changes.stream().filter(row -> row.fields() != null).toList();
     if (!rows.isEmpty()) {
       var parameters = new ArrayList<Object>(List.of(copy, keys(rows)));
@@ -211,7 +212,7 @@ final class MirroredTable {
         }
         parameters.add(values);
       }
-      sql.run(upsert(), parameters.toArray());
+      into.upsert(qualified, upsert(when), parameters);
     }
   }
 

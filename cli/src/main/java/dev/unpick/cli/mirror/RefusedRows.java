@@ -16,7 +16,10 @@ final class RefusedRows {
 
   private static final Duration RETRY = Duration.ofSeconds(5);
   private static final int RETRIED_AT_ONCE = 64;
-  private static final int RETRIED_TOGETHER = 1024;
+  private static final int CHARS_TOGETHER = 16 << 20;
+
+  /** Retries of many rows take at most one part in this many of the time. */
+  private static final int RETRY_SHARE = 20;
 
   interface Writer {
     void write(List<FeedPage.Row> rows) throws SQLException;
@@ -101,24 +104,35 @@ final class RefusedRows {
     }
   }
 
-  /** The second writer gets all that the first cannot write, as one. */
+  /** What cannot be written by rows is tried as one, and then by the second writer. */
   void retryNow(Writer writer, Writer together) throws SQLException {
     while (write(longestUntried(RETRIED_AT_ONCE), writer) > 0) {
       // So may more.
     }
-    List<FeedPage.Row> rest = longestUntried(RETRIED_TOGETHER);
-    if (rest.size() > 1 && sql.refusalOf(() -> together.write(rest)) == null) {
+    long start = System.nanoTime();
+    List<FeedPage.Row> rest = longestUntried(Integer.MAX_VALUE);
+    if (rest.size() > 1
+        && (sql.refusalOf(() -> writer.write(rest)) == null
+            || sql.refusalOf(() -> together.write(rest)) == null)) {
       forget(rest);
     }
-    nextRetryNanos = System.nanoTime() + RETRY.toNanos();
+    long now = System.nanoTime();
+    nextRetryNanos = now + Math.max(RETRY.toNanos(), RETRY_SHARE * (now - start));
   }
 
   private List<FeedPage.Row> longestUntried(int most) throws SQLException {
     return sql
         .texts(
-            "select change from unpick_mirror.refused where service = ? order by tried_at limit ?",
+            """
+            select change from (
+              select change, sum(length(change)) over earlier - length(change) chars
+              from unpick_mirror.refused where service = ?
+              window earlier as (order by tried_at, name) order by tried_at, name limit ?) oldest
+            where chars < ?
+            """,
             service,
-            most)
+            most,
+            CHARS_TOGETHER)
         .stream()
         .map(change -> Json.read(change, FeedPage.Row.class))
         .toList();

@@ -219,13 +219,9 @@ final class Target implements AutoCloseable {
 
   /** One statement satisfies the foreign keys among the tables. Failing that, it goes by rows. */
   private void deleteUncopied() throws SQLException {
-    var deletes = new ArrayList<String>();
-    for (MirroredTable table : tables.values()) {
-      deletes.add("d%d as (%s)".formatted(deletes.size(), table.deletionUnless(copy)));
-    }
-    if (deletes.isEmpty()
-        || sql.refusalOf(() -> sql.texts("with " + String.join(", ", deletes) + " select 1"))
-            == null) {
+    var changes = new Changes();
+    tables.values().forEach(table -> changes.delete(table.deletionUnless(copy), List.of()));
+    if (sql.refusalOf(() -> changes.make(sql)) == null) {
       return;
     }
     for (MirroredTable table : tables.values()) {
@@ -248,11 +244,16 @@ final class Target implements AutoCloseable {
   }
 
   private void writeRows(List<FeedPage.Row> rows) throws SQLException {
+    var changes = new Changes();
     for (var table : tables.entrySet()) {
       table
           .getValue()
-          .write(rows.stream().filter(row -> row.table().equals(table.getKey())).toList(), copy);
+          .write(
+              rows.stream().filter(row -> row.table().equals(table.getKey())).toList(),
+              copy,
+              changes);
     }
+    changes.make(sql);
   }
 
   @Override

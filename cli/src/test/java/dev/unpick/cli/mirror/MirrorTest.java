@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The mirror against a real PostgreSQL. */
 class MirrorTest extends MirrorFixture {
@@ -252,6 +254,91 @@ class MirrorTest extends MirrorFixture {
     assertThatThrownBy(this::mirror).hasMessageContaining("the row Shop.order tea");
 
     assertThat(keys("secret")).containsExactly("tea");
+  }
+
+  private void linkThingsToSecrets(String onDelete) throws Exception {
+    test.as("ann").insert(SECRET, "old", Map.of());
+    test.as("bot").insert(SECRET, "bogus", Map.of());
+    test.as("ann").insert(THING, "tea", Map.of("select", "old"));
+    test.as("bot").set(NOTE, "tea", "bogus");
+    mirror();
+    sql(
+        "alter table \"Shop\".order add foreign key (\"select\") references \"Shop\".secret on"
+            + " delete "
+            + onDelete);
+  }
+
+  @Test
+  void aRowThatMovesAwayFromADeletedParentKeepsItsOwnChildren() throws Exception {
+    test.as("ann").insert(THING, "old", Map.of());
+    test.as("bot").insert(THING, "bogus", Map.of());
+    test.as("ann").insert(THING, "tea", Map.of("select", "old"));
+    test.as("bot").set(NOTE, "tea", "bogus");
+    test.as("ann").insert(THING, "leaf", Map.of("select", "tea"));
+    mirror();
+    sql(
+        "alter table \"Shop\".order add foreign key (\"select\") references \"Shop\".order on"
+            + " delete cascade");
+
+    test.revoke("bot");
+    mirror();
+
+    assertThat(keys("order")).containsExactly("leaf", "old", "tea");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cascade", "set null"})
+  void aDeletionWaitsWhileItWouldTakeAMirroredRowWithIt(String onDelete) throws Exception {
+    linkThingsToSecrets(onDelete);
+    List<String> before = things();
+    test.as("ann").delete(SECRET, "bogus");
+
+    assertThatThrownBy(this::mirror).hasMessageContaining("the row Shop.secret bogus");
+    assertThat(things()).isEqualTo(before);
+
+    test.as("ann").set(NOTE, "tea", "old");
+    mirror();
+    assertThat(keys("secret")).containsExactly("old");
+    assertThat(keys("order")).containsExactly("tea");
+  }
+
+  @Test
+  void aDeletedRowGivesUpItsUniqueValue_andCascadesToTheUsersOwnTable() throws Exception {
+    test.as("ann").insert(THING, "b", Map.of("select", "one"));
+    mirror();
+    sql("create unique index on \"Shop\".order (\"select\")");
+    sql(
+        "create table notes (thing text collate \"C\" references \"Shop\".order on delete"
+            + " cascade)");
+    sql("insert into notes values ('b')");
+    test.as("ann").insert(THING, "a", Map.of("select", "one"));
+    test.as("ann").delete(THING, "b");
+
+    mirror();
+
+    assertThat(keys("order")).containsExactly("a");
+    assertThat(ask(database, "select * from notes")).isEmpty();
+  }
+
+  @Test
+  void overAThousandRowsThatPassTheirUniqueValuesRoundArrive() throws Exception {
+    mirror();
+    sql(
+        """
+        create unique index on "Shop".order ("select");
+        insert into "Shop".order (_key, _copy, "select")
+          select n, copy, n from generate_series(0, 1099) n, unpick_mirror.services;
+        insert into unpick_mirror.refused (service, name, reason, change)
+          select 'Shop', 'order ' || n, 'duplicate', json_build_object(
+            'table', 'order', 'key', n::text,
+            'fields', json_build_object('select', ((n + 1) % 1100)::text))
+          from generate_series(0, 1099) n
+        """);
+
+    mirror();
+
+    assertThat(ask(database, "select \"select\" from \"Shop\".order where _key = '1099'"))
+        .containsExactly("0");
   }
 
   @Test
