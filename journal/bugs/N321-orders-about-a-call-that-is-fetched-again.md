@@ -1,21 +1,27 @@
 # An order about a call is lost when the call is fetched again
 
-**Open.**
+**Fixed, but for two narrow cases.**
 
 **Found by** an outside check of the fixes, by a model.
 
-**How it shows.** An operator undoes or amends a call. Its partition is resumed to before the call ran, and fetches it from its caller again. It runs as it was sent,
-and the repair says `done`.
+**How it showed.** An operator undoes or amends a call. Its partition is resumed to before the call ran, and fetches it from its caller again. It ran as it was sent,
+and the repair said `done`.
 
-**Cause.** A verdict names its action by its position. The fetched call gets a new one, as do the calls that it makes, and no group has the old one on record with its parent.
+**Cause.** A verdict names its action by its position. The fetched call gets a new one, as do the calls that it makes, and no group had the old one on record with its parent.
 
-**Tried.** Only on paper. The order could note each call's parent and index, and the [redo](../going-back-in-time.md#repairs) could wait for the fetched calls and
-look them up by those. That misses the calls that these make in turn, whose parents have new positions too.
+**Fix.** A partition that drafts a call under a new order tells the caller, which notes that with the epoch's revisions and tells its own caller (`OrderTrail`).
+A [redo](../going-back-in-time.md#repairs) tells the notes back. If the call has another position by then, or gets one later, a follow-up repair asks a person (`OrphanedOrders`,
+cause `order-lost`). The question names the repair and the action that it had ruled on.
 
-Two more designs were worked through, and not built either.
+| Option | |
+|---|---|
+| Give the verdict again at the new position | Misses the calls further down, whose parents have new positions too. A stop or a reopening would not reach the copy. |
+| Ask about every fetched call that is older than an orphaned verdict | Needs no notes, but a restore of one day would ask about a day of calls, and not say which one is meant. |
+| Let the node note each call's ancestors with the order | A cascade's verdicts pass no node. |
 
-- The callee tells the caller of each verdict on its call, and the call is fetched as that left it. That also misses the calls further down, and the action would lack the verdict, so nobody could take it back.
-- A person is asked. The redo can see that a verdict names no action, but not which call it meant, nor whether it meant a lost request. So it must ask about every fetched call whose parent is older,
-  and a caller that is down can deliver those long after the redo is done. That needs the orphaned verdicts stored, a repair when the calls come, and a new cause. It is the design to build.
+**What is left.** A caller that has lost the repair too has lost the note. And a note goes up only 64 callers, since each takes a round trip while the repair waits,
+and a chain of live calls can have any length. Only a note that the coordinator keeps would close the first case.
 
-**Test.** `LostRepairTest.aCallThatIsFetchedAgainStaysUndone`, expected to fail.
+**Cost.** One repair message and about 50 stored bytes for each call that an order names, and for each of its ancestors. They expire with the repair's revisions.
+
+**Test.** `OrdersAboutLostCallsTest`. Its last test is expected to fail.

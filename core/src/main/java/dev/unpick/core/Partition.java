@@ -70,7 +70,7 @@ final class Partition implements Machine, Outbox.Host {
     outbox =
         new Outbox(
             parts.staging(), parts.post(), parts.catalog(), parts.id(), parts.settings(), this);
-    repairs = new Repairs(parts, outbox);
+    repairs = new Repairs(parts, outbox, this::requestVerdict);
     lookups = new Lookups(parts, repairs);
     reading = new Reading(parts, repairs);
     lookAhead = new LookAhead(parts);

@@ -9,9 +9,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
@@ -83,19 +81,6 @@ final class LostRepairTest {
 
     assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
     assertThat(causes()).singleElement().asString().startsWith("outcome-unknown");
-  }
-
-  @Test
-  void aCallThatIsFetchedAgainStaysUndone() {
-    Group.Point point = shop.ledger.point();
-    shop.sell("clerk", "c");
-    Action call = new Archive(shop.ledger.store()).actions(0, 100).getLast();
-    unpick.decide(Ruling.Verdict.cancel(new ActionId(shop.ledger.number(), call.position())));
-    assertThat(shop.posted()).isEqualTo("aPb");
-
-    resume(shop.ledger, point);
-
-    KnownBug.stillBreaks(() -> assertThat(shop.posted()).isEqualTo("aPb"));
   }
 
   @Test

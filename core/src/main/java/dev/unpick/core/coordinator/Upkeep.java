@@ -178,7 +178,7 @@ final class Upkeep {
 
   /** What a receiver answers is offered to the result's action, and overrules nobody. */
   private static Ruling.Verdict automatic(Ruling.Verdict asked) {
-    return asked.isRetry()
+    return asked.isRetry() || asked.choice() == Ruling.Choice.ASK
         ? asked
         : new Ruling.Verdict(asked.action(), Ruling.Choice.ANSWERED, asked.input(), 0);
   }

@@ -342,7 +342,7 @@ public final class Inbox {
       if (recovery.mayHaveRunBefore(action)) {
         outbox.mayHaveLeft(action, now);
       }
-      repairs.callRan(delivery, corrected);
+      repairs.callRan(delivery, action, corrected);
       if (delivery.origin() instanceof Origin.Result result) {
         outbox.resultRan(result, action.position(), now);
       }

@@ -31,6 +31,8 @@ final class Arrivals {
   private final Amendments amendments;
   private final Notices notices;
   private final Recheck recheck;
+  private final OrderTrail trail;
+  private final OrphanedOrders orphans;
 
   /** The latest notice that the frontier has not passed, or the start. */
   private final Register<Position> latestNotice;
@@ -52,7 +54,11 @@ final class Arrivals {
       Links<Message> links,
       Amendments amendments,
       Notices notices,
-      Recheck recheck) {
+      Recheck recheck,
+      OrderTrail trail,
+      OrphanedOrders orphans) {
+    this.trail = trail;
+    this.orphans = orphans;
     this.recheck = recheck;
     this.parts = parts;
     this.epoch = epoch;
@@ -170,6 +176,8 @@ final class Arrivals {
           latestNotice.set(Position.max(latestNotice.get(), notice.position()));
         }
         case Message.Resend question -> recheck.receive(from, question);
+        case Message.Ordered ordered -> trail.receive(ordered);
+        case Message.Reminder reminder -> orphans.remindedOf(reminder.call());
         case Message.Ask ask -> notices.receive(from, ask);
         case Message.Answer answer -> notices.receive(from, answer);
       }

@@ -73,6 +73,7 @@ public final class Epoch {
   private final Notices notices;
   private final Fence fence;
   private final Amendments amendments;
+  private final OrderTrail trail;
   private final Recheck recheck;
   private final Arrivals arrivals;
   private final Scouting scouting;
@@ -82,7 +83,7 @@ public final class Epoch {
   private final Slimming slimming;
   private boolean news = true;
 
-  Epoch(long number, Parts parts, Outbox outbox, Allotment allotment) {
+  Epoch(long number, Parts parts, Outbox outbox, Allotment allotment, OrphanedOrders orphans) {
     this.allotment = allotment;
     int space = Spaces.ofEpoch(number);
     Staging staging = parts.staging();
@@ -143,9 +144,13 @@ public final class Epoch {
         new Findings(
             parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
             handFixes, trickle);
+    trail = new OrderTrail(parts, number, drafts, messenger);
     recheck =
-        new Recheck(parts, space, drafts, queue, messenger, notices, findings, guesses, horizon);
-    arrivals = new Arrivals(parts, space, number, messenger.links(), amendments, notices, recheck);
+        new Recheck(
+            parts, space, drafts, queue, messenger, notices, findings, guesses, trail, horizon);
+    arrivals =
+        new Arrivals(
+            parts, space, number, messenger.links(), amendments, notices, recheck, trail, orphans);
     drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
     slimming = new Slimming(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
     List.copyOf(keys.all()).forEach(queue::review);
@@ -451,7 +456,7 @@ public final class Epoch {
   void close() {
     jobs.close();
     parts.staging().drop(Spaces.ofEpoch(number));
-    if (publisher.hasPublished()) {
+    if (publisher.hasPublished() || (applying.get() && trail.hasNotes())) {
       parts.history().revisions().keep(number, repair(), parts.clock().read());
     } else {
       parts.history().revisions().drop(number);

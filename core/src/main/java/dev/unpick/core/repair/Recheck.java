@@ -16,6 +16,7 @@ import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.VerdictLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -39,6 +40,7 @@ final class Recheck {
   private final Notices notices;
   private final Findings findings;
   private final Guesses guesses;
+  private final OrderTrail trail;
   private final Register<Long> horizon;
 
   /** Those that are left, and how far the first has been read. */
@@ -61,7 +63,9 @@ final class Recheck {
       Notices notices,
       Findings findings,
       Guesses guesses,
+      OrderTrail trail,
       Register<Long> horizon) {
+    this.trail = trail;
     this.parts = parts;
     this.drafts = drafts;
     this.queue = queue;
@@ -93,10 +97,12 @@ final class Recheck {
     while (!epochs.get().isEmpty() && !quota.isSpent()) {
       Position after = Position.max(reached.get(), Position.before(horizon.get()));
       Position next = parts.listings().nextOfEpoch(epochs.get().getFirst(), after, Cells.ALL);
-      if (next == null) {
+      if (next != null) {
+        reached.set(next);
+      } else if (trail.remind(epochs.get().getFirst(), horizon.get(), quota)) {
         epochs.set(List.copyOf(epochs.get().subList(1, epochs.get().size())));
+        reached.set(Position.START);
       }
-      reached.set(next == null ? Position.START : next);
       Revised revised = next == null ? null : drafts.drafted(next);
       quota.spend(revised == null ? 0 : recheck(revised));
     }
@@ -111,6 +117,9 @@ final class Recheck {
       // It counts as withdrawn, unless its parent offers it again.
       guesses.amend(action, new Visit.Offer(null, position.isLive() ? null : action));
       messenger.send(call.source(), new Message.Resend(call.parent(), call.index()));
+      for (VerdictLog.Entry order : revised.verdicts().inForce()) {
+        messenger.send(call.source(), Message.Ordered.of(action, call, order));
+      }
     }
     queue.add(action.key(), position, Visit.PLAIN);
     resend(revised, _ -> true);

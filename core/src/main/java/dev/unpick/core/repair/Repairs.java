@@ -19,6 +19,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public final class Repairs {
   private final Parts parts;
   private final Outbox outbox;
   private final Allotment allotment;
+  private final OrphanedOrders orphans;
   private final Register<Directive.Standing> standing;
   private final Register<List<Long>> epochs;
   private final Register<Long> lostThrough;
@@ -43,7 +46,8 @@ public final class Repairs {
   /** Whether the coordinator has checked this leader's history. */
   private boolean directed;
 
-  public Repairs(Parts parts, Outbox outbox) {
+  public Repairs(Parts parts, Outbox outbox, Consumer<Ruling.Verdict> followUps) {
+    orphans = new OrphanedOrders(parts, followUps);
     this.parts = parts;
     this.outbox = outbox;
     allotment = new Allotment(parts, open::size);
@@ -51,7 +55,9 @@ public final class Repairs {
         parts.staging().register(Spaces.META, 'S', ControlCodec.STANDING, Directive.Standing.NONE);
     epochs = parts.staging().register(Spaces.META, 'E', Codec.NUMBERS, List.of());
     lostThrough = parts.staging().register(Spaces.PACKETS, 'E', Codec.NUMBER, 0L);
-    epochs.get().forEach(epoch -> open.put(epoch, new Epoch(epoch, parts, outbox, allotment)));
+    epochs
+        .get()
+        .forEach(epoch -> open.put(epoch, new Epoch(epoch, parts, outbox, allotment, orphans)));
   }
 
   public Directive.Standing standing() {
@@ -68,7 +74,7 @@ public final class Repairs {
     if (epoch > standing.get().lastEpoch() && !open.containsKey(epoch)) {
       parts.staging().begin(Spaces.ofEpoch(epoch));
       parts.staging().begin(Spaces.ofRevisions(epoch));
-      open.put(epoch, new Epoch(epoch, parts, outbox, allotment));
+      open.put(epoch, new Epoch(epoch, parts, outbox, allotment, orphans));
       epochs.set(List.copyOf(open.keySet()));
     }
     return open.get(epoch);
@@ -348,7 +354,8 @@ public final class Repairs {
   }
 
   /** A call has run and left its lane. */
-  public void callRan(Delivery delivery, boolean corrected) {
+  public void callRan(Delivery delivery, Action action, boolean corrected) {
+    orphans.ran(action);
     for (Epoch each : open.values()) {
       if (corrected && each.correctsCalls()) {
         each.amendments().settled(delivery);

@@ -49,7 +49,7 @@ final class Hearing {
     this.stored = stored;
     this.offered = offered;
     action = stored.action();
-    published = Slips.plain(stored.standing());
+    published = SideQuestions.plain(stored.standing());
     RulingSet rulings = setting.rulings();
     orders =
         LogChange.of(

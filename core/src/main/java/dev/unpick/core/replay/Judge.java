@@ -51,12 +51,12 @@ final class Judge {
    * @param paired what this repair takes back, and the action may have made up for
    */
   @Nullable Revision judge(@Nullable Revision drafted, @Nullable Debt paired) {
-    Revision outcome = weigh(drafted == null ? null : Slips.plain(drafted), paired);
+    Revision outcome = weigh(drafted == null ? null : SideQuestions.plain(drafted), paired);
     Revision standing = Objects.requireNonNullElse(outcome, published);
     Doubt doubt =
         standing.doubt() != null
             ? standing.doubt()
-            : Slips.question(action, standing.run(), ruled, setting);
+            : SideQuestions.question(hearing, standing.run());
     if (outcome != null) {
       return outcome.withDoubt(doubt);
     }

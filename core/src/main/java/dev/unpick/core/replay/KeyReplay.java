@@ -208,6 +208,7 @@ public final class KeyReplay {
       }
       spread.calls(action, before, run);
       recount(stored, old == null ? null : was, revision);
+      spread.orders(stored, revision);
     }
     var next =
         address == KeyDraft.Entry.NO_ADDRESS && footprint.steps.isEmpty()

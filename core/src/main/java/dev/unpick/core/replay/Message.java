@@ -9,7 +9,10 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.RunCodec;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.VerdictLog;
 import org.jspecify.annotations.Nullable;
 
 /** A repair message. It can cause redrafting at its position or later, and never earlier. */
@@ -62,6 +65,27 @@ public sealed interface Message {
   /** Asks for an amendment of each call of an index that the action makes there, or has made. */
   record Resend(Position position, int index) implements Message {}
 
+  /**
+   * Tells a caller that an order is about one of its calls. It causes no redrafting.
+   *
+   * @param position that of the action which the order names
+   * @param callers how many have been told, this one included
+   */
+  record Ordered(Position position, OrderedCall call, int callers) implements Message {
+    public static Ordered of(Action action, Origin.Called call, VerdictLog.Entry order) {
+      var ordered = OrderedCall.of(action, call, order.verdict().action(), order.repair());
+      return new Ordered(action.position(), ordered, 1);
+    }
+  }
+
+  /** In a redo, tells that back to the callee, which may have lost the call. */
+  record Reminder(OrderedCall call) implements Message {
+    @Override
+    public Position position() {
+      return call.parent();
+    }
+  }
+
   private static void write(Encoder out, Message message) {
     out.position(message.position());
     switch (message) {
@@ -76,6 +100,8 @@ public sealed interface Message {
               .position(m.until)
               .optional(m.value, Encoder::value);
       case Resend m -> out.number(5).number(m.index);
+      case Ordered m -> OrderedCall.CODEC.writer().accept(out.number(6).number(m.callers), m.call);
+      case Reminder m -> OrderedCall.CODEC.writer().accept(out.number(7), m.call);
       case Ask m -> out.number(2).row(m.row).mask(m.cells).position(m.point);
       case Answer m ->
           out.number(4)
@@ -105,6 +131,11 @@ public sealed interface Message {
         yield new Answer(position, row, cells, point, tag == 3 ? point : in.position(), in.cells());
       }
       case 5 -> new Resend(position, in.count());
+      case 6 -> {
+        int callers = in.count();
+        yield new Ordered(position, OrderedCall.CODEC.reader().apply(in), callers);
+      }
+      case 7 -> new Reminder(OrderedCall.CODEC.reader().apply(in));
       default -> throw Decoder.unknown("repair message", tag);
     };
   }

@@ -9,6 +9,8 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.ArrayList;
@@ -214,6 +216,17 @@ final class Spread {
         && (before.isDone() != after.isDone()
             || (after.isDone() && !before.answer().equals(after.answer())))) {
       findings.add(new Finding.Answered(action.position(), after.answerCells().get(1)));
+    }
+  }
+
+  /** Tells a call's caller that a draft is under a new order. */
+  void orders(Revised stored, @Nullable Revision draft) {
+    if (draft != null && stored.action().origin() instanceof Origin.Called call) {
+      draft
+          .verdicts()
+          .beyond(stored.verdicts())
+          .map(order -> Message.Ordered.of(stored.action(), call, order))
+          .forEach(message -> findings.add(new Finding.Send(call.source(), message)));
     }
   }
 

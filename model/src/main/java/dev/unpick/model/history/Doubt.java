@@ -50,7 +50,14 @@ public record Doubt(
     /**
      * Its code was never kept, and nothing can prove that the version which is loaded is the same.
      */
-    CODE_UNKEPT
+    CODE_UNKEPT,
+    /** It is a call that has run again, and an order was about a lost run. The new one counts. */
+    ORDER_LOST;
+
+    /** Whether it asks only if an order covers the action, which is replayed as if none did. */
+    public boolean isAboutCoverage() {
+      return this == MAYBE_SLIPPED || this == ORDER_LOST;
+    }
   }
 
   public Doubt onceKept() {

@@ -41,7 +41,7 @@ public record Ruled(
           new Ruled(next.seen() == 0 ? undo : null, answer, with(edits, next), run, List.of());
       // Changes were to the answer about another booking.
       case ANSWERED -> new Ruled(undo, next.input(), List.of(), run, List.of());
-      case RETRY, TAKE_BACK, RESTORE, REVIEW, OVERRULE -> this;
+      case RETRY, TAKE_BACK, RESTORE, REVIEW, OVERRULE, ASK -> this;
     };
   }
 

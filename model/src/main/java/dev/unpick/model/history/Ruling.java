@@ -307,7 +307,7 @@ public sealed interface Ruling {
         case REPLACE, EDIT -> runs() ? "run" : "replace";
         case RETRY -> "retry";
         case ANSWERED -> input.isEmpty() ? "undo" : "replace";
-        case TAKE_BACK, RESTORE, REVIEW, OVERRULE -> "reconsider";
+        case TAKE_BACK, RESTORE, REVIEW, OVERRULE, ASK -> "reconsider";
       };
     }
   }
@@ -333,6 +333,8 @@ public sealed interface Ruling {
     /**
      * Goes with an answer, in a log only. Its input names an earlier one, which was revoked then.
      */
-    OVERRULE
+    OVERRULE,
+    /** Has a person asked about a call, since an order about it is lost. Its input says which. */
+    ASK
   }
 }

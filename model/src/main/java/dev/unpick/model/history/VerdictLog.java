@@ -82,6 +82,11 @@ public record VerdictLog(List<Entry> entries) {
           }
           all.add(next);
         }
+        case ASK -> {
+          if (all.stream().noneMatch(old -> old.verdict.choice() == Choice.ASK)) {
+            all.add(next);
+          }
+        }
         case ANSWERED -> {
           all.removeIf(old -> old.verdict.choice() == Choice.ANSWERED || old.order == Entry.WHOLE);
           all.add(next);

@@ -1,0 +1,11 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.codec.Encoder;
+
+/** How its caller knows a call, wherever and whenever that runs. */
+public record CallKey(Position parent, int index) {
+  public byte[] bytes() {
+    return new Encoder().position(parent).number(index).toBytes();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruled;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.VerdictLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks about the actions of which the record cannot say whether an order covers them. Their replays
+ * count meanwhile, so the {@link Judge} is shown each revision without such a question.
+ */
+final class SideQuestions {
+  private SideQuestions() {}
+
+  static Revision plain(Revision revision) {
+    Doubt doubt = revision.doubt();
+    return doubt != null && doubt.cause().isAboutCoverage() ? revision.withDoubt(null) : revision;
+  }
+
+  /** The question about an action with a run, if one is due. */
+  static @Nullable Doubt question(Hearing hearing, Run run) {
+    Doubt slip = slip(hearing.action, run, hearing.ruled, hearing.setting);
+    return slip != null || run.isCancelled()
+        ? slip
+        : lostOrder(hearing.orders.after(), hearing.ruled);
+  }
+
+  /** Nothing but two clocks could say whether it came after the order to revoke its principal. */
+  private static @Nullable Doubt slip(Action action, Run run, Ruled ruled, Setting setting) {
+    if (!setting.rulings().revocations().mayHaveSlipped(action)
+        || !run.isDone()
+        || run.changesNothing()
+        || ruled.isReplaced()) {
+      return null;
+    }
+    long seen = action.position().hash();
+    return new Doubt(
+        Doubt.Cause.MAYBE_SLIPPED,
+        "",
+        "The revocation does not select it, but it may have come after the order. Its partition"
+            + " could not be reached then",
+        seen,
+        ruled.keeps(seen));
+  }
+
+  private static @Nullable Doubt lostOrder(VerdictLog log, Ruled ruled) {
+    Ruling.Verdict asked =
+        log.inForce().stream()
+            .map(VerdictLog.Entry::verdict)
+            .filter(verdict -> verdict.choice() == Ruling.Choice.ASK)
+            .findFirst()
+            .orElse(null);
+    if (asked == null || ruled.isReplaced()) {
+      return null;
+    }
+    long seen = asked.action().position().hash();
+    return new Doubt(Doubt.Cause.ORDER_LOST, "", asked.input(), seen, ruled.keeps(seen));
+  }
+}
