@@ -28,6 +28,8 @@ that run saw, under the orders that still hold. `EarlierWorld` swaps the values 
 - A value that the published revision still has is as it is now, since a take-back changes nothing else. That also finds a run which only read the repair's values.
 - A value that the repair's own revision brought is as it was before that revision.
 
+A repair of which only some rulings end is *shaken*: its own run is reworked too. A fact is reworked only for a repair that gave it an input.
+
 If the run would not have succeeded, the one before it is next. The result is stored in the take-back's revision, so it lapses if that is stopped in turn.
 A patch uses the same means, with no value swapped, to reach an action that is in doubt.
 

@@ -89,7 +89,8 @@ public record Directive(
    * @param changed the revocations that it adds or ends
    * @param patches those that it makes or ends. Null for none
    * @param takenBack the repairs whose runs no longer count. Null for none
-   * @param revokesToo set if that is because it revokes their author
+   * @param shaken those of which it takes back only some rulings. Null for none
+   * @param revokesToo set if either is because it revokes an author
    * @param redo null unless it also does earlier repairs again, whose rulings then come first
    */
   public record Brief(
@@ -102,6 +103,7 @@ public record Directive(
       List<VerdictLog.Entry> verdicts,
       @Nullable List<Ruling> patches,
       @Nullable List<Long> takenBack,
+      @Nullable List<Long> shaken,
       @Nullable Boolean revokesToo,
       @Nullable Redo redo) {
     public int first() {

@@ -50,9 +50,20 @@ final class Briefs {
     return last;
   }
 
-  /** Whether it voids some repairs, and is more than their take-back. */
+  /** The repairs of which one takes back some verdicts, while their other rulings stand. */
+  private static Stream<Long> shakenBy(Repair taker) {
+    boolean revokes = !taker.rulingsOf(Ruling.Revoke.class).isEmpty();
+    return taker.rulingsOf(Ruling.Recall.class).stream()
+        .filter(each -> revokes || (each.choice() == Ruling.Choice.TAKE_BACK))
+        .map(Ruling.Recall::repair)
+        .distinct()
+        .filter(id -> !taker.voids.contains(id));
+  }
+
+  /** Whether it takes back rulings of some repairs, and does more than that. */
   private boolean revokesToo() {
-    return withRedone().anyMatch(each -> !each.voids.isEmpty())
+    return withRedone()
+            .anyMatch(each -> !each.voids.isEmpty() || shakenBy(each).findAny().isPresent())
         && withRedone()
             .anyMatch(
                 each -> !each.rulings.isEmpty() && each.rulingsOf(Ruling.TakeBack.class).isEmpty());
@@ -96,6 +107,7 @@ final class Briefs {
         own,
         patchesOf(repair),
         withRedone().flatMap(each -> each.voids.stream()).toList(),
+        withRedone().flatMap(Briefs::shakenBy).toList(),
         revokesToo() ? true : null,
         repair.redo == null
             ? null

@@ -58,7 +58,7 @@ final class Rulings {
             'b',
             Codec.json(Directive.Brief.class),
             new Directive.Brief(
-                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null, null));
+                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null, null, null));
     verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
     verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
     index();
@@ -115,6 +115,7 @@ final class Rulings {
             List.of(),
             next.patches(),
             next.takenBack(),
+            next.shaken(),
             next.revokesToo(),
             next.redo()));
     index();
@@ -198,6 +199,7 @@ final class Rulings {
             revocations,
             verdictCount.get() > 0,
             takenBack,
+            Set.copyOf(Objects.requireNonNullElse(given.shaken(), List.of())),
             recoders,
             given.revokesToo() != null,
             ends || !takenBack.isEmpty() || (given.redo() != null && given.redo().reinstates()));

@@ -15,7 +15,6 @@ import dev.unpick.model.history.VerdictLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -32,7 +31,11 @@ final class EarlierWorld implements Source {
   private final DraftSource now;
   private final Revision seen;
   private final @Nullable Revision published;
+  private final boolean revokesToo;
   private final List<Step> steps = new ArrayList<>();
+
+  /** Those of repairs that are taken back only in part. */
+  private final List<Step> shaken = new ArrayList<>();
 
   /**
    * For one of a hearing's revisions.
@@ -43,16 +46,17 @@ final class EarlierWorld implements Source {
   EarlierWorld(Hearing hearing, Revision seen, int index, boolean mayRest) {
     now = hearing.source;
     this.seen = seen;
-    // Where it revokes too, what the repair changes may be no taken-back repair's doing.
-    published = (mayRest && !hearing.setting.rulings().revokesToo()) ? hearing.published : null;
-    Set<Long> takenBack = hearing.setting.rulings().takenBack();
+    RulingSet rulings = hearing.setting.rulings();
+    published = mayRest ? hearing.published : null;
+    revokesToo = rulings.revokesToo();
     Run first = hearing.action.run();
     Revision before =
         Revision.of(0, first.isCancelled() ? null : first.input(), VerdictLog.NONE, first);
-    for (Revision revision :
-        hearing.stored.revisions().subList(0, mayRest ? Math.max(0, index) : 0)) {
-      if (takenBack.contains(revision.repair())) {
+    for (Revision revision : hearing.stored.revisions().subList(0, mayRest ? index + 1 : 0)) {
+      if (rulings.takenBack().contains(revision.repair())) {
         steps.add(new Step(before, revision));
+      } else if (rulings.shaken().contains(revision.repair())) {
+        shaken.add(new Step(before, revision));
       }
       before = revision;
     }
@@ -60,14 +64,21 @@ final class EarlierWorld implements Source {
 
   /**
    * A value that no repair has changed since is as it is now, since a take-back changes nothing
-   * else. One that the taken-back repair had brought is as it was before that.
+   * else. A revocation does, so there it must go back to what it was before a shaken repair. One
+   * that the taken-back repair had brought is as it was before that.
    *
    * @param in finds the value in a revision, if that has it
    */
   private <T> T then(Function<Revision, @Nullable T> in, Supplier<T> current) {
     T value = in.apply(seen);
-    if (value == null || (published != null && value.equals(in.apply(published)))) {
+    boolean unchanged = value != null && published != null && value.equals(in.apply(published));
+    if (value == null || (unchanged && !revokesToo)) {
       return current.get();
+    }
+    for (Step step : unchanged ? shaken : List.<Step>of()) {
+      if (value.equals(in.apply(step.after)) && current.get().equals(in.apply(step.before))) {
+        return current.get();
+      }
     }
     for (Step step : steps) {
       if (value.equals(in.apply(step.after))) {
@@ -78,7 +89,7 @@ final class EarlierWorld implements Source {
   }
 
   private boolean isAsSeen() {
-    return published == null && steps.isEmpty();
+    return (published == null || revokesToo) && steps.isEmpty() && shaken.isEmpty();
   }
 
   private <T> T read(Function<Reads, @Nullable T> in, Supplier<T> current) {

@@ -16,6 +16,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One action before the {@link Judge}: its past, its orders, and what has brought it in. */
@@ -58,9 +59,12 @@ final class Hearing {
             rulings.service());
     ruled = orders.after().sum();
     patches = setting.code().patchesOf(action, ruled.codeClock());
-    past =
-        PastRuns.without(
-            stored, offered, rulings.takenBack(), orders.endedReruns(), orders.restored());
+    // A shaken repair's other rulings stand, so its run is reworked.
+    Set<Long> ended =
+        orders.endedReruns().stream()
+            .filter(repair -> !rulings.shaken().contains(repair))
+            .collect(Collectors.toSet());
+    past = PastRuns.without(stored, offered, rulings.takenBack(), ended, orders.restored());
   }
 
   boolean isCancelled() {

@@ -93,7 +93,9 @@ final class Judge {
           ? null
           : hearing.revision(Run.CANCELLED, null, false);
     }
-    if (published.awaitsDecision() && !published.isExecuted()) {
+    // The last run may hold on today's values, though only an order that has ended let it be made.
+    if ((published.awaitsDecision() && !published.isExecuted())
+        || !orders.endedReruns().isEmpty()) {
       rework.apply();
     }
     if (hasPublishedOrders() && !published.run().isCancelled()) {

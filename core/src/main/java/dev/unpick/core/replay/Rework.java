@@ -23,12 +23,14 @@ final class Rework {
   private final Hearing hearing;
   private final List<Revision> revisions;
   private final Set<Long> takenBack;
+  private final Set<Long> shaken;
   private boolean applied;
 
   Rework(Hearing hearing) {
     this.hearing = hearing;
     revisions = hearing.stored.revisions();
     takenBack = hearing.setting.rulings().takenBack();
+    shaken = hearing.setting.rulings().shaken();
   }
 
   boolean isDue() {
@@ -38,6 +40,7 @@ final class Rework {
   private boolean takesBack() {
     return !revisions.isEmpty()
         && !(takenBack.isEmpty()
+            && revisions.stream().noneMatch(this::isShaken)
             && hearing.orders.endedReruns().isEmpty()
             && hearing.orders.restored().isEmpty());
   }
@@ -67,17 +70,24 @@ final class Rework {
       Revision last = past.lastExecuted();
       int index = indexOf(last);
       boolean follows =
-          revisions.subList(0, Math.max(0, index)).stream().anyMatch(this::isTakenBack);
-      var world =
-          new EarlierWorld(
-              hearing, last, index, !takenBack.isEmpty() && (follows || mayRestUnseen(last)));
+          revisions.subList(0, index + 1).stream()
+              .anyMatch(each -> isTakenBack(each) || isShaken(each));
+      var world = new EarlierWorld(hearing, last, index, follows || mayRestUnseen(last));
       VerdictLog log = logOf(last, index);
       Ruled ruled = log.sum();
       String offeredThen = world.offered(offered);
       String input = ruled.input(offeredThen);
-      boolean mayRun = mayRun(last, ruled, world);
-      boolean rests =
-          takesBack() && (!mayRun || !input.equals(last.run().input()) || world.differs());
+      Ruled then = last.verdicts().sum();
+      boolean differs =
+          takesBack()
+              && (!input.equals(last.run().input())
+                  || ruled.codeClock() != then.codeClock()
+                  || world.differs());
+      boolean mayRun =
+          mayRun(last, ruled, world)
+              && !((differs || !ruled.edits().equals(then.edits()))
+                  && isFactWithoutLeave(past, last, log));
+      boolean rests = differs || (takesBack() && !mayRun);
       if (rests && index < 0) {
         return start; // Its very first run rests on it, so there is nothing better to go back to.
       }
@@ -85,10 +95,10 @@ final class Rework {
         return past;
       }
       Program program = hearing.load(input);
-      if (program instanceof Program.Missing) {
-        return past;
-      }
-      Run run = mayRun ? run(program, input, ruled, world) : null;
+      Run run =
+          mayRun && !(program instanceof Program.Missing)
+              ? run(program, input, ruled, world)
+              : null;
       if (run != null && run.isDone()) {
         return rests || !Outcomes.results(run).equals(Outcomes.results(last.run()))
             ? past.with(Revision.of(last.repair(), offeredThen, log, run))
@@ -115,13 +125,35 @@ final class Rework {
     return takenBack.contains(revision.repair());
   }
 
+  private boolean isShaken(Revision revision) {
+    return shaken.contains(revision.repair());
+  }
+
+  private boolean isFact(Run run) {
+    return !run.isCancelled() && hearing.load(run.input()).isFact();
+  }
+
+  /** A fact that was recorded runs on other values only in a repair that gives it an input. */
+  private boolean isFactWithoutLeave(PastRuns past, Revision last, VerdictLog standing) {
+    return last.repair() != 0
+        && isFact(last.run())
+        && !hasInputFrom(last.repair(), standing)
+        && (hasInputFrom(last.repair(), last.verdicts()) || past.without(last).last().isDone());
+  }
+
+  private static boolean hasInputFrom(long repair, VerdictLog log) {
+    return log.inForce().stream()
+        .anyMatch(each -> each.repair() == repair && !each.verdict().input().isEmpty());
+  }
+
   /**
    * A run can read a repair's values though that never touched the action. No fact is redone so.
    */
   private boolean mayRestUnseen(Revision last) {
-    return !hearing.setting.rulings().revokesToo()
+    return !takenBack.isEmpty()
+        && !hearing.setting.rulings().revokesToo()
         && revisions.stream().noneMatch(this::isTakenBack)
-        && !hearing.load(last.run().input()).isFact();
+        && !isFact(last.run());
   }
 
   /** The orders that had been given by then, as far as they still hold. */
@@ -144,7 +176,7 @@ final class Rework {
 
   /** Whether no repair runs it on other values unless somebody says so. */
   private boolean needsLeave(Revision last) {
-    return (hearing.patches.isEmpty() && hearing.load(last.run().input()).isFact())
+    return (hearing.patches.isEmpty() && isFact(last.run()))
         || (hearing.action.origin() instanceof Origin.Called call && hearing.isTooDeep(call))
         || hearing.setting.code().needsStandIn(hearing.action);
   }

@@ -17,8 +17,9 @@ import java.util.Set;
  * The rulings under which an epoch replays, at one moment.
  *
  * @param takenBack the repairs whose runs no longer count. It is only asked, and has no order
+ * @param shaken those of which it takes back only some rulings, so that their runs may still count
  * @param recoders the repairs whose patches it makes or ends. It is only asked too
- * @param revokesToo that is because it revokes their author, so it may change more than they did
+ * @param revokesToo either is because it revokes an author, so it may change more than they did
  * @param bringsBack it ends a revocation or takes a repair back
  */
 public record RulingSet(
@@ -27,6 +28,7 @@ public record RulingSet(
     Revocations revocations,
     boolean hasVerdicts,
     Set<Long> takenBack,
+    Set<Long> shaken,
     Set<Long> recoders,
     boolean revokesToo,
     boolean bringsBack) {

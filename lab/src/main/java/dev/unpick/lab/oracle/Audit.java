@@ -101,7 +101,9 @@ final class Audit {
         hasLeft(subject)
             ? null
             : new FallbackAudit(rulings.moves.whole(subject, rulings), rulings, world)
-                .fault(rulings.patches.naming(subject, deployed, codeClock).lastOrder() != 0);
+                .fault(
+                    rulings.patches.naming(subject, deployed, codeClock).lastOrder() != 0,
+                    subject.action().run().isDone() && deployed.isFact(subject));
     if (fault != null) {
       checkTrue(false, WRONG_RECORD, fault, subject, right);
     }

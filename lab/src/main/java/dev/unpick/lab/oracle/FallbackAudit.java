@@ -35,7 +35,7 @@ final class FallbackAudit {
   }
 
   /** What is wrong with its latest revision, or null. */
-  @Nullable String fault(boolean isPatched) {
+  @Nullable String fault(boolean isPatched, boolean isRecordedFact) {
     long reach = rulings.reachOf(latest.repair(), subject.id());
     for (long voided : latest.voids()) {
       if (rulings.order(voided) < reach
@@ -52,6 +52,12 @@ final class FallbackAudit {
     Revision again = latest.reworked();
     if (again != null && !isPatched && rulings.order(again.repair()) < reach) {
       return "it reworks a run from before what is taken back";
+    }
+    if (again != null
+        && isRecordedFact
+        && !isPatched
+        && !rulings.verdicts.about(subject.id()).hasInputFrom(again.repair())) {
+      return "it runs a fact again for a repair that gave it no input";
     }
     Revision kept = new Fallback(subject, rulings).source(true);
     if (reach == Long.MAX_VALUE
@@ -114,10 +120,7 @@ final class FallbackAudit {
 
   /** One that came with that repair, has been there ever since, and is gone now. */
   private boolean hasTakenBackValue(Revision kept) {
-    long gone =
-        rulings.verdicts.voidsAll(latest.repair())
-            ? rulings.verdicts.takenBackBy(latest.repair())
-            : 0;
+    long gone = rulings.verdicts.takenBackBy(latest.repair());
     int index = all.stream().map(Revision::repair).toList().indexOf(gone);
     if (index < 0 || rulings.order(kept.repair()) < rulings.order(gone)) {
       return false;

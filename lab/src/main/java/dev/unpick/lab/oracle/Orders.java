@@ -181,6 +181,8 @@ final class Orders {
 
   private final Map<Long, Set<Long>> disowned = new HashMap<>();
 
+  private final Map<Long, Set<Long>> shaken = new HashMap<>();
+
   /** By action and repair, the repairs whose orders that one has ended or brought back. */
   private final Map<ActionId, Map<Long, Set<Long>>> turned = new HashMap<>();
 
@@ -234,6 +236,11 @@ final class Orders {
         signed.keySet().stream()
             .filter(other -> disowners(other).contains(repair.id()))
             .collect(Collectors.toSet()));
+    for (Order order : stood.keySet()) {
+      if (authors.revoking(order.given, _ -> true).contains(repair.id())) {
+        shaken.computeIfAbsent(repair.id(), _ -> new HashSet<>()).add(order.repair);
+      }
+    }
     stood.forEach(
         (order, before) -> {
           if (before != stands(order)) {
@@ -278,6 +285,11 @@ final class Orders {
   /** The repairs that had nothing but orders which a repair revoked. */
   Set<Long> disownedBy(long repair) {
     return disowned.getOrDefault(repair, Set.of());
+  }
+
+  /** The repairs that had any order whose author a repair revoked. */
+  Set<Long> shakenBy(long repair) {
+    return shaken.getOrDefault(repair, Set.of());
   }
 
   private List<Long> disowners(long repair) {

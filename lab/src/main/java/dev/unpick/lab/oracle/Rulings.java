@@ -210,7 +210,8 @@ final class Rulings {
     return Stream.of(
             Set.of(verdicts.takenBackBy(repair)),
             verdicts.turnedBy(repair, action),
-            verdicts.disownedBy(repair))
+            verdicts.disownedBy(repair),
+            verdicts.shakenBy(repair))
         .flatMap(Set::stream)
         .filter(other -> other != 0)
         .mapToLong(this::order)

@@ -3,7 +3,7 @@ package dev.unpick.testkit.orders;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -270,21 +270,6 @@ final class VoidRunsTest {
   }
 
   @Test
-  void alsoIfTheAmendmentHadJoinedAnotherPlan() {
-    ActionId price = unpick.as("clerk").set(Depot.PRICE, "ann", Depot.UNLUCKY).action();
-    depot.place();
-    var raise = Amendment.replace(price, Depot.members("fields", Map.of("price", 998)));
-    var order = new AmendmentOrder(List.of(raise), "a test", unpick.plan("bot").id(), null);
-    unpick.apply(depot.operator.amend(new Control.Author("rogue", "a test", ""), order));
-    depot.assertOwed(998);
-
-    unpick.revoke("rogue");
-
-    assertThat(depot.asked()).hasSize(1);
-    KnownBug.stillBreaks(() -> depot.assertOwed(0));
-  }
-
-  @Test
   void anAmendmentThatComesBackRunsNoFactOnOtherValues() {
     depot.deploy(Depot.ledger(2).fact());
     depot.price("bot", 999);
@@ -344,5 +329,56 @@ final class VoidRunsTest {
 
     depot.assertOwed(999);
     assertThat(depot.asked()).containsExactly("fact-changed");
+  }
+
+  @Test
+  void aFactThatALaterRepairOnlyFoundUnchangedIsNotRunOnOtherValues() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("first", 999);
+    depot.price("second", 5);
+    depot.price("third", 7);
+    depot.price("fourth", 999);
+    depot.place();
+    depot.charge("third", 1);
+    unpick.revoke("fourth");
+    RepairView mistake = depot.withhold(() -> depot.revocation("third"));
+    unpick.revoke("second");
+    assertThat(depot.asked()).isEmpty();
+
+    unpick.stop(mistake);
+
+    depot.assertOwed(1000);
+    assertThat(depot.asked()).containsExactly("fact-changed");
+  }
+
+  @Test
+  void aFactIsNotRewrittenThoughALaterRepairOffersItWhatAStoppedAmendmentGave() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("bot", 999);
+    ActionId call = depot.place();
+    RepairView mistake = depot.withhold(() -> depot.plan(null, Depot.change(call, "amount", 70)));
+    unpick.revoke("bot");
+
+    unpick.stop(mistake);
+
+    depot.assertOwed(999);
+    assertThat(depot.asked()).containsExactly("fact-changed");
+  }
+
+  @Test
+  void aLaterRepairsRunEndsWithTheRevokedDecisionThatGaveItItsCode() {
+    depot.price("bot", 113);
+    depot.price("bot2", 213);
+    depot.place();
+    depot.deploy(Depot.ledger(3));
+    var rogue = unpick.cluster().inspector(Viewer.operator("rogue"));
+    depot.finish(rogue.decide(depot.answer(null, "run")));
+    unpick.revoke("bot2");
+    depot.assertOwed(116);
+
+    unpick.revoke("rogue");
+
+    depot.assertOwed(0);
+    assertThat(depot.asked()).containsExactly("call-failed");
   }
 }
