@@ -4,6 +4,6 @@
 
 **Cause.** The origin has handed the message over, which looks the same as having withdrawn it. The record of corrections does not follow a handover.
 
-**Not fixed,** and not tried, for lack of time. The giver would have to note who took the message, and pass the failure on, perhaps to another partition.
+**Fix.** The record moves with the message, and [the failure follows it](../news-of-moved-effects.md).
 
-**Test.** `BouncedCorrectionsTest.aBounceAfterTheMessageHasMovedIsMadeUpForWithTheRightOne`, which is expected to fail.
+**Tests.** `BouncedCorrectionsTest.aBounceAfterTheMessageHasMovedIsMadeUpForWithTheRightOne`, and `BounceOfAMovedMessageTest` across partitions.

@@ -4,6 +4,6 @@
 
 **Cause.** The offshoot takes its origin's wish to be rid of the message, while netting gives the message to the twin.
 
-**Not fixed,** and not tried, for lack of time. The offshoot would have to move with the message, or end with its doubt once the origin has given that away.
+**Fix.** The origin takes the offshoot's correction over, with its doubt, before it gives the message away. See [the design](../news-of-moved-effects.md).
 
-**Test.** `BouncedCorrectionsTest.aMessageThatMovesWhileItsResentCorrectionIsInDoubtIsNotWithdrawn`, which is expected to fail.
+**Test.** `BouncedCorrectionsTest.aMessageThatMovesWhileItsResentCorrectionIsInDoubtIsNotWithdrawn`.

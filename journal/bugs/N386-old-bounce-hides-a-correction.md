@@ -4,6 +4,6 @@
 
 **Cause.** Entries from before 0.4.0 have no record of their corrections in order, so the belief falls back to what the failed one was to take back.
 
-**Not fixed,** and not tried, for lack of time. That record could be rebuilt from the entry's listings when `failed` comes.
+**Fix.** `EarlierCorrections.told` rebuilds that record from the entry's listings, when `failed` comes or the message moves. Each correction ends where the next begins.
 
-**Test.** `BouncedCorrectionsTest.anEarlierReleasesBounceDoesNotHideItsLaterCorrection`, which is expected to fail.
+**Test.** `BouncedCorrectionsTest.anEarlierReleasesBounceDoesNotHideItsLaterCorrection`.

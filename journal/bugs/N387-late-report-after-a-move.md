@@ -4,6 +4,6 @@
 
 **Cause.** It names the giver, and the operation is the taker's under a new number.
 
-**Not fixed,** and not tried, for lack of time. The giver would have to keep a note of it, and ask a person or pass the report on.
+**Fix.** The report [follows its key](../news-of-moved-effects.md). It ends a doubt that has moved, or asks a person if the step was written off. So does a refund that was written off before its payment moved.
 
-**Test.** `LateNewsTest.aPaymentThatMovedInDoubt_wasCalledLostAndArrivesIsAskedAbout`, which is expected to fail.
+**Tests.** `LateNewsTest.aPaymentThatMovedInDoubt_wasCalledLostAndArrivesIsAskedAbout` and the two after it.

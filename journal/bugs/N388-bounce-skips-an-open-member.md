@@ -6,8 +6,8 @@
 
 **Cause.** `Resolver.addFailures` took only the members' listings that were `compensated`. A listing stays open until the step that follows its correction has ended. A member that waited for a second correction was skipped too, and a repair back to the bounced value then sent nothing.
 
-**Fix.** Every listing with the correction's key fails with it, open or not. An open listing that has failed keeps that key when its effect is corrected again. Otherwise the bounce of the next correction would count as reported already.
+**Fix.** Every listing with the correction's key fails with it, open or not.
 
-**Limit.** A repair has one failure for each effect. If one repair corrects a member twice, and the first correction is called `failed` while the second is open, the second cannot be called `failed` too: the word is refused. This follows from the code, and was not run.
+**A second correction.** A repair had one failure for each effect, so `failed` on its second correction of a message was refused. A failure is now recorded by the correction's key (`BouncedCorrectionsTest.bothCorrectionsOfOneRepairCanBounce`).
 
 **Tests.** `BouncedCorrectionsTest.aMergedCorrectionAlsoBouncesForAMemberWhoseNextSendIsOpen` and the two after it. All three failed without the fix.

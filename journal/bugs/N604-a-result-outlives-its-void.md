@@ -1,11 +1,12 @@
-# A result stands for a booking that was voided
-
-**Open.**
+# A question about a void named another effect's reference
 
 **Found by** the simulator, in one of 2,000 fresh seeds.
 
-**How it shows.** `./unpick lab simulate --seeds 1 --seed 644896633089` fails `EffectsOutliveDeployments`, in a run whose deployments change kinds of effect.
+**How it showed.** `./unpick lab simulate --seeds 1 --seed 644896633089` failed `EffectsOutliveDeployments`: a row kept the result of a booking that was voided, and no question was open about that booking.
 
-**Cause.** Not known. It may be that of [N525](N525-late-void-keeps-its-result.md). Nothing has been tried.
+**Cause.** The void's answer was lost, so the result rightly stood and a person was asked. A later repair gave the action an effect of the same name with another reference. The question took its kind and reference from that repair's listing,
+so it sent the person to check the wrong booking. The first guess, that it was [N525](N525-late-void-keeps-its-result.md), was wrong.
 
-**Test.** `SimulationTest.noResultStandsForABookingThatWasVoided`, expected to fail.
+**Fix.** A question has the kind and reference of the step that it is about. The checker is unchanged.
+
+**Tests.** `LateNewsTest.aQuestionNamesTheReferenceOfItsStep_whateverLaterRepairsWant`, and the seed in `SimulationTest.noResultStandsForABookingThatWasVoided`.

@@ -199,11 +199,6 @@ final class Book {
     return retained(corrections.page(key, null, Integer.MAX_VALUE));
   }
 
-  /** Whether a listing's compensation has been said to have failed. */
-  boolean hasFailed(Entry entry, Entry.Listing listing) {
-    return find(entry.linkedId(listing.repair())) != null;
-  }
-
   /** Without those that have expired. */
   List<Entry> retained(List<EffectId> ids) {
     return ids.stream().map(this::find).filter(Objects::nonNull).toList();

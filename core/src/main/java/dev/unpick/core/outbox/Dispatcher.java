@@ -33,7 +33,7 @@ final class Dispatcher {
   private final Kinds kinds;
   private final Reconciler reconciler;
   private final Operations operations;
-  private final WriteOffs writeOffs;
+  private final LateNews lateNews;
   private final Offshoots offshoots;
   private final SteadyClock clock;
   private final Outbox.Host host;
@@ -54,7 +54,7 @@ final class Dispatcher {
       Lanes lanes,
       Kinds kinds,
       Reconciler reconciler,
-      WriteOffs writeOffs,
+      LateNews lateNews,
       Offshoots offshoots,
       SteadyClock clock,
       Outbox.Host host) {
@@ -64,7 +64,7 @@ final class Dispatcher {
     this.lanes = lanes;
     this.kinds = kinds;
     this.reconciler = reconciler;
-    this.writeOffs = writeOffs;
+    this.lateNews = lateNews;
     this.offshoots = offshoots;
     this.operations = new Operations(settings, book, kinds, reconciler, host);
     this.host = host;
@@ -288,7 +288,9 @@ final class Dispatcher {
     Operation operation = entry == null ? null : entry.operation;
     if (entry == null || operation == null || !operation.owns(report.number())) {
       if (entry != null && report.outcome().isCarriedOut()) {
-        writeOffs.arrived(entry, report.number(), reconciler, now);
+        Outcome late = report.outcome();
+        String answer = late.kind() == Outcome.Kind.DONE ? late.text() : "";
+        lateNews.carriedOut(entry, report.number(), answer, now);
       }
       return;
     }

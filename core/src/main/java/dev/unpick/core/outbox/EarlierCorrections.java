@@ -10,6 +10,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -85,6 +86,35 @@ final class EarlierCorrections {
           Problem.UNAVAILABLE, "The corrections from before the upgrade are still being read");
     }
     return book.correctedBy(setOf(listing));
+  }
+
+  /** An origin's corrections, with those that only its listings show put before the others. */
+  static List<Told> told(Entry origin, Reconciler reconciler) {
+    var all = new ArrayList<>(origin.told);
+    Entry.Listing later = null;
+    for (Entry.Listing listing : origin.listings.reversed()) {
+      Run.Effect before = listing.takenBack();
+      if (before == null || !listing.compensation().equals(UNRECORDED)) {
+        continue;
+      }
+      boolean isShared = later != null && listing.hasSameCompensation(later);
+      later = listing;
+      String message = reconciler.takenBackKey(origin, listing);
+      List<Told> since = Told.about(all, message);
+      if (isShared
+          || !reconciler.isCorrected(origin.holding(before))
+          || since.stream().anyMatch(it -> it.key().equals(Told.keyOf(listing)))) {
+        continue;
+      }
+      boolean isHeld = origin.held != null && reconciler.heldKey(origin).equals(message);
+      Run.Effect after =
+          !since.isEmpty() ? since.getFirst().before() : isHeld ? origin.held : listing.right();
+      // A failure that has been made up for counts no more.
+      Entry failure = reconciler.family.book().find(origin.linkedId(listing.repair()));
+      boolean failed = failure != null && failure.held != null && !failure.isRight();
+      all.addFirst(new Told(message, Told.keyOf(listing), before, after, failed));
+    }
+    return List.copyOf(all);
   }
 
   private static String setOf(Entry.Listing listing) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Entry {
   static final int NONE = -1;
 
+  private static final String FAILED = "#failed-";
+
   /**
    * What one repair made of the effect.
    *
@@ -56,20 +58,11 @@ final class Entry {
           compensation);
     }
 
-    /** Of two corrections for one repair, only the second's failure leaves anything wrong. */
-    Listing correctedAgain(String key) {
-      return takenBack != null
-          ? new Listing(
-              repair,
-              status,
-              subject,
-              right,
-              takenBack,
-              takenBackOperation,
-              takenBackRelease,
-              takenBackAnswer,
-              key)
-          : this;
+    /** One compensation may count for several repairs. */
+    boolean hasSameCompensation(Listing other) {
+      return takenBackOperation == other.takenBackOperation
+          && compensation.equals(other.compensation)
+          && Objects.equals(takenBack, other.takenBack);
     }
 
     boolean mayBeCompensated() {
@@ -95,6 +88,13 @@ final class Entry {
       return new Result(position, handler, otherOperation);
     }
   }
+
+  /**
+   * Where {@link Netting} has moved what a receiver knows under one key.
+   *
+   * @param pass in which that was. It rises with each move
+   */
+  record Move(EffectId to, long pass, long repair) {}
 
   final EffectId id;
 
@@ -164,6 +164,9 @@ final class Entry {
   /** The corrections of its whole {@link Family}, oldest first, if it is the origin. */
   List<Told> told = List.of();
 
+  /** By key, what its whole {@link Family} has handed over, if it is the origin. */
+  Map<String, Move> moves = Map.of();
+
   List<EffectView.Decision> decisions = List.of();
 
   // Where the book has filed it, so that the book can take it out again.
@@ -187,13 +190,36 @@ final class Entry {
     return entry;
   }
 
+  /** A stand-in that only holds an effect, to ask how that would be taken back. */
+  Entry holding(Run.Effect effect) {
+    var holding = new Entry(id);
+    holding.held = effect;
+    holding.release = release;
+    return holding;
+  }
+
   Position position() {
     return id.action().position();
   }
 
   /** The id of the effect that a late failure of one repair's compensation opens. */
   EffectId linkedId(long repair) {
-    return new EffectId(id.action(), id.name() + "#failed-" + repair);
+    return new EffectId(id.action(), id.name() + FAILED + repair);
+  }
+
+  /** Whether it stands for what a failed compensation did not take back. */
+  boolean isOfFailure() {
+    return isOffshoot(FAILED);
+  }
+
+  /** Whether it is linked to another, in the role that the last part of its name begins with. */
+  boolean isOffshoot(String role) {
+    return linkedTo != null && id.name().startsWith(role, id.name().lastIndexOf('#'));
+  }
+
+  /** An effect as this entry's own, which is how it compares with what is wanted. */
+  Run.Effect named(Run.Effect effect) {
+    return new Run.Effect(id.name(), effect.kind(), effect.reference(), effect.payload());
   }
 
   /** The idempotency key of one of its operations. */
@@ -311,6 +337,26 @@ final class Entry {
     held = now;
 
     leftOld = false;
+  }
+
+  /** Of two corrections for one repair, the second's failure is the one that can be reported. */
+  void correctedAgain(String key) {
+    Listing last = listings.isEmpty() ? null : listings.getLast();
+    if (last != null && last.takenBack != null) {
+      Run.Effect sent = last.takenBackOperation == heldOperation ? last.takenBack : held;
+      var again =
+          new Listing(
+              last.repair,
+              last.status,
+              last.subject,
+              last.right,
+              sent,
+              heldOperation,
+              release,
+              "",
+              key);
+      listings = plus(listings.subList(0, listings.size() - 1), again);
+    }
   }
 
   @Nullable Listing listing(long repair) {

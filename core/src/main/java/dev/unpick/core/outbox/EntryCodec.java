@@ -22,12 +22,23 @@ final class EntryCodec {
           (out, id) ->
               out.number(id.action().partition()).position(id.action().position()).text(id.name()),
           in -> new EffectId(new ActionId(in.count(), in.position()), in.text()));
+  static final Codec<Entry.Move> MOVE =
+      new Codec<>(
+          (out, move) -> {
+            ID.writer().accept(out, move.to());
+            out.number(move.pass()).number(move.repair());
+          },
+          in -> new Entry.Move(ID.reader().apply(in), in.number(), in.number()));
+
   static final Codec<Entry> ENTRY =
       new Codec<>(
           (out, entry) -> new EntryCodec(entry.id).write(out, entry),
           in -> new EntryCodec(ID.reader().apply(in)).read(in));
 
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
+
+  /** It lacks where what it held has moved to. */
+  private static final int FOURTH_FORMAT = 4;
 
   /**
    * It lacks when an effect was new, its corrections, and what an operation's receiver has promised
@@ -95,6 +106,7 @@ final class EntryCodec {
     if (entry.operation != null) {
       out.number(entry.operation.keyLifetimeMicros).number(entry.operation.failuresSincePending);
     }
+    out.map(entry.moves, Encoder::text, MOVE.writer());
   }
 
   private Entry read(Decoder in) {
@@ -162,6 +174,9 @@ final class EntryCodec {
         entry.operation.keyLifetimeMicros = in.number();
         entry.operation.failuresSincePending = in.count();
       }
+    }
+    if (format > FOURTH_FORMAT) {
+      entry.moves = in.map(Decoder::text, MOVE.reader());
     }
     return entry;
   }

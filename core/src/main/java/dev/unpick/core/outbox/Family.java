@@ -3,18 +3,73 @@ package dev.unpick.core.outbox;
 import dev.unpick.model.api.EffectId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An effect and its {@link Offshoots}. Once a correction has failed, two of them stand for one
- * message. Its recipient believes one thing, so only one may act at a time. Changes nothing.
+ * message. Its recipient believes one thing, so only one may act at a time.
  */
 record Family(Book book, Reconciler reconciler) {
   Entry originOf(Entry entry) {
-    return entry.linkedTo == null
-        ? entry
-        : Objects.requireNonNullElse(
-            book.find(new EffectId(entry.id.action(), entry.linkedTo)), entry);
+    Entry parent =
+        entry.linkedTo == null ? null : book.find(new EffectId(entry.id.action(), entry.linkedTo));
+    return parent == null ? entry : originOf(parent);
+  }
+
+  /** All of an entry's family, its origin first. */
+  List<Entry> of(Entry entry) {
+    Entry origin = originOf(entry);
+    var all = new ArrayList<>(List.of(origin));
+    all.addAll(offshootsOf(origin));
+    return all;
+  }
+
+  /** Makes a new entry an offshoot of another. */
+  void adopt(Entry origin, Entry offshoot) {
+    offshoot.key = origin.key;
+    offshoot.linkedTo = origin.id.name();
+    origin.spares = Entry.plus(origin.spares, offshoot.id.name());
+    book.save(origin);
+  }
+
+  /** The first of a family that holds what was sent under a key, and has not finished with it. */
+  @Nullable Entry holderOf(Entry origin, String key) {
+    return of(origin).stream()
+        .filter(it -> it.held != null && reconciler.heldKey(it).equals(key))
+        .filter(it -> it.linkedTo == null || hasWork(it))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The other entries that have yet to do something about an entry's message. */
+  List<Entry> rivalsOf(Entry entry) {
+    return of(entry).stream().filter(it -> hasWork(it) && isOneMessage(entry, it)).toList();
+  }
+
+  /** The entry whose correction of an entry's message is under way, or else itself. */
+  Entry actorFor(Entry entry) {
+    return rivalsOf(entry).stream().filter(this::isUnderWay).findFirst().orElse(entry);
+  }
+
+  /** Whether a listing's compensation has been said to have failed. */
+  boolean hasFailed(Entry entry, Entry.Listing listing) {
+    return Told.about(originOf(entry).told, reconciler.takenBackKey(entry, listing)).stream()
+        .filter(it -> it.key().equals(listing.compensation()))
+        .map(Told::failed)
+        .findAny()
+        .orElseGet(() -> book.find(entry.linkedId(listing.repair())) != null);
+  }
+
+  /**
+   * Whether the last correction of an entry's message that is known to have arrived withdrew it.
+   */
+  boolean isWithdrawn(Entry entry) {
+    return entry.held != null
+        && Told.belief(originOf(entry).told, reconciler.heldKey(entry), entry.held) == null;
+  }
+
+  private static boolean hasWork(Entry entry) {
+    return entry.stage != Stage.SETTLED || entry.left;
   }
 
   List<Entry> offshootsOf(Entry origin) {
@@ -47,9 +102,7 @@ record Family(Book book, Reconciler reconciler) {
       return isOneMessage(origin, entry)
           && (isUnderWay(origin) || (!origin.left && !origin.isRight()));
     }
-    return !entry.decisions.isEmpty()
-        && offshootsOf(entry).stream()
-            .anyMatch(it -> isOneMessage(entry, it) && (isUnderWay(it) || mayHandOver(it)));
+    return rivalsOf(entry).stream().anyMatch(it -> isUnderWay(it) || mayHandOver(it));
   }
 
   /** Whether a correction of it may yet arrive, or turn out to have. */
@@ -63,8 +116,6 @@ record Family(Book book, Reconciler reconciler) {
 
   /** Whether it has work, and that can be dropped. */
   boolean isIdle(Entry offshoot) {
-    return offshoot.held != null
-        && (offshoot.stage != Stage.SETTLED || offshoot.left)
-        && !isUnderWay(offshoot);
+    return offshoot.held != null && hasWork(offshoot) && !isUnderWay(offshoot);
   }
 }

@@ -5,8 +5,11 @@ import dev.unpick.core.outbox.NettingMessage.Match;
 import dev.unpick.core.outbox.Rounds.Round;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ final class Handovers {
   private final Book book;
   private final Listings listings;
   private final Reconciler reconciler;
+  private final Offshoots offshoots;
   private final Results results;
 
   Handovers(
@@ -28,7 +32,9 @@ final class Handovers {
       Book book,
       Listings listings,
       Reconciler reconciler,
+      Offshoots offshoots,
       Results results) {
+    this.offshoots = offshoots;
     this.cluster = cluster;
     this.kinds = kinds;
     this.book = book;
@@ -51,6 +57,7 @@ final class Handovers {
     // back.
     if ((!byPayload && entry.linkedTo != null && entry.question != null)
         || entry.question == Cause.MAYBE_FAILED
+        || reconciler.family.isWithdrawn(entry)
         || reconciler.family.isOneMessage(reconciler.family.originOf(entry), entry)) {
       return null;
     }
@@ -70,7 +77,10 @@ final class Handovers {
   /** What an entry wants and does not have, if anything. */
   Run.@Nullable Effect need(Entry entry, Round round, boolean byPayload) {
     Run.Effect wanted = wanted(entry, round);
-    return entry.left || fits(had(entry, byPayload), wanted, byPayload) ? null : wanted;
+    boolean isOnlyCorrected = entry.linkedTo != null && entry.held != null;
+    return entry.left || isOnlyCorrected || fits(had(entry, byPayload), wanted, byPayload)
+        ? null
+        : wanted;
   }
 
   /** A later epoch may have changed it again, and is not done yet. */
@@ -81,8 +91,9 @@ final class Handovers {
 
   /** What is being taken back can be nobody's twin, but it must go before another is sent. */
   private Run.@Nullable Effect had(Entry entry, boolean byPayload) {
-    Operation operation = entry.operation;
-    if (operation == null || !reconciler.carrierOf(entry).isUnderWay()) {
+    Entry actor = reconciler.family.actorFor(entry);
+    Operation operation = actor.operation;
+    if (operation == null || !reconciler.carrierOf(actor).isUnderWay()) {
       return entry.held;
     }
     return byPayload || operation.target != null ? operation.target : entry.held;
@@ -100,20 +111,26 @@ final class Handovers {
   /** Whether the outcome of an attempt, or the run of a result, is still to be reported to it. */
   boolean isBusy(EffectId id) {
     Entry entry = book.findOrDelivered(id);
-    return reconciler.carrierOf(entry).stage == Stage.IN_FLIGHT
+    return reconciler.carrierOf(reconciler.family.actorFor(entry)).stage == Stage.IN_FLIGHT
         || (entry.result != null && entry.result.position() == null);
   }
 
   /** Null if there is nothing to give any more. */
   @Nullable Entry give(Match match, Round round, long now) {
     Entry giver = book.findOrDelivered(match.giver());
-    boolean hasWord = !round.byPayload && word(giver, round) != null;
-    if ((!hasWord && surplus(giver, round, round.byPayload) == null) || !detach(giver, now)) {
+    if (!hasToGive(giver, round)) {
+      return null;
+    }
+    if (!detach(giver, now) || !hasToGive(giver, round)) {
+      reconciler.reconcile(giver, now);
       return null;
     }
     Entry taker = book.find(match.taker());
     boolean withResult = taker != null && Results.servesBoth(giver, taker);
+    List<Told> told = EarlierCorrections.told(reconciler.family.originOf(giver), reconciler);
     Entry holding = strip(giver);
+    holding.told = Told.about(told, holding.held == null ? "" : reconciler.heldKey(holding));
+    noteMove(giver, told, holding, new Entry.Move(match.taker(), round.pass(), round.repair));
     if (holding.held == null && holding.operation == null) {
       holding.question = Cause.LEFT_BEFORE;
       giver.question = giver.wanted == null ? null : giver.question;
@@ -132,6 +149,11 @@ final class Handovers {
     return holding;
   }
 
+  private boolean hasToGive(Entry giver, Round round) {
+    return surplus(giver, round, round.byPayload) != null
+        || (!round.byPayload && word(giver, round) != null);
+  }
+
   void take(Handover handover, Round round, long now) {
     Entry holding = handover.holding();
     Entry taker = book.findOrDelivered(handover.taker());
@@ -143,10 +165,13 @@ final class Handovers {
       }
       return;
     }
+    noteArrival(taker, holding);
     // A person may have settled the taker's question since it was offered.
-    if (need(taker, round, round.byPayload) == null
-        || taker.stage == Stage.SETTLED
-        || !detach(taker, now)) {
+    boolean isWanted = need(taker, round, round.byPayload) != null && taker.stage != Stage.SETTLED;
+    if (!isWanted || !detach(taker, now)) {
+      if (isWanted) {
+        reconciler.reconcile(taker, now);
+      }
       results.disown(holding);
       setAside(holding, taker, round, now);
       return;
@@ -165,11 +190,51 @@ final class Handovers {
     reconciler.reconcile(taker, now);
   }
 
+  /** What is heard of a holding's keys from now on follows them. */
+  private void noteMove(Entry giver, List<Told> told, Entry holding, Entry.Move move) {
+    Entry origin = reconciler.family.originOf(giver);
+    origin.told = told;
+    origin.moves = new TreeMap<>(origin.moves);
+    holding.inherited.values().forEach(key -> origin.moves.put(key, move));
+    book.save(origin);
+  }
+
+  /** A message brings its corrections along. It may have been here before. */
+  private void noteArrival(Entry taker, Entry holding) {
+    Entry origin = reconciler.family.originOf(taker);
+    Collection<String> keys = holding.inherited.values();
+    origin.moves = new TreeMap<>(origin.moves);
+    keys.forEach(origin.moves::remove);
+    origin.told =
+        Stream.concat(
+                origin.told.stream().filter(it -> !keys.contains(it.message())),
+                holding.told.stream())
+            .toList();
+    book.save(origin);
+  }
+
+  /**
+   * Leaves all work on an entry's message with that entry alone. Returns false if that cannot be.
+   */
+  private boolean detach(Entry entry, long now) {
+    Entry actor = reconciler.family.actorFor(entry);
+    if (!dropIdle(entry, now) || !dropIdle(actor, now)) {
+      return false;
+    }
+    if (!actor.id.equals(entry.id)) {
+      install(strip(actor), entry);
+      reconciler.reconcile(entry, now);
+      reconciler.giveUp(actor, "What was sent has passed to " + entry.id, now);
+    }
+    offshoots.unite(entry, now);
+    return reconciler.family.rivalsOf(entry).isEmpty();
+  }
+
   /**
    * Drops an operation that certainly had no effect. Returns false if the entry shares a correction
    * that is in doubt, which cannot be split.
    */
-  private boolean detach(Entry entry, long now) {
+  private boolean dropIdle(Entry entry, long now) {
     Entry carrier = reconciler.carrierOf(entry);
     if (carrier.operation != null && !carrier.isUnderWay()) {
       reconciler.abandon(carrier, now);
@@ -201,7 +266,7 @@ final class Handovers {
   /** The keys stay as the receiver knows them, under numbers that the target has not used. */
   private void copy(Entry from, Entry to) {
     if (from.held != null) {
-      to.held = named(from.held, to);
+      to.held = to.named(from.held);
       to.heldOperation = to.inherit(from.sendKey(cluster, from.heldOperation));
     }
     Operation open = from.operation;
@@ -211,16 +276,12 @@ final class Handovers {
           new Operation(
               open.step,
               number,
-              named(open.subject, to),
-              open.target == null ? null : named(open.target, to));
+              to.named(open.subject),
+              open.target == null ? null : to.named(open.target));
       to.operation.carryOn(open);
       to.listingsServed = 0;
       to.operation.members = open.members.isEmpty() ? List.of() : List.of(to.id);
     }
-  }
-
-  private static Run.Effect named(Run.Effect effect, Entry owner) {
-    return new Run.Effect(owner.id.name(), effect.kind(), effect.reference(), effect.payload());
   }
 
   /** What nobody wants becomes an effect of its own, which is listed and taken back. */
@@ -248,10 +309,7 @@ final class Handovers {
 
   private Entry spare(Entry holding, Entry origin, String suffix, long repair) {
     var spare = new Entry(new EffectId(origin.id.action(), origin.id.name() + suffix));
-    origin.spares = Entry.plus(origin.spares, spare.id.name());
-    book.save(origin);
-    spare.key = origin.key;
-    spare.linkedTo = origin.id.name();
+    reconciler.family.adopt(origin, spare);
     install(holding, spare);
     listings.open(spare, repair, spare.subject());
     return spare;

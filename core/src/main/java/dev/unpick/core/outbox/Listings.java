@@ -67,12 +67,12 @@ final class Listings {
   }
 
   /**
-   * Takes late news of an entry. If a person has left it, its last status only said that something
-   * may stand, and is chosen again.
+   * Takes news of an entry's operation. A last status that was closed meanwhile, as when a person
+   * left the effect, only said what might stand, and is chosen again.
    */
   void learn(Entry entry, Runnable news) {
     Entry.Listing last = entry.listings.isEmpty() ? null : entry.listings.getLast();
-    if (!entry.left || last == null || last.status() != Status.RE_EXECUTED) {
+    if (last == null || last.isOpen() || last.status() == Status.COMPENSATED) {
       news.run();
       return;
     }

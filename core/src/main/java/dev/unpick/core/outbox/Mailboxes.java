@@ -1,7 +1,11 @@
 package dev.unpick.core.outbox;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.outbox.NettingMessage.News;
 import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
@@ -21,6 +25,9 @@ import java.util.function.Predicate;
  * A peer may be a step or a whole round ahead, so what it sends is kept until it is wanted.
  */
 final class Mailboxes {
+  /** In place of a peer: the queue of every peer's {@link News}. */
+  static final int NEWS = Integer.MAX_VALUE;
+
   private static final int PAGE_MESSAGES = 128;
   private static final Codec<List<NettingMessage>> PAGE =
       new Codec<>(
@@ -92,9 +99,14 @@ final class Mailboxes {
   }
 
   private void store(List<NettingMessage> page, int from) {
-    Range range = range(from);
-    pages.create(new Slot(from, range.end), page);
-    set(from, new Range(range.first, range.end + 1));
+    page.stream()
+        .collect(groupingBy(it -> it instanceof News ? NEWS : from, TreeMap::new, toList()))
+        .forEach(
+            (queue, part) -> {
+              Range range = range(queue);
+              pages.create(new Slot(queue, range.end), part);
+              set(queue, new Range(range.first, range.end + 1));
+            });
   }
 
   /**

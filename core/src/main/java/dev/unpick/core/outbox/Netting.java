@@ -4,6 +4,7 @@ import dev.unpick.core.outbox.NettingMessage.Begin;
 import dev.unpick.core.outbox.NettingMessage.End;
 import dev.unpick.core.outbox.NettingMessage.Handover;
 import dev.unpick.core.outbox.NettingMessage.Match;
+import dev.unpick.core.outbox.NettingMessage.News;
 import dev.unpick.core.outbox.NettingMessage.Offer;
 import dev.unpick.core.outbox.Rounds.Round;
 import dev.unpick.core.outbox.Rounds.Step;
@@ -37,6 +38,7 @@ final class Netting {
   private final Mailboxes mailboxes;
   private final Matcher matcher;
   private final Handovers handovers;
+  private final LateNews lateNews;
   private final Growth growth = new Growth();
   private int budget;
 
@@ -48,7 +50,9 @@ final class Netting {
       Rounds rounds,
       Mailboxes mailboxes,
       Matcher matcher,
-      Handovers handovers) {
+      Handovers handovers,
+      LateNews lateNews) {
+    this.lateNews = lateNews;
     this.service = service;
     this.kinds = kinds;
     this.book = book;
@@ -69,8 +73,19 @@ final class Netting {
       mailboxes.seal();
       ended |= rounds.due() != round;
     }
+    // News follows its handover, which is certain to have been taken once no round is under way.
+    if (rounds.due() == null) {
+      mailboxes.read(Mailboxes.NEWS, message -> mayGoOn() && hear((News) message, now));
+    }
     mailboxes.seal();
     return ended;
+  }
+
+  private boolean hear(News news, long now) {
+    budget--;
+    growth.add(news.about().answer.length() + book.findOrDelivered(news.move().to()).chars());
+    lateNews.hear(news, now);
+    return true;
   }
 
   private boolean mayGoOn() {
@@ -201,6 +216,7 @@ final class Netting {
     }
     switch (message) {
       case Begin _ -> {}
+      case News _ -> throw new IllegalStateException("News has a queue of its own");
       case Offer offer -> {
         round.hasStoredOffers = true;
         Match match = matcher.add(round.pass(), offer);

@@ -4,6 +4,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import java.util.List;
 
 /** What the outboxes of one service tell each other during {@link Netting}. */
 sealed interface NettingMessage {
@@ -34,6 +35,15 @@ sealed interface NettingMessage {
   /** A round's first, once one has been abandoned. What comes before it is left over. */
   record Begin(long epoch) implements NettingMessage {}
 
+  /**
+   * What has been heard of a key, on its way to the effect that has it now. It belongs to no round.
+   *
+   * @param move the last one that it has followed
+   * @param about the details, under the id of the effect that heard them
+   */
+  record News(LateNews.Kind kind, String key, Entry.Move move, Entry about)
+      implements NettingMessage {}
+
   private static void write(Encoder out, NettingMessage message) {
     var id = EntryCodec.ID.writer();
     switch (message) {
@@ -50,6 +60,12 @@ sealed interface NettingMessage {
         EntryCodec.ENTRY.writer().accept(out, handover.holding);
       }
       case Begin begin -> out.number(4).number(begin.epoch);
+      case News news -> {
+        EntryCodec.MOVE
+            .writer()
+            .accept(out.number(5).constant(news.kind).text(news.key), news.move);
+        EntryCodec.ENTRY.writer().accept(out, news.about);
+      }
       case End end -> out.number(3).flag(end.sentAny).flag(end.hasMatches);
     }
   }
@@ -63,6 +79,12 @@ sealed interface NettingMessage {
       case 2 -> new Handover(id.apply(in), EntryCodec.ENTRY.reader().apply(in));
       case 3 -> new End(in.flag(), in.flag());
       case 4 -> new Begin(in.number());
+      case 5 ->
+          new News(
+              in.constant(List.of(LateNews.Kind.values())),
+              in.text(),
+              EntryCodec.MOVE.reader().apply(in),
+              EntryCodec.ENTRY.reader().apply(in));
       default -> throw Decoder.unknown("netting message", tag);
     };
   }

@@ -1,6 +1,8 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -9,23 +11,23 @@ import org.jspecify.annotations.Nullable;
  * failed compensation did not take back, and what was set aside for another.
  */
 record Offshoots(Book book, Listings listings, Reconciler reconciler) {
-  /** The old status stands. What the receiver turns out to hold becomes an effect of its own. */
-  void openFailed(Entry failed, Entry.Listing listing, Cause question, long now) {
-    Run.Effect sent = Objects.requireNonNull(listing.takenBack());
-    var linked = new Entry(failed.linkedId(listing.repair()));
-    linked.key = failed.key;
+  /**
+   * The old status stands. What the receiver turns out to hold becomes an effect of its own.
+   *
+   * @param entry has had what was sent under the key last
+   * @param report has the listing whose compensation has failed, and the question to ask
+   */
+  void openFailed(Entry entry, String key, Entry report, long repair, long now) {
+    Entry.Listing listing = report.listings.getFirst();
+    Entry origin = family().originOf(entry);
+    Entry linked = failureOf(entry, report.id, listing);
+    Run.Effect sent = origin.named(Objects.requireNonNull(listing.takenBack()));
     linked.release = listing.takenBackRelease();
-    linked.linkedTo = Objects.requireNonNullElse(failed.linkedTo, failed.id.name());
-    int number = listing.takenBackOperation();
-    String foreignKey = failed.inherited.get(number);
-    linked.received(
-        sent, foreignKey == null ? number : linked.inherit(foreignKey), listing.takenBackAnswer());
-    Entry origin = family().originOf(failed);
+    linked.received(sent, linked.inherit(key), listing.takenBackAnswer());
+    noteFailure(origin, key, listing);
     boolean isOne = family().isOneMessage(origin, linked);
-    linked.wanted = isOne ? origin.wanted : null;
+    linked.wanted = isOne ? origin.wanted : lastMeant(origin, key);
     linked.wanted = linked.corrected();
-    origin.told = origin.told.stream().map(it -> it.failedIf(listing.compensation())).toList();
-    book.save(origin);
     Run.Effect believed = beliefOf(origin, linked);
     if (believed != null && !believed.equals(linked.wanted)) {
       linked.held = believed;
@@ -34,9 +36,48 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
       origin.held = believed;
       reconciler.reconcile(origin, now);
     }
-    linked.question = question;
-    listings.open(linked, listing.repair(), sent);
+    linked.question = report.question;
+    listings.open(linked, repair, sent);
     reconciler.reconcile(linked, now);
+  }
+
+  /** Records a failure that concerns another effect by now. */
+  void passedOn(Entry entry, Entry.Listing listing, EffectId taker, long now) {
+    Entry linked = failureOf(entry, entry.id, listing);
+    noteFailure(family().originOf(entry), reconciler.takenBackKey(entry, listing), listing);
+    listings.open(linked, listing.repair(), Objects.requireNonNull(listing.takenBack()));
+    reconciler.giveUp(linked, "What was sent has passed to " + taker, now);
+  }
+
+  /** An effect's own first failure in a repair has a plain name, and any other a marked one. */
+  private Entry failureOf(Entry entry, EffectId reported, Entry.Listing listing) {
+    EffectId plain = entry.linkedId(listing.repair());
+    if (entry.id.equals(reported) && book.find(plain) == null) {
+      var linked = new Entry(plain);
+      linked.key = entry.key;
+      linked.linkedTo = Objects.requireNonNullElse(entry.linkedTo, entry.id.name());
+      return linked;
+    }
+    Entry origin = family().originOf(entry);
+    var linked = new Entry(new EffectId(plain.action(), plain.name() + "-" + origin.spares.size()));
+    family().adopt(origin, linked);
+    return linked;
+  }
+
+  private void noteFailure(Entry origin, String message, Entry.Listing listing) {
+    String failed = Told.keyOf(listing);
+    origin.told =
+        EarlierCorrections.told(origin, reconciler).stream()
+            .map(it -> it.message().equals(message) ? it.failedIf(failed) : it)
+            .toList();
+    book.save(origin);
+  }
+
+  /** What a message should say that the origin has given away, if its taker is not on record. */
+  private Run.@Nullable Effect lastMeant(Entry origin, String message) {
+    List<Told> own = Told.about(origin.told, message);
+    Run.Effect meant = own.isEmpty() ? null : own.getLast().after();
+    return meant == null || family().holderOf(origin, message) != null ? null : origin.named(meant);
   }
 
   /** A repair has changed an effect, and has to start from all that its receiver has. */
@@ -46,7 +87,8 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
       if (offshoot.operation == null && (offshoot.held == null || offshoot.isRight())) {
         continue;
       }
-      if (reconciler.isCorrected(offshoot) && !origin.spares.contains(offshoot.id.name())) {
+      if (family().isOneMessage(origin, offshoot)
+          || (reconciler.isCorrected(offshoot) && offshoot.isOfFailure())) {
         followCorrection(origin, offshoot, repair, now);
       } else if (offshoot.left || offshoot.stage == Stage.PARKED) {
         // Netting gives it to the origin if that wants it again. Otherwise a person is asked.
@@ -54,8 +96,13 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
         reconciler.reconcile(offshoot, now);
       }
     }
-    if (origin.held != null && !family().isBehind(origin)) {
-      origin.held = Objects.requireNonNullElse(beliefOf(origin, origin), origin.held);
+    recall(origin);
+  }
+
+  /** A failed correction that needed no other in its place has left an entry's holding stale. */
+  private void recall(Entry entry) {
+    if (entry.held != null && !family().isBehind(entry)) {
+      entry.held = Objects.requireNonNullElse(beliefOf(entry, entry), entry.held);
     }
   }
 
@@ -63,7 +110,7 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
   void catchUp(Entry behind, long now) {
     Entry origin = family().originOf(behind);
     // A doubt that was left has to end after all, since it decides what is to be said.
-    for (Entry other : Entry.plus(family().offshootsOf(origin), origin)) {
+    for (Entry other : family().of(origin)) {
       if (other.left && family().isOneMessage(behind, other) && family().isUnderWay(other)) {
         other.left = false;
         reconciler.reconcile(other, now);
@@ -127,8 +174,23 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
     return true;
   }
 
+  /**
+   * Ends the work of a message's other entries, so that the message can move. One whose correction
+   * is under way is left to the caller.
+   */
+  void unite(Entry entry, long now) {
+    for (Entry rival : family().rivalsOf(entry)) {
+      if (family().mayHandOver(rival) && !takeOver(entry, rival, now)) {
+        reconciler.giveUp(rival, "What was sent has passed to " + entry.id, now);
+      }
+    }
+    recall(entry);
+  }
+
   private Run.@Nullable Effect beliefOf(Entry origin, Entry offshoot) {
-    return Told.belief(origin.told, reconciler.heldKey(offshoot), offshoot.held);
+    Run.Effect believed =
+        Told.belief(family().originOf(origin).told, reconciler.heldKey(offshoot), offshoot.held);
+    return believed == null ? null : origin.named(believed);
   }
 
   private Family family() {

@@ -121,19 +121,29 @@ public final class Outbox {
             releasedEpoch,
             awaitingResults);
     mailboxes = new Mailboxes(staging, post, partition);
-    var handovers = new Handovers(settings.cluster(), kinds, book, listings, reconciler, results);
+    offshoots = new Offshoots(book, listings, reconciler);
+    var news = new LateNews(settings.cluster(), book, mailboxes, reconciler, offshoots, writeOffs);
+    var handovers =
+        new Handovers(settings.cluster(), kinds, book, listings, reconciler, offshoots, results);
     netting =
         new Netting(
-            service, kinds, book, listings, rounds, mailboxes, new Matcher(staging), handovers);
+            service,
+            kinds,
+            book,
+            listings,
+            rounds,
+            mailboxes,
+            new Matcher(staging),
+            handovers,
+            news);
     clock = new SteadyClock(staging);
-    offshoots = new Offshoots(book, listings, reconciler);
     dispatcher =
-        new Dispatcher(settings, book, lanes, kinds, reconciler, writeOffs, offshoots, clock, host);
-    questions = new Questions(book, reconciler, kinds);
+        new Dispatcher(settings, book, lanes, kinds, reconciler, news, offshoots, clock, host);
+    questions = new Questions(reconciler, kinds);
     earlierCorrections = new EarlierCorrections(staging, book, kinds);
     resolver =
         new Resolver(
-            staging, book, offshoots, reconciler, questions, handovers, kinds, earlierCorrections);
+            staging, book, news, reconciler, questions, handovers, kinds, earlierCorrections);
   }
 
   /**
@@ -278,10 +288,8 @@ public final class Outbox {
           before == null ? isLate(action, subject, now) : entry != null && entry.question != null;
       return late ? new Tally.Outside(0, 0, 0, 1) : new Tally.Outside(0, 1, 0, 0);
     }
-    var holding = new Entry(id(action.position(), subject.name()));
-    holding.held = held;
-    holding.release = entry == null ? null : entry.release;
-    Compensation<?> compensation = kinds.compensationOf(holding);
+    Entry holder = entry == null ? new Entry(id(action.position(), subject.name())) : entry;
+    Compensation<?> compensation = kinds.compensationOf(holder.holding(held));
     return compensation == null || compensation instanceof Compensation.None
         ? new Tally.Outside(0, 0, 0, 1)
         : new Tally.Outside(0, 0, 1, 0);

@@ -16,27 +16,31 @@ import org.jspecify.annotations.Nullable;
 
 /** What people are shown of an effect, and which words they may answer with. Changes nothing. */
 final class Questions {
-  private final Book book;
   private final Reconciler reconciler;
   private final Kinds kinds;
 
-  Questions(Book book, Reconciler reconciler, Kinds kinds) {
+  Questions(Reconciler reconciler, Kinds kinds) {
     this.kinds = kinds;
-    this.book = book;
     this.reconciler = reconciler;
   }
 
-  /** Shows an entry that waits for a person, under its latest repair if that is not over. */
+  /**
+   * Shows an entry that waits for a person, under its latest repair if that is not over. It has the
+   * kind and reference of the step in question, whatever that repair has made of the effect.
+   */
   EffectView view(Entry entry) {
     Entry.Listing last = entry.listings.isEmpty() ? null : entry.listings.getLast();
-    return view(entry, last != null && last.isOpen() ? last : null);
+    return view(entry, last != null && last.isOpen() ? last : null, entry.subject());
   }
 
-  /** Shows an entry as one repair lists it, or as it stands if there is no listing. */
-  EffectView view(Entry entry, Entry.@Nullable Listing listing) {
+  /** Shows an entry as one repair lists it. */
+  EffectView view(Entry entry, Entry.Listing listing) {
+    return view(entry, listing, listing.subject());
+  }
+
+  private EffectView view(Entry entry, Entry.@Nullable Listing listing, Run.Effect subject) {
     boolean open = listing == null || listing.isOpen();
     Entry carrier = reconciler.carrierOf(entry);
-    Run.Effect subject = listing == null ? entry.subject() : listing.subject();
     Run.Effect sent = listing == null ? null : listing.takenBack();
     if (sent == null && (open || entry.left)) {
       sent =
@@ -149,7 +153,7 @@ final class Questions {
   /** The listings whose compensation was confirmed, and has not been said to have failed. */
   List<Entry.Listing> mayHaveFailed(Entry entry) {
     return entry.listings.stream()
-        .filter(it -> it.status() == Status.COMPENSATED && !book.hasFailed(entry, it))
+        .filter(it -> it.status() == Status.COMPENSATED && !reconciler.family.hasFailed(entry, it))
         .toList();
   }
 

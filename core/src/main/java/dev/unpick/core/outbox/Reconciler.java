@@ -1,10 +1,12 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.state.Register;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -87,6 +89,11 @@ final class Reconciler {
     return entry.sendKey(cluster, entry.heldOperation);
   }
 
+  /** The key under which what a listing took back was sent. */
+  String takenBackKey(Entry entry, Entry.Listing listing) {
+    return entry.sendKey(cluster, listing.takenBackOperation());
+  }
+
   /** The receiver's answer to what an entry holds, if a result has a use for it. */
   String answerOf(Entry entry) {
     return results.keepsAnswer(entry) ? results.answer(entry) : "";
@@ -133,10 +140,19 @@ final class Reconciler {
   void abandon(Entry carrier, long now) {
     List<Entry> group = groupOf(carrier);
     writeOffs.keep(carrier, group);
+    var moot = new ArrayList<EffectId>();
     for (Entry member : group) {
       member.operation = null;
+      if (family.isWithdrawn(member) && !WriteOffs.mayHaveComeLast(member)) {
+        // A withdrawal that was called lost has arrived meanwhile, and is the last word after all.
+        family.rivalsOf(member).forEach(rival -> moot.add(rival.id));
+        member.held = null;
+      }
       place(member, List.of(member), now);
     }
+    book.retained(moot).stream()
+        .filter(rival -> rival.linkedTo != null && family.isIdle(rival))
+        .forEach(rival -> giveUp(rival, "The message has been withdrawn", now));
   }
 
   /** The receiver has carried the operation out. */
@@ -174,10 +190,9 @@ final class Reconciler {
     Entry origin = family.originOf(entry);
     var told = new Told(heldKey(entry), key, Objects.requireNonNull(entry.held), after, false);
     origin.told = Entry.plus(origin.told, told);
-    entry.listings =
-        entry.listings.stream()
-            .map(it -> it.isOpen() && !book.hasFailed(entry, it) ? it.correctedAgain(key) : it)
-            .toList();
+    if (entry.listings.stream().noneMatch(Entry.Listing::mayBeCompensated)) {
+      entry.correctedAgain(key);
+    }
     book.save(origin);
     if (after == null && family.isOneMessage(origin, entry) && !family.isUnderWay(origin)) {
       // Whatever is right by now is a new message, which only the origin sends.
@@ -190,8 +205,17 @@ final class Reconciler {
     }
     for (Entry other : family.offshootsOf(origin)) {
       boolean isShare = other.operation != null && carrierOf(other).id.equals(carrierOf(entry).id);
-      if (!isShare && family.isOneMessage(entry, other) && family.isIdle(other)) {
-        giveUp(other, "A later correction has made up for it", now);
+      if (isShare || !family.isOneMessage(entry, other) || family.isUnderWay(other)) {
+        continue;
+      }
+      if (!WriteOffs.mayHaveComeLast(other)) {
+        if (family.isIdle(other)) {
+          giveUp(other, "A later correction has made up for it", now);
+        }
+      } else if (after == null) {
+        other.question = other.isRight() ? Cause.NOT_LOST : other.question;
+        other.wanted = null;
+        reconcile(other, now);
       }
     }
   }

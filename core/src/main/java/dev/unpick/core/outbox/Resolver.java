@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks a person's word about effects, and carries it out. */
 final class Resolver {
   private final Book book;
-  private final Offshoots offshoots;
+  private final LateNews lateNews;
   private final Reconciler reconciler;
   private final Questions questions;
   private final Handovers handovers;
@@ -41,7 +41,7 @@ final class Resolver {
   Resolver(
       Staging staging,
       Book book,
-      Offshoots offshoots,
+      LateNews lateNews,
       Reconciler reconciler,
       Questions questions,
       Handovers handovers,
@@ -54,7 +54,7 @@ final class Resolver {
         staging.shelf(
             Book.QUEUES, 'k', key -> new Encoder().text(key).toBytes(), Timelines.NO_VALUE);
     this.book = book;
-    this.offshoots = offshoots;
+    this.lateNews = lateNews;
     this.reconciler = reconciler;
     this.questions = questions;
   }
@@ -100,7 +100,7 @@ final class Resolver {
           Entry failed = book.get(id);
           failed.decisions = Entry.plus(failed.decisions, decision);
           book.save(failed);
-          offshoots.openFailed(failed, failure.listing, failure.question, now);
+          lateNews.failed(failed, failure.listing, failure.question, now);
         });
     if (!author.idempotencyKey().isEmpty()) {
       orders.put(keyOf(command), true);
@@ -204,13 +204,15 @@ final class Resolver {
       throw conflict(entry, "has no such compensation that was confirmed");
     }
     Entry.Listing listing = open.getLast();
-    if (open.stream().anyMatch(it -> !isOne(it, listing))) {
+    if (open.stream().anyMatch(it -> !it.hasSameCompensation(listing))) {
       throw conflict(
           entry,
           "was compensated in the repairs %s. Say whose has failed, with the input {\"repair\": ID} (--repair)"
               .formatted(open.stream().map(Entry.Listing::repair).toList()));
     }
-    if (entry.listings.stream().anyMatch(it -> isOne(it, listing) && book.hasFailed(entry, it))) {
+    if (entry.listings.stream()
+        .anyMatch(
+            it -> it.hasSameCompensation(listing) && reconciler.family.hasFailed(entry, it))) {
       throw conflict(entry, "has had this failure reported already");
     }
     plan.failures.put(entry.id, new Failure(listing, Cause.FAILED_LATER));
@@ -228,16 +230,10 @@ final class Resolver {
     for (Entry member : shared.isEmpty() ? List.<Entry>of() : book.correctedBy(shared)) {
       // Its listing may still be open, for the step that follows this correction.
       member.listings.stream()
-          .filter(it -> it.compensation().equals(shared) && !book.hasFailed(member, it))
+          .filter(
+              it -> it.compensation().equals(shared) && !reconciler.family.hasFailed(member, it))
           .forEach(it -> plan.failures.put(member.id, new Failure(it, Cause.FAILED_LATER)));
     }
-  }
-
-  /** One compensation may count for several repairs. */
-  private static boolean isOne(Entry.Listing one, Entry.Listing other) {
-    return one.takenBackOperation() == other.takenBackOperation()
-        && one.compensation().equals(other.compensation())
-        && Objects.equals(one.takenBack(), other.takenBack());
   }
 
   private static Refusal conflict(Entry entry, String detail) {

@@ -13,6 +13,16 @@ import org.jspecify.annotations.Nullable;
  */
 record Told(
     String message, String key, Run.Effect before, Run.@Nullable Effect after, boolean failed) {
+  /** The key of a listing's correction. An earlier release's goes by its repair. */
+  static String keyOf(Entry.Listing listing) {
+    String key = listing.compensation();
+    return key.equals(EarlierCorrections.UNRECORDED) ? key + listing.repair() : key;
+  }
+
+  static List<Told> about(List<Told> all, String message) {
+    return all.stream().filter(it -> it.message.equals(message)).toList();
+  }
+
   Told failedIf(String failedKey) {
     return new Told(message, key, before, after, failed || key.equals(failedKey));
   }
@@ -20,7 +30,7 @@ record Told(
   /** What a message's recipient believes after some corrections, or else if none is about it. */
   static Run.@Nullable Effect belief(
       List<Told> all, String message, Run.@Nullable Effect otherwise) {
-    List<Told> own = all.stream().filter(it -> it.message.equals(message)).toList();
+    List<Told> own = about(all, message);
     for (Told told : own.reversed()) {
       if (!told.failed) {
         return told.after;

@@ -1,9 +1,10 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.model.Hashes;
-import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.history.Run;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -36,57 +37,85 @@ record WriteOffs(String cluster, Book book, Listings listings) {
     }
   }
 
-  /** The receiver has carried out an operation that a carrier no longer has. A person is asked. */
-  void arrived(Entry carrier, int attempt, Reconciler reconciler, long now) {
-    int number = attempt >> Attempt.COUNT_BITS;
+  /**
+   * Ends the wait for a carrier's operation, if it was written off.
+   *
+   * @return under the id of each effect that it was for, the operation and the key of its subject
+   */
+  List<Entry> take(Entry carrier, int number) {
     Entry first = book.find(idOf(carrier.id, KEPT, carrier.id, number));
     if (first == null || first.operation == null) {
-      return;
+      return List.of();
     }
     List<EffectId> members = first.operation.members;
+    var all = new ArrayList<Entry>();
     for (Entry member : members.isEmpty() ? List.of(carrier) : book.retained(members)) {
       Entry kept = book.get(idOf(member.id, KEPT, carrier.id, number));
-      Operation done = Objects.requireNonNull(kept.operation);
+      var done = new Entry(member.id);
+      done.release = kept.release;
+      done.operation = kept.operation;
+      done.inherit(kept.key(cluster, 0));
+      done.inherit(carrier.key(cluster, number));
+      all.add(done);
       kept.operation = null;
       book.save(kept);
-      String key = kept.key(cluster, 0);
-      if (done.step != Operation.Step.SEND
-          && member.held != null
-          && reconciler.heldKey(member).equals(key)
-          && !reconciler.carrierOf(member).isUnderWay()) {
-        reconciler.abandon(reconciler.carrierOf(member), now);
-        member.held = done.target;
-        member.left = false;
-        member.leftOld = false;
-        member.question = Cause.NOT_LOST;
-        reconciler.reconcile(member, now);
-      } else if (done.step != Operation.Step.VOID) {
-        var linked = new Entry(idOf(member.id, ASKED, carrier.id, number));
-        linked.release = kept.release;
-        linked.heldOperation = linked.inherit(key);
-        reconciler.reconcile(surplus(linked, member, done), now);
+    }
+    return all;
+  }
+
+  /** Asks a person about what {@link #take} has returned, at the effect that has its subject. */
+  void ask(Entry origin, Entry taken, Reconciler reconciler, long now) {
+    Operation done = Objects.requireNonNull(taken.operation);
+    String key = taken.key(cluster, 0);
+    String own = taken.key(cluster, 1);
+    Entry holder =
+        done.step == Operation.Step.SEND ? null : reconciler.family.holderOf(origin, key);
+    if (done.step == Operation.Step.CORRECT) {
+      origin.told = Entry.plus(origin.told, new Told(key, own, done.subject, done.target, false));
+      book.save(origin);
+    }
+    if (holder != null && !reconciler.family.isUnderWay(reconciler.family.actorFor(holder))) {
+      for (Entry rival : reconciler.family.rivalsOf(holder)) {
+        reconciler.giveUp(rival, "A later correction has made up for it", now);
       }
+      reconciler.abandon(reconciler.carrierOf(holder), now);
+      holder.held = done.target == null ? null : holder.named(done.target);
+      holder.left = false;
+      holder.leftOld = false;
+      holder.question = Cause.NOT_LOST;
+      reconciler.reconcile(holder, now);
+    } else if (done.step != Operation.Step.VOID) {
+      var linked = new Entry(idOf(origin.id, ASKED, taken.id, own.hashCode()));
+      linked.release = taken.release;
+      linked.heldOperation = linked.inherit(key);
+      // It is a send that nobody wants, a second reversal, or a correction that may have come last.
+      Run.Effect has =
+          holder != null && done.step == Operation.Step.CORRECT && done.target == null
+              ? done.subject
+              : done.target;
+      linked.held = has == null ? null : origin.named(has);
+      linked.wanted =
+          switch (done.step) {
+            case SEND, VOID -> null;
+            case REVERSE -> origin.named(done.subject);
+            case CORRECT -> holder == null ? null : holder.corrected();
+          };
+      linked.question = Cause.NOT_LOST;
+      reconciler.family.adopt(origin, linked);
+      if (!origin.listings.isEmpty() && !linked.isRight()) {
+        listings.open(linked, origin.listings.getLast().repair(), done.subject);
+      }
+      reconciler.reconcile(linked, now);
     }
   }
 
-  /** What the receiver has besides what its origin knows of: a send, or a second compensation. */
-  private Entry surplus(Entry linked, Entry origin, Operation done) {
-    linked.key = origin.key;
-    linked.linkedTo = origin.id.name();
-    linked.held = done.target;
-    linked.wanted =
-        switch (done.step) {
-          case SEND, VOID -> null;
-          case REVERSE -> done.subject;
-          case CORRECT -> origin.held;
-        };
-    linked.question = Cause.NOT_LOST;
-    origin.spares = Entry.plus(origin.spares, linked.id.name());
-    book.save(origin);
-    if (!origin.listings.isEmpty() && !linked.isRight()) {
-      listings.open(linked, origin.listings.getLast().repair(), done.subject);
-    }
-    return linked;
+  /**
+   * Whether an offshoot stands for a step that was written off and carried out, and has not made up
+   * for it yet. That step may have arrived after others that were confirmed later.
+   */
+  static boolean mayHaveComeLast(Entry entry) {
+    return entry.isOffshoot(ASKED)
+        && entry.listings.stream().allMatch(listing -> listing.takenBack() == null);
   }
 
   private static EffectId idOf(EffectId member, String role, EffectId carrier, int operation) {

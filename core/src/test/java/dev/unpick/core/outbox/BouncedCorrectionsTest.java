@@ -5,7 +5,6 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
@@ -124,10 +123,45 @@ class BouncedCorrectionsTest {
     moveToAnotherAction();
 
     rig.resolve(Resolution.FAILED, "", id);
+    rig.soon();
     say(Resolution.SEND);
 
     List<String> told = deliverAll();
-    KnownBug.stillBreaks(() -> assertThat(told).containsExactly("30>20"));
+    assertThat(told).containsExactly("30>20");
+  }
+
+  @Test
+  void itIsAskedAboutWhereItWasSentIfItsTakerHasExpired() {
+    EffectId giver = rig.delivered(effect(MAIL, "bob", "30"));
+    rig.repair(giver, effect(MAIL, "bob", "20"));
+    rig.revise(id, null);
+    deliverAll();
+    rig.repair(giver, null);
+    rig.revise(id, effect(MAIL, "bob", "20"));
+    assertThat(deliverAll()).isEmpty();
+    rig.outbox.expire(giver.action().position().clock());
+
+    rig.resolve(Resolution.FAILED, "", giver);
+    rig.soon();
+    rig.soon();
+
+    assertThat(sendAll()).containsExactly("30>20");
+  }
+
+  @Test
+  void bothCorrectionsOfOneRepairCanBounce() {
+    repairTo("20");
+    rig.answer(rig.next(), DONE);
+    rig.resolve(Resolution.FAILED, "", id);
+    say(Resolution.SEND);
+    rig.answer(rig.next(), DONE);
+    rig.revise(id, effect(MAIL, "ann", "10"));
+    assertThat(deliverAll()).containsExactly("20>10");
+
+    assertThat(rig.resolve(Resolution.FAILED, "", id)).isInstanceOf(Reply.Accepted.class);
+
+    assertThat(sendAll()).containsExactly("20>10");
+    assertThat(rig.resolve(Resolution.FAILED, "", id)).isInstanceOf(Reply.Refused.class);
   }
 
   @Test
@@ -138,7 +172,7 @@ class BouncedCorrectionsTest {
     say(Resolution.HAPPENED);
 
     List<String> told = deliverAll();
-    KnownBug.stillBreaks(() -> assertThat(told).isEmpty());
+    assertThat(told).isEmpty();
   }
 
   @Test
@@ -156,7 +190,7 @@ class BouncedCorrectionsTest {
     repairTo("30");
 
     List<String> told = deliverAll();
-    KnownBug.stillBreaks(() -> assertThat(told).containsExactly("10>30"));
+    assertThat(told).containsExactly("10>30");
   }
 
   /** Returns the second member, whose step towards 3 was refused before the bounce. */

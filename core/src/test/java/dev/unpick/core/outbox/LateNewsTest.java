@@ -7,12 +7,12 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -161,6 +161,60 @@ class LateNewsTest {
 
     arrives(payment);
 
-    KnownBug.stillBreaks(() -> assertThat(rig.parked()).isNotEmpty());
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.NOT_LOST);
+  }
+
+  /** Returns the action that has gained what the other has lost. */
+  private EffectId move(EffectId giver, Run.Effect effect) {
+    EffectId taker = rig.request(null);
+    rig.repair(giver, null);
+    rig.revise(taker, effect);
+    assertThat(rig.soon()).isEmpty();
+    return taker;
+  }
+
+  @Test
+  void aReportEndsADoubtThatHasMovedTwice() {
+    Run.Effect charge = effect(CHARGE, "ann", "99");
+    EffectId first = rig.request(charge);
+    Attempt payment = inDoubt();
+    EffectId third = move(move(first, charge), charge);
+
+    arrives(payment);
+    rig.soon();
+
+    assertThat(rig.parked()).isEmpty();
+    assertThat(rig.view(third).status()).isEqualTo(Status.RE_EXECUTED);
+  }
+
+  @Test
+  void aRefundThatWasCalledLostIsAskedAboutWhereItsPaymentHasMovedTo() {
+    Run.Effect charge = effect(CHARGE, "ann", "99");
+    EffectId giver = rig.delivered(charge);
+    rig.repair(giver, null);
+    Attempt refund = inDoubt();
+    rig.repair(giver, charge);
+    rig.soon();
+    say(Resolution.LOST);
+    EffectId taker = move(giver, charge);
+
+    arrives(refund);
+
+    assertThat(rig.parked()).extracting(EffectView::id).containsExactly(taker);
+    say(Resolution.SEND);
+    assertThat(text(rig.next().payload())).isEqualTo("99");
+  }
+
+  @Test
+  void aQuestionNamesTheReferenceOfItsStep_whateverLaterRepairsWant() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "99"));
+    rig.repair(id, null);
+    inDoubt();
+
+    rig.repair(id, effect(MAIL, "bob", "5"));
+    rig.soon();
+
+    EffectView asked = rig.parked().getFirst();
+    assertThat(asked.kind() + " " + asked.reference()).isEqualTo("charge ann");
   }
 }

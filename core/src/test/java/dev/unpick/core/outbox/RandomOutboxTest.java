@@ -8,7 +8,6 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Attempt.Verb;
@@ -210,18 +209,12 @@ class RandomOutboxTest {
         var words = new LinkedHashMap<EffectView, Resolution>();
         for (EffectView view : rig.parked()) {
           boolean happened =
-              view.cause() == Cause.OUTCOME_UNKNOWN && actedAt.containsKey(keyInDoubt(view.id()));
+              view.cause() == Cause.OUTCOME_UNKNOWN
+                  && actedAt.containsKey(rig.keyInDoubt(view.id()));
           words.put(view, happened ? Resolution.HAPPENED : Resolution.SEND);
         }
         words.forEach((shown, word) -> rig.resolve(word, shown));
       }
-    }
-
-    private String keyInDoubt(EffectId id) {
-      var book = new Book(new Staging(rig.store, 0, 4), 1);
-      Operation operation = Objects.requireNonNull(book.get(id).operation);
-      return book.get(Objects.requireNonNullElse(operation.carrier, id))
-          .key("rig", operation.number);
     }
 
     private void checkStatuses() {

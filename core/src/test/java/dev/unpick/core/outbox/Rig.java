@@ -254,6 +254,13 @@ final class Rig implements Outbox.Host {
     return Objects.requireNonNull(outbox.find(repair, id));
   }
 
+  /** The key of the request that an effect is asked about. */
+  String keyInDoubt(EffectId id) {
+    var book = new Book(new Staging(store, 0, 4), 1);
+    Operation operation = Objects.requireNonNull(book.get(id).operation);
+    return book.get(Objects.requireNonNullElse(operation.carrier, id)).key("rig", operation.number);
+  }
+
   List<EffectView> parked() {
     return outbox.awaitingDecision(null, Integer.MAX_VALUE);
   }

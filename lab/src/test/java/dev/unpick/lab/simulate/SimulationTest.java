@@ -54,7 +54,7 @@ final class SimulationTest {
   void noResultStandsForABookingThatWasVoided() {
     var failed = new Campaign(644896633089L, 1, 1).run(1, _ -> {}).failed();
 
-    KnownBug.stillBreaks(() -> assertThat(failed).isEmpty());
+    assertThat(failed).isEmpty();
   }
 
   @Test

@@ -1,0 +1,113 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.outbox.Entry.Move;
+import dev.unpick.core.outbox.NettingMessage.News;
+import dev.unpick.model.api.Attempt;
+import java.util.List;
+
+/**
+ * Brings what is heard of an old step to the effect that it concerns now. A sender or a person
+ * names the effect that took the step, but a repair may have moved what that sent to another
+ * action, in any partition of the service. So news goes by the receiver's key, and follows that
+ * key's moves.
+ */
+record LateNews(
+    String cluster,
+    Book book,
+    Mailboxes mailboxes,
+    Reconciler reconciler,
+    Offshoots offshoots,
+    WriteOffs writeOffs) {
+  private static final long NO_MOVE_YET = -1;
+  private static final long RETURNED = Long.MAX_VALUE;
+
+  enum Kind {
+    /** The request with the key has been carried out. */
+    CARRIED_OUT,
+
+    /** What was sent under the key has been taken back, in a step that was written off. */
+    NOT_LOST,
+
+    /** A compensation of what was sent under the key has failed. */
+    FAILED
+  }
+
+  /** The receiver has carried out an attempt at an operation that its entry no longer has. */
+  void carriedOut(Entry entry, int attempt, String answer, long now) {
+    int number = attempt >> Attempt.COUNT_BITS;
+    recover(entry, number, now);
+    var about = new Entry(entry.id);
+    about.answer = answer;
+    start(Kind.CARRIED_OUT, entry.key(cluster, number), about, 0, now);
+  }
+
+  /** A person says that a listing's compensation has failed, or may have. */
+  void failed(Entry entry, Entry.Listing listing, Cause question, long now) {
+    var about = new Entry(entry.id);
+    about.listings = List.of(listing);
+    about.question = question;
+    String key = reconciler.takenBackKey(entry, listing);
+    Move move = reconciler.family.originOf(entry).moves.get(key);
+    if (move != null) {
+      offshoots.passedOn(entry, listing, move.to(), now);
+    }
+    start(Kind.FAILED, key, about, listing.repair(), now);
+  }
+
+  private void start(Kind kind, String key, Entry about, long repair, long now) {
+    hear(new News(kind, key, new Move(about.id, NO_MOVE_YET, repair), about), now);
+    mailboxes.seal();
+  }
+
+  void hear(News news, long now) {
+    Entry entry = book.find(news.move().to());
+    if (entry == null || entry.implied) {
+      // It has expired. The effect that heard the news still knows enough to ask a person.
+      if (news.move().pass() != RETURNED && news.kind() != Kind.CARRIED_OUT) {
+        passOn(news, new Move(news.about().id, RETURNED, 0));
+      }
+      return;
+    }
+    Entry origin = reconciler.family.originOf(entry);
+    Move next = origin.moves.get(news.key());
+    if (next != null && next.pass() > news.move().pass()) {
+      passOn(news, next);
+      return;
+    }
+    switch (news.kind()) {
+      case CARRIED_OUT -> complete(origin, news, now);
+      case NOT_LOST -> writeOffs.ask(origin, news.about(), reconciler, now);
+      case FAILED -> {
+        Entry.Listing listing = news.about().listings.getFirst();
+        long repair = news.move().pass() == RETURNED ? listing.repair() : news.move().repair();
+        offshoots.openFailed(entry, news.key(), news.about(), repair, now);
+      }
+    }
+  }
+
+  private void passOn(News news, Move move) {
+    mailboxes.send(
+        move.to().action().partition(), new News(news.kind(), news.key(), move, news.about()));
+  }
+
+  private void complete(Entry origin, News news, long now) {
+    for (Entry member : reconciler.family.of(origin)) {
+      for (var known : member.inherited.entrySet()) {
+        if (known.getValue().equals(news.key())) {
+          Operation open = member.operation;
+          if (open != null && open.carrier == null && open.number == known.getKey()) {
+            reconciler.complete(member, news.about().answer, now);
+          } else {
+            recover(member, known.getKey(), now);
+          }
+        }
+      }
+    }
+  }
+
+  private void recover(Entry carrier, int number, long now) {
+    for (Entry kept : writeOffs.take(carrier, number)) {
+      start(Kind.NOT_LOST, kept.key(cluster, 0), kept, 0, now);
+    }
+  }
+}
