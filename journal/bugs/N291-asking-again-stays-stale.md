@@ -8,4 +8,4 @@
 
 **Tests.** `SessionTest.askingAgainAfterAStaleReceiptReplacesTheAnswer`, and Python's test of that name.
 
-**Cost.** Past 256 receipts, the oldest answers to a repeated call are [no longer cited](N562-session-drops-old-rereads.md). Before, the write was refused.
+**Cost.** Past 256 receipts, the oldest answers to a repeated call are [bundled](N562-session-drops-old-rereads.md). Before, the write was refused.

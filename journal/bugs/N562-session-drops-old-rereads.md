@@ -1,13 +1,19 @@
-# A session stops citing values that it has read again, past 256 receipts
+# A session stopped citing values that it had read again, past 256 receipts
 
-**Open.** It is what is left of [N128](N128-reread-drops-citation.md) after [N223](N223-session-stops-at-256-reads.md).
+**Found** by reading. It was what was left of [N128](N128-reread-drops-citation.md) after [N223](N223-session-stops-at-256-reads.md).
 
-**How it shows.** A session reads over 256 different values of one row, and a later write rests on an early one but the first. A repair of that value asks nothing.
+**How it showed.** A session read over 256 different values of one row, and a later write rested on an early one. A repair of that value asked nothing.
 
-**Why no client can mend it.** An action holds 256 receipts, and the session cannot know which values a write rests on. It can refuse the write, which was N223 and stopped
-sound loops, or leave some out. Citing them in an extra action would put the question on that action, and not on the write. What would mend it is a citation of a row
-over a range of time, which is a new kind of stored read.
+**Cause.** An action holds 256 receipts, and the session cannot know which values a write rests on. It left the oldest out, with a warning.
 
-**What was done.** Both clients now log a warning, as the command line did.
+**Fix.** The session has the oldest recorded in an action of their own (`cite`), and cites that action's answer. We had dismissed this, since the question would land on the extra action.
+It does not if that action is replayed like a query: its answer says how many of its reads are wrong, and a changed answer already asks whoever cited it. Bundles can be bundled, so any number fits.
+Stale receipts, reinstatements and `why` needed nothing new.
 
-**Test.** `ClientTest.aSessionCitesEachOfManyValuesThatItHasReadOfOneRow`, which is expected to fail.
+**Dropped.** A citation of a row over a range of time is a new kind of stored read, for the index, the notices and the judge. A digest of the right values in the answer would let a scoped token guess them, so it has the repair's number.
+
+**Tests.** `ClientTest.aSessionCitesEachOfManyValuesThatItHasReadOfOneRow`, `CitationsTest`, and Python's `test_a_session_cites_each_of_many_reads_of_a_changing_row`.
+
+**Costs.** One more action for about 128 reads, in sessions that pass the limit. Bundled reads lose what is declared independent, and last as long as the latest among them, so a repair may ask more.
+A session keeps up to 32 MiB of receipts between writes, where it kept 4. Past that, and with 256 different rows of which one was read again, its write is refused. The oracle and the simulator know no bundles.
+The command line is as it was: it cites its user's latest 256 reads, and says so at the write that leaves one out.

@@ -103,16 +103,43 @@ class ClientTest(unittest.TestCase):
         session.save("shop", "items", "py-set", {**row, "note": "new"})
         self.assertEqual(other.get("shop", "items", "py-set", "price", "note"), {"price": 7, "note": "new"})
 
-    def test_a_session_writes_after_many_reads_of_a_changing_row(self):
-        session, other = self.connect().session(), self.connect().session()
-        first = None
+    def test_a_session_cites_each_of_many_reads_of_a_changing_row(self):
+        client = self.connect()
+        session, other = client.session(), self.connect().session()
         for price in range(260):
             other.upsert("shop", "items", "py-poll", {"price": price})
             session.get("shop", "items", "py-poll")
-            first = first or session.receipts[0]
-        session.set("shop", "items", "py-poll", {"note": "done"})
-        self.assertEqual(len(session.receipts), 256)
-        self.assertIn(first, session.receipts)
+        read = session.receipts
+        with mock.patch.object(client, "_write", wraps=client._write) as write:
+            session.set("shop", "items", "py-poll", {"note": "done"})
+        bundled, cited = (call.args[1]["receipts"] for call in write.call_args_list)
+        self.assertEqual(len(read), 260)
+        self.assertLess(set(read), {*bundled, *cited})
+
+    def test_a_field_that_is_read_again_after_a_save_is_compared_with_that_read(self):
+        session, other, item = self.connect().session(), self.connect().session(), ("shop", "items", "py-field")
+        other.insert(*item, {"price": 1, "note": ""})
+        row = {**session.get(*item), "price": 2}
+        session.save(*item, row)
+        other.set(*item, {"price": 3})
+        seen = session.get(*item, "price")
+        other.set(*item, {"price": 4})
+        self.assertRaisesRegex(Refused, "different values", session.save, *item, row)
+        session.save(*item, {**row, **seen, "note": "new"})
+        self.assertEqual(other.get(*item, "price", "note"), {"price": 4, "note": "new"})
+
+    def test_a_save_under_a_new_key_is_no_repeat(self):
+        client = self.connect()
+        session, item = client.session(), ("shop", "items", "py-new-key")
+        session.insert(*item, {"price": 1, "note": "mine"})
+        row = {**session.get(*item), "price": 2}
+        lossy = self.connect([self.proxy(refusing("unavailable"))], deadline=0)
+        with mock.patch.object(client, "_connection", lossy._connection), self.assertRaises(Refused):
+            session.save(*item, row, idempotency_key="first")
+        client.session().set(*item, {"note": "theirs"})
+        session.get(*item)
+        session.save(*item, row, idempotency_key="second")
+        self.assertEqual(client.session().get(*item), row)
 
     def test_reading_again_after_a_stale_receipt_mends_a_session(self):
         session = self.connect().session()

@@ -20,6 +20,10 @@ class Saved:
     answer: Any = None
 
 
+def _new_key() -> str:
+    return secrets.token_urlsafe(12)
+
+
 class Client:
     """One principal's way into a cluster. Threads and forked processes may share it.
 
@@ -77,14 +81,14 @@ class Client:
         return self._connection.request(self.token, path, body)
 
     def _write(self, path: str, body: Mapping[str, Any], key: str | None) -> Any:
-        key = key or secrets.token_urlsafe(12)
+        key = key or _new_key()
         return self._connection.request(self.token, path, {**body, "idempotencyKey": key}, key)
 
 
 class Session:
     """One piece of work, for one thread. Each write cites every row and answer seen so far.
 
-    A value that it has read again stays cited while there is room. After a "stale-receipt"
+    A value that it has read again stays cited for 23 hours. After a "stale-receipt"
     refusal, read again and reconsider.
     """
 
@@ -93,7 +97,7 @@ class Session:
         self._citations = Citations()
         # By row, and then by the fields selected, in the order of reading.
         self._copies: dict[tuple[str, str, str], dict[Hashable, RowCopy]] = {}
-        # By row and fields, the saves that may have been saved: their base, and what that held then.
+        # By row, fields and key, the saves that may have been saved: their base, and what that held then.
         self._doubted: dict[Hashable, tuple[RowCopy, list[dict[str, Any]]]] = {}
 
     @property
@@ -109,6 +113,8 @@ class Session:
         if fields is not None:
             copies = self._copies.setdefault((service, table, key), {})
             copies.pop(select, None)
+            for copy in copies.values():
+                copy.read_again(select, fields)
             copies[select] = RowCopy(select, fields)
         return fields
 
@@ -148,9 +154,10 @@ class Session:
         copies = self._copies.get((service, table, key), {}).values()
         # The cluster compares it with the latest read of all that is saved.
         base = next((copy for copy in reversed(copies) if copy.covers(row)), RowCopy((), {}))
-        left = {"left": base.left()} if base.left() else {}
-        name = (service, table, key, _json.dumps(row))
-        first = self._doubted.get(name) if idempotency_key else None
+        left = {"left": base.left(), "reread": sorted(base.reread)} if base.left() else {}
+        idempotency_key = idempotency_key or _new_key()
+        name = (service, table, key, _json.dumps(row), idempotency_key)
+        first = self._doubted.get(name)
         # A repeat means what it first meant, whatever has been read since.
         reread = first is not None and first[0] not in copies
         base, before = first if first and reread else (base, base.rows())
@@ -166,8 +173,9 @@ class Session:
                 if reread:
                     copy.overlap(row, before)
                 else:
-                    copy.apply(row, base.select or None, action)
+                    copy.apply(row, idempotency_key, base.select or None, action)
 
+        self._make_room(service, key)  # If that fails, the save is not in doubt.
         try:
             saved = self._write("save", idempotency_key, service=service, table=table, key=key, fields=row, **left)
         except Refused as refused:
@@ -185,7 +193,21 @@ class Session:
     def delete(self, service: str, table: str, key: str, *, idempotency_key: str = "") -> Saved:
         return self._write("delete", idempotency_key, service=service, table=table, key=key)
 
-    def _write(self, op: str, idempotency_key: str, **request: object) -> Saved:
+    def _make_room(self, service: str, key: str) -> None:
+        def bundle(receipts: list[str]) -> str:
+            request = {"service": service, "key": key, "receipts": receipts}
+            return str(self._client._write("/v1/cite", request, None)["receipt"])
+
+        try:
+            self._citations.make_room(bundle)
+        except Refused as refused:
+            if refused.problem == "stale-receipt":
+                self._citations.refused(self.receipts)
+            refused.idempotency_key = None  # The write itself was not sent.
+            raise
+
+    def _write(self, op: str, idempotency_key: str, **request: Any) -> Saved:
+        self._make_room(request["service"], self._client._connection.key_of(request) or "reads")
         cited = self.receipts
         try:
             saved = self._client._write(f"/v1/{op}", {**request, "receipts": cited}, idempotency_key)

@@ -135,6 +135,10 @@ class Connection:
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
 
+    def key_of(self, request: Mapping[str, Any]) -> str | None:
+        """The key that picks its partition, as far as that is known."""
+        return self._routes.key_of(request) if self._routes else request.get("key")
+
     def _refresh_routes(self, node: SplitResult, headers: dict[str, str]) -> None:
         """Without them requests only cost more, so a failure is left for the next time."""
         if time.monotonic() >= self._routes_due:

@@ -11,7 +11,9 @@ class RowCopy:
         self.select = select
         self._applied: set[str] = set()
         self._edited = False
-        # The fields of the saves whose outcome was unknown, and of the last save.
+        # By field, what a later read has shown, if that is not what it has.
+        self.reread: dict[str, Mapping[str, Any]] = {}
+        # The keys of the saves whose outcome was unknown, and of the last save.
         self._doubted: set[str] = set()
         self._last_saved = ""
         # More than one after a save whose outcome is unknown.
@@ -26,6 +28,13 @@ class RowCopy:
     def rows(self) -> list[dict[str, Any]]:
         return self._possible
 
+    def read_again(self, select: Sequence[str], fields: Mapping[str, Any]) -> None:
+        """A field that a save in doubt may yet change is written whatever was read."""
+        own = self._possible[0]
+        certain = (name for name in select if not any(_differ(own, row, name) for row in self._possible))
+        changed = [name for name in certain if name in self.reread or _differ(own, fields, name)]
+        self.reread.update(dict.fromkeys(changed, _snapshot(fields)))
+
     def overlap(self, fields: Mapping[str, Any], before: Sequence[Mapping[str, Any]]) -> None:
         """Takes in what a save changed, which may have come before this read or after it."""
         now = _snapshot(fields)
@@ -36,7 +45,7 @@ class RowCopy:
         self._possible = list({_json.dumps(row): row for row in (*self._possible, *rows)}.values())
         self._edited |= len(self._possible) > 1
 
-    def apply(self, fields: Mapping[str, Any], clear: Sequence[str] | None, action: str | None) -> None:
+    def apply(self, fields: Mapping[str, Any], key: str, clear: Sequence[str] | None, action: str | None) -> None:
         """Takes in a save. `clear` is None for all fields, and `action` if the outcome is unknown."""
         if action in self._applied:
             return  # It was repeated under its key.
@@ -45,16 +54,18 @@ class RowCopy:
             kept = {name: value for name, value in row.items() if clear is not None and name not in clear}
             return {**kept, **_snapshot(fields)}
 
-        saved = _json.dumps(fields)
+        for name, seen in list(self.reread.items()):
+            if (clear is None or name in clear) and (action or _differ(seen, fields, name)):
+                del self.reread[name]
         # The answer to a repeat may be about a save from before the last.
-        overtaken = saved in self._doubted and saved != self._last_saved
+        overtaken = key in self._doubted and key != self._last_saved
         if not overtaken:
-            self._last_saved = saved
+            self._last_saved = key
         if action is None:
-            self._doubted.add(saved)
+            self._doubted.add(key)
         else:
             self._applied.add(action)
-            self._doubted.discard(saved)
+            self._doubted.discard(key)
         if action is None or overtaken:
             rows = [*self._possible, after(self._possible[-1])]
         else:

@@ -16,23 +16,29 @@ class Routes:
         self._groups = [[urlsplit(url) for url in group] for group in topology["groups"]]
         known = {node[:2] for group in self._groups for node in group}
         # Whoever names a proxy, or another address than the cluster's own, means to go that way.
-        direct = all(node[:2] in known for node in given)
-        self._services = topology["services"] if direct else {}
+        self._direct = all(node[:2] in known for node in given)
+        self._services = topology["services"]
         self._turns = [0] * len(self._groups)
         self._shunned_until: dict[SplitResult, float] = {}
 
     def group(self, request: Mapping[str, Any]) -> int | None:
         """None if the request has no key, or one that its node will refuse."""
+        key = self.key_of(request)
+        if key is None or not self._direct:
+            return None
+        service = self._services[request["service"]]
         try:
-            service = self._services[request["service"]]
-            if "handler" in request:
-                key = request["input"][service["keyFields"][request["handler"]]]
-            else:
-                key = request["key"]
-            shard = zlib.crc32(str(key).partition("/")[0].encode()) % service["partitions"]
-        except (KeyError, TypeError, UnicodeError):
+            shard = zlib.crc32(key.partition("/")[0].encode()) % service["partitions"]
+        except UnicodeError:
             return None
         return int(service["firstPartition"] + shard)
+
+    def key_of(self, request: Mapping[str, Any]) -> str | None:
+        try:
+            key_fields = self._services[request["service"]]["keyFields"]
+            return str(request["input"][key_fields[request["handler"]]] if "handler" in request else request["key"])
+        except (KeyError, TypeError):
+            return None
 
     def leader(self, group: int) -> SplitResult | None:
         """None if all its replicas have failed lately."""

@@ -95,6 +95,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/cite:
+    post:
+      operationId: cite
+      summary: Get one receipt that stands for many
+      x-roles: [agent, staff, operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Cite"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/delete:
     post:
       operationId: delete
@@ -887,6 +902,16 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         fields: {type: object, description: Not for delete}
         clear: {$ref: "#/components/schemas/Names", description: Only for set and upsert}
+        left: {type: array, items: {type: object}, description: "Only for save: the row as earlier saves may have left it"}
+        reread: {$ref: "#/components/schemas/Names", description: "Only for save: the fields that were read again after those saves"}
+        receipts: {$ref: "#/components/schemas/Receipts"}
+        idempotencyKey: {$ref: "#/components/schemas/Key"}
+    Cite:
+      type: object
+      required: [service, key, receipts]
+      properties:
+        service: {type: string}
+        key: {$ref: "#/components/schemas/Key"}
         receipts: {$ref: "#/components/schemas/Receipts"}
         idempotencyKey: {$ref: "#/components/schemas/Key"}
     Saved:
@@ -907,12 +932,13 @@ components:
       type: object
       required: [op]
       properties:
-        op: {enum: [invoke, get, set, insert, upsert, save, delete]}
+        op: {enum: [invoke, get, set, insert, upsert, save, delete, cite]}
         token: {type: string}
       anyOf:
         - $ref: "#/components/schemas/Invoke"
         - $ref: "#/components/schemas/Get"
         - $ref: "#/components/schemas/Edit"
+        - $ref: "#/components/schemas/Cite"
     BatchResult:
       description: One line. They come in any order.
       type: object

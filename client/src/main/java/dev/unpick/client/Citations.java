@@ -2,94 +2,132 @@ package dev.unpick.client;
 
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.Problem;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The receipts that a session cites: the latest of each source, and the earlier ones for as long as
- * they cannot stop a write by their number, size or age.
+ * What a session cites: the latest read of each source, and the earlier ones, which are bundled
+ * when a write has no room for them.
  */
 final class Citations {
   /** The cluster's clock judges a receipt's age, and may be ahead of this one. */
   private static final Duration LIFETIME = Limits.RECEIPT_LIFETIME.minusHours(1);
 
   /** Leaves room in a request for the write itself. */
-  private static final int MAX_BYTES = Batches.MAX_BYTES / 2;
+  private static final int MAX_CHARS = Batches.MAX_BYTES / 2;
 
-  private record Read(Object source, String shown, String receipt, Instant at) {}
+  /** A session that only reads would otherwise fill the heap. */
+  private static final int MAX_KEPT_CHARS = 32 << 20;
 
-  private final Map<Object, Read> latest = new LinkedHashMap<>();
-  private final List<Read> earlier = new ArrayList<>();
-  private final Set<String> refused = new HashSet<>();
-  private boolean warned;
+  /** Of a run of reads that showed the same, only the first and the last are cited. */
+  private record Latest(Cited read, String shown, boolean isRepeat) {}
+
+  private final Map<Object, Latest> latest = new LinkedHashMap<>();
+  private final SequencedSet<Cited> earlier = new LinkedHashSet<>();
+  private final Set<Cited> refused = new HashSet<>();
+  private long earlierChars;
+  private Instant lostUntil = Instant.MIN;
 
   void add(Object source, String shown, String receipt) {
-    Read last = latest.remove(source);
-    latest.put(source, new Read(source, shown, receipt, Instant.now()));
-    if (last != null && !(last.shown().equals(shown) && hasEarlier(source, shown))) {
-      earlier.add(last);
+    Latest last = latest.remove(source);
+    boolean same = last != null && last.shown.equals(shown);
+    latest.put(source, new Latest(new Cited(receipt), shown, same));
+    if (last != null && !refused.remove(last.read) && !(same && last.isRepeat)) {
+      keep(last.read);
     }
     // Only now, so that a write which is merely repeated is refused again.
-    earlier.removeIf(read -> refused.contains(read.receipt()));
-    refused.remove(receipt);
-    trim(0);
+    refused.removeIf(this::drop);
+    while (!earlier.isEmpty() && (earlierChars > MAX_KEPT_CHARS || isExpired(earlier.getFirst()))) {
+      Instant end = earlier.getFirst().at.plus(LIFETIME);
+      lostUntil = end.isAfter(lostUntil) ? end : lostUntil;
+      drop(earlier.getFirst());
+    }
   }
 
   /** One of these is stale. From the next read on, none is cited that has been read again. */
-  void refused(List<String> receipts) {
+  void refused(List<Cited> cited) {
     refused.clear();
-    refused.addAll(receipts);
+    refused.addAll(cited);
   }
 
-  /** Leaves room for as many {@code others}. */
-  List<String> receipts(int others) {
-    trim(others);
-    return all().map(Read::receipt).toList();
+  /** Leaves room for as many {@code others}, if bundling earlier reads can. */
+  List<Cited> forWrite(int others) {
+    if (Instant.now().isBefore(lostUntil)) {
+      throw new RefusedException(
+          Problem.TOO_LARGE,
+          "This session has read more since its last write than it can cite. Begin a new one, and"
+              + " read again what this write rests on");
+    }
+    earlier.stream().filter(Citations::isExpired).toList().forEach(this::drop);
+    long room = MAX_CHARS - latest.values().stream().mapToLong(it -> it.read.chars).sum();
+    while ((earlier.size() + latest.size() + others > Limits.RECEIPTS || earlierChars > room)
+        && bundleSome()) {
+      // There may be many more.
+    }
+    return all().toList();
+  }
+
+  List<String> receipts() {
+    return all().flatMap(Cited::known).toList();
   }
 
   void clear() {
     latest.clear();
     earlier.clear();
     refused.clear();
+    earlierChars = 0;
+    lostUntil = Instant.MIN;
   }
 
-  private boolean hasEarlier(Object source, String shown) {
-    return earlier.stream().anyMatch(r -> r.source().equals(source) && r.shown().equals(shown));
-  }
-
-  private Stream<Read> all() {
-    return Stream.concat(earlier.stream(), latest.values().stream());
-  }
-
-  /** The oldest go first, but the first read of each source goes last. */
-  private void trim(int others) {
-    Instant oldest = Instant.now().minus(LIFETIME);
-    earlier.removeIf(read -> read.at().isBefore(oldest));
-    while (!earlier.isEmpty()
-        && (earlier.size() + latest.size() + others > Limits.RECEIPTS
-            || all().mapToLong(read -> read.receipt().length()).sum() > MAX_BYTES)) {
-      var sources = new HashSet<Object>();
-      int index = 0;
-      while (index < earlier.size() && sources.add(earlier.get(index).source())) {
-        index++;
-      }
-      earlier.remove(index < earlier.size() ? index : 0);
-      if (!warned) {
-        warned = true;
-        System.getLogger(Session.class.getName())
-            .log(
-                System.Logger.Level.WARNING,
-                "A session has no room to cite all that it has read again, so a repair will not ask"
-                    + " about writes that rest on the oldest. Begin unrelated work with a new"
-                    + " session.");
-      }
+  /** Bundles are bundled last, since each read in one lasts as long as its latest. */
+  private boolean bundleSome() {
+    List<Cited> reads = earlier.stream().filter(it -> !it.isBundle).toList();
+    List<Cited> from = 2 * reads.size() >= earlier.size() ? reads : List.copyOf(earlier);
+    from = from.size() == 1 && earlier.size() > 1 ? List.copyOf(earlier) : from;
+    if (from.isEmpty() || (from.size() == 1 && from.getFirst().isBundle)) {
+      return false;
     }
+    var members = new ArrayList<Cited>();
+    long chars = 0;
+    int olderHalf = Math.clamp(from.size() / 2, 2, Limits.RECEIPTS);
+    for (Cited read : from.subList(0, Math.min(from.size(), olderHalf))) {
+      chars += read.chars;
+      if (chars > MAX_CHARS && !members.isEmpty()) {
+        break;
+      }
+      members.add(read);
+    }
+    members.forEach(this::drop);
+    keep(new Cited(members));
+    return true;
+  }
+
+  private void keep(Cited read) {
+    earlier.add(read);
+    earlierChars += read.chars;
+  }
+
+  private boolean drop(Cited read) {
+    boolean kept = earlier.remove(read);
+    earlierChars -= kept ? read.chars : 0;
+    return kept;
+  }
+
+  private static boolean isExpired(Cited read) {
+    return read.at.isBefore(Instant.now().minus(LIFETIME));
+  }
+
+  private Stream<Cited> all() {
+    return Stream.concat(earlier.stream(), latest.values().stream().map(Latest::read));
   }
 }

@@ -54,6 +54,11 @@ final class Lines {
         if (!edit.left().isEmpty()) {
           member(out, "left").append(Batches.embeddable("[" + String.join(",", edit.left()) + "]"));
         }
+        texts(out, "reread", edit.reread());
+      }
+      case Request.Cite cite -> {
+        text(out, "op", Op.CITE.toString());
+        text(out, "key", cite.key());
       }
     }
   }

@@ -41,13 +41,24 @@ public sealed interface Request {
    *
    * @param left for a save: the row, in JSON, as its author's own edits may have left it since the
    *     read. A {@link Session} fills it in
+   * @param reread for a save: the fields that were read again after those edits
    */
-  record Edit(Op op, String table, String key, String fields, List<String> clear, List<String> left)
+  record Edit(
+      Op op,
+      String table,
+      String key,
+      String fields,
+      List<String> clear,
+      List<String> left,
+      List<String> reread)
       implements Change {
     public Edit(Op op, String table, String key, String fields, List<String> clear) {
-      this(op, table, key, fields, clear, List.of());
+      this(op, table, key, fields, clear, List.of(), List.of());
     }
   }
+
+  /** Changes nothing. Its receipt stands for those that it cites. The key picks a partition. */
+  record Cite(String key) implements Change {}
 
   static Get get(String service, String table, String key, String... fields) {
     return new Get(service, table, key, List.of(fields));

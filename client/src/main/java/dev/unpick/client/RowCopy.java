@@ -1,11 +1,14 @@
 package dev.unpick.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,10 @@ final class RowCopy {
 
   private boolean edited;
 
-  /** The fields of the saves whose outcome was unknown, and of the last save. */
+  /** By field, what a later read has shown, if that is not what it has. */
+  private final Map<String, JsonNode> reread = new TreeMap<>();
+
+  /** The keys of the saves whose outcome was unknown, and of the last save. */
   private final Set<String> doubted = new HashSet<>();
 
   private @Nullable String lastSaved;
@@ -53,6 +59,25 @@ final class RowCopy {
     return possible;
   }
 
+  List<String> reread() {
+    return List.copyOf(reread.keySet());
+  }
+
+  /** A field that a save in doubt may yet change is written whatever was read. */
+  void readAgain(RowCopy later) {
+    if (later.read.service().equals(read.service())
+        && later.read.table().equals(read.table())
+        && later.read.key().equals(read.key())) {
+      for (String name : later.read.fields()) {
+        List<JsonNode> own = possible.stream().map(row -> row.path(name)).distinct().toList();
+        JsonNode seen = later.possible.getFirst().path(name);
+        if (own.size() == 1 && (!own.contains(seen) || reread.containsKey(name))) {
+          reread.put(name, seen);
+        }
+      }
+    }
+  }
+
   /** Takes in a save that may have come before this read, or after it, or not at all. */
   void overlap(OpenSave save) {
     Stream<ObjectNode> saved = possible.stream().map(save::onto);
@@ -66,27 +91,38 @@ final class RowCopy {
   /**
    * Takes in a save.
    *
-   * @param replaced the selection that it replaces
+   * @param base the copy that it was compared with, whose selection it replaces
    * @param action null if it may or may not have been saved
    */
-  void apply(Request.Edit edit, List<String> replaced, @Nullable ActionId action) {
+  void apply(Request.Edit edit, String key, RowCopy base, @Nullable ActionId action) {
     if (action != null && !applied.add(action)) {
       return; // It was repeated under its key.
     }
     edited = true;
+    List<String> replaced = base.selection();
+    ObjectNode now = after(possible.getLast(), edit, replaced);
+    for (String name : reread()) {
+      // A field that it left alone may have been read while it was under way.
+      boolean covered =
+          base.equals(this)
+              ? !now.path(name).equals(possible.getLast().path(name))
+              : replaced.isEmpty() || replaced.contains(name);
+      if (covered && (action != null || !now.path(name).equals(reread.get(name)))) {
+        reread.remove(name);
+      }
+    }
     // The answer to a repeat may be about a save from before the last.
-    boolean overtaken = doubted.contains(edit.fields()) && !edit.fields().equals(lastSaved);
-    lastSaved = overtaken ? lastSaved : edit.fields();
+    boolean overtaken = doubted.contains(key) && !key.equals(lastSaved);
+    lastSaved = overtaken ? lastSaved : key;
     if (action == null) {
-      doubted.add(edit.fields());
+      doubted.add(key);
     } else {
-      doubted.remove(edit.fields());
+      doubted.remove(key);
     }
     Stream<ObjectNode> rows =
         action != null && !overtaken
             ? possible.stream().map(row -> after(row, edit, replaced))
-            : Stream.concat(
-                possible.stream(), Stream.of(after(possible.getLast(), edit, replaced)));
+            : Stream.concat(possible.stream(), Stream.of(now));
     possible = rows.distinct().toList();
   }
 

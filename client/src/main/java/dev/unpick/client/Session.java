@@ -5,9 +5,11 @@ import dev.unpick.client.wire.Op;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One piece of work by one principal. Each write cites every row and answer that the session has
  * seen, so a repair knows what the write was based on. A value that it has read again stays cited
- * while there is room, or until it reads again after a stale receipt. A save writes what differs
- * from the row as the session last read or saved it. Thread-safe.
+ * for 23 hours, or until it reads again after a stale receipt. A save writes what differs from the
+ * row as the session last read or saved it. Thread-safe.
  */
 public final class Session {
+  private static final String ANY_KEY = "reads";
+
   private final UnpickClient client;
   private final String token;
   private final Citations citations = new Citations();
@@ -47,12 +51,23 @@ public final class Session {
   }
 
   public CompletableFuture<Saved> write(Request.Write request) {
-    var cited = new ArrayList<>(receipts(request.receipts().size()));
-    cited.addAll(request.receipts());
-    Optional<OpenSave> save = begin(request);
+    List<Cited> cited;
+    try {
+      cited = cited(request.receipts().size());
+    } catch (RefusedException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    String key = request.idempotencyKey().isEmpty() ? client.newKey() : request.idempotencyKey();
+    Optional<OpenSave> save = begin(request.keyed(key));
     Request.Change change = save.<Request.Change>map(this::withLeft).orElse(request.change());
-    return client
-        .write(token, new Request.Write(request.service(), change, request.idempotencyKey(), cited))
+    var write = new Request.Write(request.service(), change, key, request.receipts());
+    CompletableFuture<List<String>> receipts = Cited.receipts(cited, some -> bundle(some, write));
+    return receipts
+        .thenCompose(
+            all ->
+                client.write(
+                    token,
+                    write.citing(Stream.concat(all.stream(), write.receipts().stream()).toList())))
         .whenComplete(
             (saved, failure) -> {
               if (failure == null) {
@@ -60,25 +75,44 @@ public final class Session {
               } else if (is(failure, Problem.STALE_RECEIPT)) {
                 refused(cited);
               }
-              save.ifPresent(
-                  it ->
-                      end(
-                          it,
-                          failure == null ? saved.action() : null,
-                          is(failure, Problem.UNAVAILABLE)));
+              boolean inDoubt =
+                  is(failure, Problem.UNAVAILABLE) && !receipts.isCompletedExceptionally();
+              save.ifPresent(it -> end(it, failure == null ? saved.action() : null, inDoubt));
             })
         .copy(); // A caller that ends the future itself, as with a timeout, would skip all that.
   }
 
-  public List<String> receipts() {
-    return receipts(0);
+  /** In the write's own partition, so that it needs no other. */
+  private CompletableFuture<String> bundle(List<String> receipts, Request.Write write) {
+    String key;
+    try {
+      key = Objects.requireNonNullElse(client.keyOf(write), ANY_KEY);
+    } catch (IOException | IllegalArgumentException _) {
+      key = ANY_KEY; // The write's own refusal says what is wrong with it.
+    }
+    return client
+        .write(token, new Request.Write(write.service(), new Request.Cite(key), "", receipts))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    is(failure, Problem.UNAVAILABLE)
+                        ? new RefusedException(
+                            Problem.UNAVAILABLE,
+                            "The write was not sent, since its earlier reads could not be recorded")
+                        : failure))
+        .thenApply(saved -> Objects.requireNonNull(saved.receipt()));
   }
 
-  private synchronized List<String> receipts(int others) {
-    return citations.receipts(others);
+  /** There may be more than one write can take. Its own writes bundle them. */
+  public synchronized List<String> receipts() {
+    return citations.receipts();
   }
 
-  private synchronized void refused(List<String> cited) {
+  private synchronized List<Cited> cited(int others) {
+    return citations.forWrite(others);
+  }
+
+  private synchronized void refused(List<Cited> cited) {
     citations.refused(cited);
   }
 
@@ -95,6 +129,7 @@ public final class Session {
     if (found.fields() != null) {
       var copy = new RowCopy(request, found.fields());
       underway.stream().filter(it -> copy.isOf(it.service(), it.edit())).forEach(copy::overlap);
+      copies.values().forEach(earlier -> earlier.readAgain(copy));
       copies.putLast(request, copy);
     }
   }
@@ -114,21 +149,21 @@ public final class Session {
     // A repeat means what it first meant, whatever has been read since.
     Optional<OpenSave> save =
         doubted.reversed().stream()
-            .filter(it -> it.service().equals(request.service()) && it.edit().equals(edit))
-            .filter(it -> !request.idempotencyKey().isEmpty() && !copies.containsValue(it.base()))
+            .filter(it -> it.isRepeatedBy(request.service(), edit, request.idempotencyKey()))
+            .filter(it -> !copies.containsValue(it.base()))
             .findFirst()
-            .or(() -> open(request.service(), edit));
+            .or(() -> open(request.service(), edit, request.idempotencyKey()));
     save.ifPresent(underway::add);
     return save;
   }
 
   /** The cluster compares it with the latest read of all that is saved. */
-  private Optional<OpenSave> open(String service, Request.Edit edit) {
+  private Optional<OpenSave> open(String service, Request.Edit edit, String key) {
     List<RowCopy> known = copiesOf(service, edit);
     return known.reversed().stream()
         .filter(copy -> copy.covers(edit))
         .findFirst()
-        .map(base -> new OpenSave(service, edit, known, base, possibleOf(base)));
+        .map(base -> new OpenSave(service, edit, key, known, base, possibleOf(base)));
   }
 
   private List<ObjectNode> possibleOf(RowCopy base) {
@@ -150,7 +185,14 @@ public final class Session {
             && save.before().size() == 1
             && copies.containsValue(save.base());
     List<String> left = asRead ? List.of() : save.before().stream().map(Json::write).toList();
-    return new Request.Edit(edit.op(), edit.table(), edit.key(), edit.fields(), edit.clear(), left);
+    return new Request.Edit(
+        edit.op(),
+        edit.table(),
+        edit.key(),
+        edit.fields(),
+        edit.clear(),
+        left,
+        save.base().reread());
   }
 
   /** With no action and no doubt, it was refused. */
@@ -159,13 +201,13 @@ public final class Session {
     if (action == null && !inDoubt) {
       return;
     }
-    doubted.removeIf(it -> it.service().equals(save.service()) && it.edit().equals(save.edit()));
+    doubted.removeIf(it -> it.isRepeatedBy(save.service(), save.edit(), save.key()));
     if (inDoubt) {
       doubted.add(save);
     }
     for (RowCopy copy : copiesOf(save.service(), save.edit())) {
       if (save.copies().contains(copy)) {
-        copy.apply(save.edit(), save.base().selection(), action);
+        copy.apply(save.edit(), save.key(), save.base(), action);
       } else {
         copy.overlap(save);
       }

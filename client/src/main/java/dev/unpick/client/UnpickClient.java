@@ -241,20 +241,26 @@ public final class UnpickClient implements AutoCloseable {
   /** What cannot be routed goes to some node, which passes it on or says what is wrong with it. */
   private int route(String token, Request request) throws IOException {
     Topology.Service service = topology.services().get(request.service());
-    String key =
-        switch (request) {
-          case Request.Get get -> get.key();
-          case Request.Write(_, Request.Edit edit, _, _) -> edit.key();
-          case Request.Write(_, Request.Invoke invoke, _, _) ->
-              Batches.keyOf(
-                  invoke.input(),
-                  service == null ? "" : service.keyFields().getOrDefault(invoke.handler(), ""));
-        };
+    String key = keyOf(request);
     if (service == null || key == null) {
       rediscover(token);
       return service == null ? Catalog.COORDINATOR : service.firstPartition();
     }
     return service.firstPartition() + Catalog.shard(key, service.partitions());
+  }
+
+  /** Null if it has none that this client knows of. */
+  @Nullable String keyOf(Request request) throws IOException {
+    Topology.Service service = topology.services().get(request.service());
+    return switch (request) {
+      case Request.Get get -> get.key();
+      case Request.Write(_, Request.Edit edit, _, _) -> edit.key();
+      case Request.Write(_, Request.Cite cite, _, _) -> cite.key();
+      case Request.Write(_, Request.Invoke invoke, _, _) ->
+          Batches.keyOf(
+              invoke.input(),
+              service == null ? "" : service.keyFields().getOrDefault(invoke.handler(), ""));
+    };
   }
 
   private Lane newLane(int group) {
@@ -305,7 +311,7 @@ public final class UnpickClient implements AutoCloseable {
   }
 
   /** Short, since a key is stored with its action. */
-  private String newKey() {
+  String newKey() {
     return keyPrefix + Long.toString(keys.incrementAndGet(), Character.MAX_RADIX);
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -16,20 +15,20 @@ class RowCopyTest {
     return Json.read("{\"n\":" + count + "}", ObjectNode.class);
   }
 
-  private void saved(int count, @Nullable String action) {
+  private void saved(int count, String key, @Nullable String action) {
     var save = (Request.Edit) Request.save("shop", "items", "tea", row(count)).change();
-    copy.apply(save, List.of(), action == null ? null : ActionId.parse(action));
+    copy.apply(save, key, copy, action == null ? null : ActionId.parse(action));
   }
 
   @Test
   void theAnswerToARepeatOfAnOlderSaveLeavesBothPossible_untilTheNextSave() {
-    saved(1, null);
-    saved(2, "1-2");
+    saved(1, "a", null);
+    saved(2, "b", "1-2");
 
-    saved(1, "1-1");
+    saved(1, "a", "1-1");
     assertThat(copy.left()).containsExactly("{\"n\":2}", "{\"n\":1}");
 
-    saved(1, "1-3");
+    saved(1, "c", "1-3");
     assertThat(copy.left()).containsExactly("{\"n\":1}");
   }
 }

@@ -10,6 +10,7 @@ import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +94,33 @@ class SessionTest {
 
     assertThat(List.copyOf(node.received).getLast().path("left"))
         .hasToString("[{\"count\":1,\"note\":\"new\"},{\"count\":2,\"note\":\"new\"}]");
+  }
+
+  @Test
+  void aSaveUnderANewKeyIsNoRepeat() {
+    Request.Get get = Request.get("shop", "items", "tea");
+    Request.Write two =
+        Request.save("shop", "items", "tea", Json.read("{\"count\":2}", ObjectNode.class));
+    try (var hasty =
+        UnpickClient.builder(List.of(node.url()), "token")
+            .deadline(Duration.ofSeconds(1))
+            .connect()) {
+      Session own = hasty.session("token");
+      String found = "\"fields\":{\"count\":1},\"receipt\":\"read\"";
+      node.answer =
+          request ->
+              request.path("op").asText().equals("get")
+                  ? found
+                  : FakeNode.refusal(Problem.UNAVAILABLE);
+      await(own.get(get));
+      assertThatThrownBy(() -> await(own.write(two.keyed("first")))).hasMessageContaining("first");
+      await(own.get(get));
+      node.answer = _ -> FakeNode.SAVED;
+
+      await(own.write(two.keyed("second")));
+    }
+
+    assertThat(List.copyOf(node.received).getLast().has("left")).isFalse();
   }
 
   @Test

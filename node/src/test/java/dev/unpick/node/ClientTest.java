@@ -15,12 +15,15 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.Grants;
 import dev.unpick.client.wire.Orders;
-import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.Page;
 import dev.unpick.node.auth.Role;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -66,10 +69,14 @@ class ClientTest {
   }
 
   private static RepairView repair(String principal) {
-    RepairView repair =
+    return awaitDone(
         await(
             operator.revoke(
-                new Orders.Revoke(List.of(Orders.Target.of(principal)), "a test", true)));
+                new Orders.Revoke(List.of(Orders.Target.of(principal)), "a test", true))));
+  }
+
+  private static RepairView awaitDone(RepairView ordered) {
+    RepairView repair = ordered;
     while (repair.state() != RepairView.State.DONE) {
       repair = await(operator.show(repair.id()));
     }
@@ -220,16 +227,56 @@ class ClientTest {
 
   @Test
   void aSessionCitesEachOfManyValuesThatItHasReadOfOneRow() {
-    Session session = client.session(staff);
-    var receipts = new ArrayList<String>();
-    for (int price = 0; price <= Limits.RECEIPTS; price++) {
+    Session session = client.session(shop.token("poller", Role.STAFF));
+    Request.Get get = Request.get("shop", "items", "polled");
+    for (int price = 0; price < Limits.RECEIPTS + 10; price++) {
+      String author = price == 3 ? shop.token("blip", Role.AGENT) : staff;
       await(
           client.write(
-              staff, Request.upsert("shop", "items", "polled", json("{'price':" + price + "}"))));
-      receipts.add(await(session.get(Request.get("shop", "items", "polled"))).receipt());
+              author, Request.upsert("shop", "items", "polled", json("{'price':" + price + "}"))));
+      await(session.get(get));
     }
+    Request.Write payOut = Request.upsert("sales", "quotes", "paid", json("{'amount':3}"));
+    Saved paid = await(session.write(payOut));
 
-    KnownBug.stillBreaks(() -> assertThat(session.receipts()).hasSameSizeAs(receipts));
+    repair("blip");
+
+    assertThat(questionsTo("poller")).containsExactly(paid.action());
+    assertThatThrownBy(() -> await(session.write(payOut)))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.STALE_RECEIPT));
+    await(session.get(get));
+    await(session.write(payOut));
+
+    awaitDone(await(operator.reinstate("blip", "a test", true)));
+    assertThat(questionsTo("poller")).isEmpty();
+  }
+
+  private static List<ActionId> questionsTo(String principal) {
+    return Page.all(paging -> client.inspect().decisions(DecisionFilter.OPEN, paging)).stream()
+        .map(Decision::action)
+        .filter(action -> action != null && principal.equals(action.principal()))
+        .map(action -> requireNonNull(action).id())
+        .toList();
+  }
+
+  @Test
+  void aFieldThatIsReadAgainAfterASaveIsComparedWithThatRead() {
+    await(
+        client.write(
+            staff, Request.insert("shop", "items", "field", json("{'price':1,'note':''}"))));
+    Session session = client.session(staff);
+    await(session.get(Request.get("shop", "items", "field")));
+    Request.Write two = Request.save("shop", "items", "field", json("{'price':2,'note':''}"));
+    await(session.write(two));
+    await(client.write(staff, Request.set("shop", "items", "field", json("{'price':3}"))));
+    await(session.get(Request.get("shop", "items", "field", "price")));
+    await(client.write(staff, Request.set("shop", "items", "field", json("{'price':4}"))));
+
+    assertThatThrownBy(() -> await(session.write(two))).hasMessageContaining("different values");
+    await(session.write(Request.save("shop", "items", "field", json("{'price':3,'note':'new'}"))));
+
+    assertThat(read("shop", "items", "field")).isEqualTo(json("{'price':4,'note':'new','sold':0}"));
   }
 
   @Test

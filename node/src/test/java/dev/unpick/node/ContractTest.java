@@ -142,6 +142,10 @@ class ContractTest {
             .isEqualTo(403);
       }
     }
+    String bundle = "{'service':'shop','key':'k','receipts':[]}";
+    for (String token : List.of(narrow, shop.token("auditor", Role.AUDITOR))) {
+      assertThat(exchange(token, "cite", "", bundle).path("status").asInt()).isEqualTo(403);
+    }
     assertThat(exchange(narrow, "feed", "", "{'service':'shop'}").path("status").asInt())
         .isEqualTo(403);
     for (String path : List.of("/v1/cells/history?key=k&", "/v1/export/rows?")) {
@@ -177,6 +181,7 @@ class ContractTest {
     String cursor = call(operator, "feed", "", "{'service':'shop'}").path("cursor").asText();
     call(operator, "feed", "", "{'service':'shop','cursor':'%s'}".formatted(cursor));
     call(operator, "upsert", "", "{'service':'shop','table':'items','key':'new','clear':['note']}");
+    call(operator, "cite", "", "{'service':'shop','key':'new','receipts':[]}");
     call(operator, "delegate", "", "{'name':'helper'}");
     call(operator, "mcp", "", "{'jsonrpc':'2.0','id':1,'method':'ping'}");
 

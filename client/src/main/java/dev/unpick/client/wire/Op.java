@@ -11,7 +11,8 @@ public enum Op {
   INSERT,
   DELETE,
   SAVE,
-  UPSERT;
+  UPSERT,
+  CITE;
 
   private static final List<Op> ALL = List.of(values());
 

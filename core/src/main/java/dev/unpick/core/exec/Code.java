@@ -144,6 +144,9 @@ public final class Code {
     if (handler.equals(Action.EDIT)) {
       return edit(action, input);
     }
+    if (handler.equals(Action.CITE)) {
+      return new Program.Cite();
+    }
 
     Ruling.Patch patch = patchInForce(action, decided);
     if (patch != null) {

@@ -75,9 +75,11 @@ public final class Edits {
   /**
    * A whole-row save, as a set of only the fields that differ from what its author read. That is
    * the latest read of all that is saved. A field that was read again since may have its new value.
-   * One that the author has edited since is compared with what those edits may have {@code left}.
+   * One that the author has edited since is compared with what those edits may have {@code left},
+   * unless it was {@code reread} after them.
    */
-  public static EditInput narrow(Program.Edit save, List<Receipt> reads, List<Cells> left) {
+  public static EditInput narrow(
+      Program.Edit save, List<Receipt> reads, List<Cells> left, List<String> reread) {
     if (reads.isEmpty()) {
       throw new IllegalArgumentException("Saving a whole row needs the receipt from reading it");
     }
@@ -96,22 +98,25 @@ public final class Edits {
       if (!Cells.has(read.mask(), cell)) {
         continue;
       }
-      Value saved = save.values().get(cell);
-      boolean edited =
-          left.stream().anyMatch(row -> !isSame(row.get(cell), read.values().get(cell)));
-      boolean differs =
-          edited
-              ? left.stream().anyMatch(row -> isChange(field, row.get(cell), saved))
-              : reads.stream()
-                  .filter(each -> each.clock() >= read.clock() && Cells.has(each.mask(), cell))
-                  .allMatch(each -> isChange(field, each.values().get(cell), saved));
-      if (differs) {
+      List<Value> later =
+          reads.stream()
+              .filter(each -> each.clock() >= read.clock() && Cells.has(each.mask(), cell))
+              .filter(each -> !each.equals(read))
+              .sorted(Comparator.comparingLong(Receipt::clock))
+              .map(each -> each.values().get(cell))
+              .toList();
+      List<Value> own = left.stream().map(row -> row.get(cell)).toList();
+      if (isMeant(
+          field,
+          save.values().get(cell),
+          read.values().get(cell),
+          own,
+          later,
+          reread.contains(field.name()))) {
         changed |= Cells.bit(cell);
         if (!Cells.has(save.mask(), cell)) {
           cleared.add(field.name());
         }
-      } else {
-        requireOneMeaning(field, saved, read, reads, left);
       }
     }
     ObjectNode fields = JsonValues.fields(save.table(), save.values(), changed & save.mask());
@@ -124,28 +129,30 @@ public final class Edits {
   }
 
   /**
-   * For a field that is not written. If it was read again with another value, an earlier one may be
-   * meant to be put back, or may only be left over in the author's copy of the row.
+   * Whether a saved value is a change. One that a later read has overtaken may be meant to be put
+   * back, or may only be left over in the author's copy of the row, so it is refused.
+   *
+   * @param own what the author's saves may have left, if there were any
+   * @param later the values that it has read since the whole row
+   * @param reread whether the last of those is newer than its saves
    */
-  private static void requireOneMeaning(
-      Field<?> field, Value saved, Receipt whole, List<Receipt> reads, List<Cells> left) {
-    int cell = field.number();
-    List<Value> seen =
-        reads.stream()
-            .filter(each -> each.clock() >= whole.clock() && Cells.has(each.mask(), cell))
-            .sorted(Comparator.comparingLong(Receipt::clock))
-            .map(each -> each.values().get(cell))
-            .toList();
-    boolean readsDiffer = seen.stream().anyMatch(value -> !isSame(value, seen.getLast()));
-    boolean isLatest =
-        isSame(seen.getLast(), saved)
-            && left.stream().allMatch(row -> isSame(row.get(cell), saved));
-    if (readsDiffer && !isLatest) {
+  private static boolean isMeant(
+      Field<?> field, Value saved, Value read, List<Value> own, List<Value> later, boolean reread) {
+    if (!own.isEmpty() && (later.isEmpty() || !reread)) {
+      return own.stream().anyMatch(value -> isChange(field, value, saved));
+    }
+    List<Value> seen = new ArrayList<>(own.isEmpty() ? List.of(read) : own);
+    seen.addAll(later);
+    if (seen.stream().allMatch(value -> isChange(field, value, saved))) {
+      return true;
+    }
+    if (!isSame(seen.getLast(), saved)) {
       throw new IllegalArgumentException(
           ("%s has been read with different values, so this save may or may not mean to change it."
                   + " Read the whole row again, or set the field")
               .formatted(field));
     }
+    return false;
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Bundle;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Handler;
@@ -77,7 +78,7 @@ public final class Executor {
         switch (program) {
           case Program.Handled<?> handled -> handled.release();
           case Program.Edit edit -> edit.release();
-          case Program.Broken _, Program.Missing _ -> catalog;
+          case Program.Cite _, Program.Broken _, Program.Missing _ -> catalog;
         };
     Watched watched =
         program instanceof Program.Handled<?> it && it.handler().body() instanceof Watched body
@@ -152,6 +153,9 @@ public final class Executor {
         return answer == null ? "" : execution.output(Json.admit(Json.write(answer)));
       }
       case Program.Edit edit -> Edits.apply(edit, execution.row(edit.table(), edit.key()));
+      case Program.Cite _ -> {
+        return Bundle.INTACT;
+      }
       case Program.Broken broken -> throw new IllegalArgumentException(broken.reason());
       case Program.Missing missing -> throw new IllegalArgumentException(missing.reason());
     }

@@ -51,6 +51,9 @@ public sealed interface Program {
       Catalog release, EditInput.Kind kind, Table table, String key, long mask, Cells values)
       implements Program {}
 
+  /** Does nothing but answer, for a {@link dev.unpick.model.history.Bundle}. */
+  record Cite() implements Program {}
+
   /** The input does not fit the handler, so running it fails. */
   record Broken(String reason) implements Program {}
 

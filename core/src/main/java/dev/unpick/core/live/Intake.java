@@ -1,6 +1,7 @@
 package dev.unpick.core.live;
 
 import dev.unpick.core.exec.Edits;
+import dev.unpick.core.exec.KeyReader;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
@@ -17,6 +18,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Bundle;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
@@ -65,6 +67,8 @@ final class Intake {
     checkLimits(arrival.write(), arrival.input(), now);
     try {
       return switch (arrival.write()) {
+        case Command.Invoke invoke when invoke.handler().equals(Action.CITE) ->
+            bundle(origin, invoke);
         case Command.Invoke invoke ->
             Objects.requireNonNullElseGet(
                 posting(origin, invoke),
@@ -118,6 +122,13 @@ final class Intake {
           Problem.UNAVAILABLE, handler.endpoint() + " is not read-only in the code that is active");
     }
     return task(origin, invoke, parts.executor().bind(release, handler, invoke.input()));
+  }
+
+  private Runner.Task bundle(Origin origin, Command.Invoke invoke) {
+    String named = KeyReader.checkRowKey(Json.read(invoke.input(), Bundle.class).key());
+    String key = RowRef.partitionKey(parts.requireOwn(named));
+    return new Runner.Task(
+        origin, key, Action.CITE, 1, invoke.input(), new Program.Cite(), invoke.receipts(), false);
   }
 
   /** Null unless it is a posting that some version takes. */
@@ -191,7 +202,7 @@ final class Intake {
                 fields -> new EditInput(edit.kind(), edit.table().name(), edit.key(), fields, null))
             .map(earlier -> Edits.compile(release, parts.id(), earlier).values())
             .toList();
-    EditInput narrowed = Edits.narrow(edit, reads, left);
+    EditInput narrowed = Edits.narrow(edit, reads, left, command.reread());
     return new Runner.Task(
         origin,
         key,

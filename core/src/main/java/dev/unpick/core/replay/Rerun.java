@@ -6,6 +6,7 @@ import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Reproduction;
 import dev.unpick.model.Cells;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Bundle;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
@@ -52,6 +53,9 @@ final class Rerun {
     boolean replaced = ruled.isReplaced();
     if (!replaced && action.origin() instanceof Origin.Request && !action.run().isDone()) {
       return stayRefused();
+    }
+    if (action.handler().equals(Action.CITE)) {
+      return bundle();
     }
     Run last = past.last();
     Run plain = past.lastUnsuspected();
@@ -229,6 +233,30 @@ final class Rerun {
         && action.position().clock() <= setting.code().releases().numberedThrough()
         && !ruled.isReplaced()
         && ruled.run() == null;
+  }
+
+  /** There is nothing to keep. Who cited its answer is asked. */
+  private Revision bundle() {
+    Run first = action.run();
+    long wrong =
+        first.reads().citations().stream()
+            .filter(read -> source.firstChange(List.of(read)) != null)
+            .count();
+    Reads reads = source.refresh(first.reads());
+    source.pauseIfGuessed();
+    String answer = wrong == 0 ? Bundle.INTACT : Bundle.spoilt(wrong, setting.rulings().repair());
+    return hearing.revision(
+        new Run(
+            first.status(),
+            first.input(),
+            answer,
+            reads,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of()),
+        null,
+        false);
   }
 
   /** Its client was told no, and has acted on that. */

@@ -80,16 +80,18 @@ public sealed interface Command
    *
    * @param left for a save: the row as its author's own edits have left it since the read. More
    *     than one if an edit's outcome is unknown
+   * @param reread for a save: the fields that its author has read again since those edits
    */
   record Edit(
       Caller caller,
       String idempotencyKey,
       EditInput edit,
       List<Receipt> receipts,
-      List<ObjectNode> left)
+      List<ObjectNode> left,
+      List<String> reread)
       implements Write {
     public Edit(Caller caller, String idempotencyKey, EditInput edit, List<Receipt> receipts) {
-      this(caller, idempotencyKey, edit, receipts, List.of());
+      this(caller, idempotencyKey, edit, receipts, List.of(), List.of());
     }
   }
 

@@ -25,6 +25,9 @@ public record Action(
   /** The built-in handler of direct edits. Its input is an {@link EditInput}. */
   public static final String EDIT = "$edit";
 
+  /** The built-in handler of a {@link Bundle}, which is also its input. */
+  public static final String CITE = "$cite";
+
   public Action with(Run other) {
     return new Action(position, wallMicros, origin, key, handler, version, other);
   }

@@ -9,11 +9,14 @@ import dev.unpick.client.wire.Op;
 import dev.unpick.core.inspect.Redaction;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Bundle;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
@@ -45,7 +48,7 @@ final class Admission {
     Op op = request.checkedOp();
     String name = required("service", request.service);
     checkLength("service", name.length(), Limits.KEY_CHARS);
-    if (op != Op.INVOKE || !identity.scope().reaches(name)) {
+    if ((op != Op.INVOKE && op != Op.CITE) || !identity.scope().reaches(name)) {
       identity.require(op == Op.GET ? Permission.READ : Permission.WRITE, name);
     }
     Deployment service =
@@ -58,6 +61,7 @@ final class Admission {
       case DELETE -> edit(identity, service, request, EditInput.Kind.DELETE);
       case UPSERT -> edit(identity, service, request, EditInput.Kind.UPSERT);
       case SAVE -> edit(identity, service, request, EditInput.Kind.SAVE);
+      case CITE -> cite(identity, service, request);
     };
   }
 
@@ -104,6 +108,24 @@ final class Admission {
             handler.isReadOnly()));
   }
 
+  /** Whoever may have any action recorded in a service may have this one. */
+  private Routed cite(Identity identity, Deployment service, Envelope request) {
+    if (Schemas.publicHandlers(service).stream()
+        .noneMatch(
+            it -> identity.mayInvoke(service.name(), it.endpoint().name(), it.isReadOnly()))) {
+      identity.require(Permission.WRITE, service.name());
+    }
+    String key = required("key", request.key);
+    return new Routed(
+        partition(service, key),
+        new Command.Invoke(
+            identity.caller(),
+            idempotencyKey(request),
+            Action.CITE,
+            Json.write(new Bundle(key)),
+            receipts(required("receipts", request.receipts))));
+  }
+
   private Routed get(Identity identity, Deployment service, Envelope request) {
     String key = required("key", request.key);
     return new Routed(
@@ -126,7 +148,8 @@ final class Admission {
             idempotencyKey(request),
             edit,
             receipts(request.receipts),
-            requireNonNullElse(request.left, List.of())));
+            requireNonNullElse(request.left, List.of()),
+            requireNonNullElse(request.reread, List.of())));
   }
 
   private String table(Deployment service, Envelope request) {

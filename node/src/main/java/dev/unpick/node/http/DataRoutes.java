@@ -53,7 +53,8 @@ public final class DataRoutes {
             new RequestStream(door, context, resultsFor(context), allowance, pausedStreams)
                 .start());
     for (Op op : Op.values()) {
-      Permission permission = op == Op.GET || op == Op.INVOKE ? Permission.READ : Permission.WRITE;
+      Permission permission =
+          op == Op.GET || op == Op.INVOKE || op == Op.CITE ? Permission.READ : Permission.WRITE;
       routes.direct(
           HttpMethod.POST,
           "/v1/" + op,

@@ -28,6 +28,7 @@ final class Envelope {
   @Nullable List<String> clear;
   @Nullable List<String> select;
   @Nullable List<ObjectNode> left;
+  @Nullable List<String> reread;
 
   private Envelope() {}
 
@@ -75,6 +76,7 @@ final class Envelope {
       case "fields" -> fields = Json.read(object(name, in), ObjectNode.class);
       case "clear" -> clear = strings(name, in);
       case "left" -> left = rows(name, in);
+      case "reread" -> reread = strings(name, in);
       case "select" -> select = strings(name, in);
       default ->
           throw new IllegalArgumentException("A request has no member \"%.60s\"".formatted(name));
@@ -87,7 +89,7 @@ final class Envelope {
     boolean invokes = what == Op.INVOKE;
     allow("handler", handler, invokes);
     allow("input", input, invokes);
-    allow("table", table, !invokes);
+    allow("table", table, !invokes && what != Op.CITE);
     allow("key", key, !invokes);
     allow(
         "fields",
@@ -95,6 +97,7 @@ final class Envelope {
         what == Op.SET || what == Op.INSERT || what == Op.SAVE || what == Op.UPSERT);
     allow("clear", clear, what == Op.SET || what == Op.UPSERT);
     allow("left", left, what == Op.SAVE);
+    allow("reread", reread, what == Op.SAVE);
     allow("select", select, what == Op.GET);
     allow("receipts", receipts, what != Op.GET);
     return what;
