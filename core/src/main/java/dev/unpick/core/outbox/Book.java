@@ -64,6 +64,9 @@ final class Book {
   private final Register<Long> parked;
   private final Register<Long> expiredBefore;
 
+  /** For each resume of the partition, the time from which it may have lost its history. */
+  private final Register<List<Long>> resumes;
+
   Book(Staging staging, int partition) {
     this.staging = staging;
     this.partition = partition;
@@ -89,6 +92,7 @@ final class Book {
     awaited = staging.register(QUEUES, 'a', Codec.NUMBER, 0L);
     parked = staging.register(QUEUES, 'p', Codec.NUMBER, 0L);
     expiredBefore = staging.register(QUEUES, 'x', Codec.NUMBER, 0L);
+    resumes = staging.register(QUEUES, 'R', Codec.NUMBERS, List.of());
   }
 
   /** Keys start with the action's clock, so that old entries can be cleared as one range. */
@@ -107,7 +111,7 @@ final class Book {
     return id.action().partition() != partition
             || id.action().position().clock() < expiredBefore.get()
         ? null
-        : entries.get(id);
+        : load(id);
   }
 
   /** For an id from a peer. A leader that has been replaced also hears of its successor's. */
@@ -116,11 +120,29 @@ final class Book {
   }
 
   Entry get(EffectId id) {
-    return Objects.requireNonNull(entries.get(id), "A queued effect has no entry");
+    return Objects.requireNonNull(load(id), "A queued effect has no entry");
+  }
+
+  /** An entry learns of a resume when it is next read, so a backlog needs no pass. */
+  private @Nullable Entry load(EffectId id) {
+    Entry entry = entries.get(id);
+    if (entry != null && entry.resumes < resumes.get().size()) {
+      if (entry.stage != Stage.SETTLED && !entry.isUnsure()) {
+        entry.unsureSinceMicros = resumes.get().get(entry.resumes);
+      }
+      entry.resumes = resumes.get().size();
+    }
+    return entry;
+  }
+
+  /** Every effect that is open now may have gone on, in a history that is lost from a time on. */
+  void resumed(long lostSinceMicros) {
+    resumes.set(Entry.plus(resumes.get(), lostSinceMicros));
   }
 
   /** Most effects go out at the first try. Such an entry says nothing that history does not. */
   void save(Entry entry) {
+    entry.resumes = resumes.get().size();
     boolean needless =
         entry.implied && entry.operations == 1 && entry.result == null && entry.release == null;
     entries.put(entry.id, needless ? null : entry);

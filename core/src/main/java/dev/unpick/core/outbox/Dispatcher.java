@@ -56,6 +56,7 @@ final class Dispatcher {
       Reconciler reconciler,
       LateNews lateNews,
       Offshoots offshoots,
+      Operations operations,
       SteadyClock clock,
       Outbox.Host host) {
     this.clock = clock;
@@ -66,7 +67,7 @@ final class Dispatcher {
     this.reconciler = reconciler;
     this.lateNews = lateNews;
     this.offshoots = offshoots;
-    this.operations = new Operations(settings, book, kinds, reconciler, host);
+    this.operations = operations;
     this.host = host;
     for (Stage stage :
         List.of(
@@ -244,21 +245,19 @@ final class Dispatcher {
     if (entry.held == null && !entry.isUnderWay()) {
       kinds.stamp(entry, declared);
     }
+    boolean isNew = operation == null;
     if (operation == null) {
       operation = operations.open(declared, entry, now);
     }
+    if (entry.isUnsure() && !operation.mayHaveArrived() && operation.cause == null) {
+      Retries.doubtSince(declared.kind(), operation, entry.unsureSinceMicros, LostSteps.UNSURE);
+      if (isNew && operation.step == Operation.Step.CORRECT) {
+        // It may have been merged otherwise then, and so have had another key.
+        operation.park(Cause.OUTCOME_UNKNOWN, LostSteps.UNSURE);
+      }
+    }
     Retries.choose(declared.kind(), operation, clock, now);
     return operation.cause == null;
-  }
-
-  /** Asks a person about an effect that has not left from here. */
-  void doubt(Entry entry, String why, long now) {
-    Kinds.Declared declared = Objects.requireNonNull(kinds.of(entry));
-    kinds.stamp(entry, declared);
-    Operation operation = operations.open(declared, entry, now);
-    operation.doubt = Operation.MANY_DOUBTS;
-    operation.park(Cause.OUTCOME_UNKNOWN, why);
-    reconciler.reconcile(entry, now);
   }
 
   private void start(Entry entry, long chars, Lane lane, long now) {

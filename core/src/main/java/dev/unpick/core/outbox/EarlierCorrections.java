@@ -106,7 +106,7 @@ final class EarlierCorrections {
           || since.stream().anyMatch(it -> it.key().equals(Told.keyOf(listing)))) {
         continue;
       }
-      boolean isHeld = origin.held != null && reconciler.heldKey(origin).equals(message);
+      boolean isHeld = reconciler.family.holds(origin, message);
       Run.Effect after =
           !since.isEmpty() ? since.getFirst().before() : isHeld ? origin.held : listing.right();
       // A failure that has been made up for counts no more.

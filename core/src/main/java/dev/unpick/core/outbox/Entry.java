@@ -157,6 +157,12 @@ final class Entry {
    */
   boolean leftOld;
 
+  /** How many times its partition had been resumed when it was last saved. */
+  int resumes;
+
+  /** Unless 0, the steps that it has yet to take may be in a history that was lost from then on. */
+  long unsureSinceMicros;
+
   long holder;
   long epoch;
   List<Listing> listings = List.of();
@@ -268,6 +274,10 @@ final class Entry {
   /** Whether a person's last word on it was to leave its receiver as it is. */
   boolean isLeftAlone() {
     return left || question == Cause.LEFT_BEFORE;
+  }
+
+  boolean isUnsure() {
+    return unsureSinceMicros != 0;
   }
 
   boolean isRight() {

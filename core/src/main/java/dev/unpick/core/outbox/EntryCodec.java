@@ -37,7 +37,7 @@ final class EntryCodec {
 
   private static final int FORMAT = 5;
 
-  /** It lacks where what it held has moved to. */
+  /** It lacks where what it held has moved to, and what resumes have put in doubt. */
   private static final int FOURTH_FORMAT = 4;
 
   /**
@@ -107,6 +107,7 @@ final class EntryCodec {
       out.number(entry.operation.keyLifetimeMicros).number(entry.operation.failuresSincePending);
     }
     out.map(entry.moves, Encoder::text, MOVE.writer());
+    out.count(entry.resumes).number(entry.unsureSinceMicros);
   }
 
   private Entry read(Decoder in) {
@@ -177,6 +178,8 @@ final class EntryCodec {
     }
     if (format > FOURTH_FORMAT) {
       entry.moves = in.map(Decoder::text, MOVE.reader());
+      entry.resumes = in.count();
+      entry.unsureSinceMicros = in.number();
     }
     return entry;
   }

@@ -35,10 +35,14 @@ record Family(Book book, Reconciler reconciler) {
   /** The first of a family that holds what was sent under a key, and has not finished with it. */
   @Nullable Entry holderOf(Entry origin, String key) {
     return of(origin).stream()
-        .filter(it -> it.held != null && reconciler.heldKey(it).equals(key))
+        .filter(it -> holds(it, key))
         .filter(it -> it.linkedTo == null || hasWork(it))
         .findFirst()
         .orElse(null);
+  }
+
+  boolean holds(Entry entry, String key) {
+    return entry.held != null && reconciler.heldKey(entry).equals(key);
   }
 
   /** The other entries that have yet to do something about an entry's message. */
@@ -97,12 +101,14 @@ record Family(Book book, Reconciler reconciler) {
 
   /** Whether an entry has to wait for another's correction, or for its origin to take one over. */
   boolean isBehind(Entry entry) {
-    if (entry.linkedTo != null) {
-      Entry origin = originOf(entry);
-      return isOneMessage(origin, entry)
-          && (isUnderWay(origin) || (!origin.left && !origin.isRight()));
-    }
-    return rivalsOf(entry).stream().anyMatch(it -> isUnderWay(it) || mayHandOver(it));
+    return rivalsOf(entry).stream().anyMatch(it -> isUnderWay(it) || goesBefore(it, entry));
+  }
+
+  /** An origin with work goes before its offshoots, once it has taken over those that it can. */
+  private boolean goesBefore(Entry rival, Entry entry) {
+    return rival.linkedTo == null
+        ? !rival.left && !rival.isRight()
+        : entry.linkedTo == null && mayHandOver(rival);
   }
 
   /** Whether a correction of it may yet arrive, or turn out to have. */

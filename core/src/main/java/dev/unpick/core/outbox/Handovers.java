@@ -289,7 +289,13 @@ final class Handovers {
 
     Entry spare = spare(holding, origin, "#replaced-" + round.pass(), round.repair);
     spare.epoch = round.epoch;
+    spare.unsureSinceMicros = origin.unsureSinceMicros;
     reconciler.reconcile(spare, now);
+  }
+
+  /** The same for a send in doubt that a repair is about to find wrong. */
+  void setAside(Entry holding, Entry origin, String suffix, long repair, long now) {
+    reconciler.reconcile(spare(holding, origin, suffix, repair), now);
   }
 
   /**

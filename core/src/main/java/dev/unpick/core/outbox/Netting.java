@@ -157,6 +157,10 @@ final class Netting {
     if (entry.stage == Stage.AWAITING_TWINS && entry.question == null && !entry.isRight()) {
       entry.question = Cause.MAYBE_SENT;
       book.save(entry);
+    } else if (entry.stage != Stage.SETTLED && !entry.isUnsure()) {
+      // Its open step or question comes first. What follows that may have left at any time.
+      entry.unsureSinceMicros = 1;
+      book.save(entry);
     }
   }
 

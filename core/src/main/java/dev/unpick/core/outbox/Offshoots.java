@@ -31,6 +31,13 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
     Run.Effect believed = beliefOf(origin, linked);
     if (believed != null && !believed.equals(linked.wanted)) {
       linked.held = believed;
+      for (Entry sibling : family().rivalsOf(linked)) {
+        if (sibling.isOfFailure() && family().isIdle(sibling)) {
+          reconciler.abandon(reconciler.carrierOf(sibling), now);
+          sibling.held = believed;
+          reconciler.reconcile(sibling, now);
+        }
+      }
     }
     if (isOne && believed != null && (origin.operation != null || !origin.isRight())) {
       origin.held = believed;

@@ -15,6 +15,7 @@ import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -107,6 +108,7 @@ final class Operations {
       Entry carrier,
       int number) {
     var group = new ArrayList<>(List.of(carrier));
+    var messages = new HashSet<>(List.of(reconciler.heldKey(carrier)));
     long chars = 0;
     for (EffectId id : book.gathered(carrier.addressee(), MAX_MERGED)) {
       Entry member = book.get(id);
@@ -117,7 +119,9 @@ final class Operations {
       if (!id.equals(carrier.id)
           && new Kinds.Declared(release, kind).equals(kinds.of(member))
           && reconciler.mayBeCorrected(member)
-          && host.holder(member.position(), member.holder) == 0) {
+          && host.holder(member.position(), member.holder) == 0
+          && member.isUnsure() == carrier.isUnsure()
+          && messages.add(reconciler.heldKey(member))) {
         Operation share = new Operation(Step.CORRECT, number, member.subject(), member.corrected());
         share.carrier = carrier.id;
         member.operation = share;

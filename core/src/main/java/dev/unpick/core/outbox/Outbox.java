@@ -85,6 +85,7 @@ public final class Outbox {
   private final Results results;
   private final Reconciler reconciler;
   private final Dispatcher dispatcher;
+  private final LostSteps lostSteps;
   private final Questions questions;
   private final Resolver resolver;
   private final Offshoots offshoots;
@@ -137,8 +138,11 @@ public final class Outbox {
             handovers,
             news);
     clock = new SteadyClock(staging);
+    var operations = new Operations(settings, book, kinds, reconciler, host);
+    lostSteps = new LostSteps(kinds, reconciler, operations, handovers);
     dispatcher =
-        new Dispatcher(settings, book, lanes, kinds, reconciler, news, offshoots, clock, host);
+        new Dispatcher(
+            settings, book, lanes, kinds, reconciler, news, offshoots, operations, clock, host);
     questions = new Questions(reconciler, kinds);
     earlierCorrections = new EarlierCorrections(staging, book, kinds);
     resolver =
@@ -182,13 +186,21 @@ public final class Outbox {
     }
   }
 
+  /**
+   * The partition has been resumed from a replica that may have lagged, so its open effects may
+   * have left meanwhile. Call it before anything else.
+   */
+  public void resumed() {
+    book.resumed(Math.max(1, clock.last()));
+  }
+
   /** The action that has just requested its effects may have run before, under other keys. */
   public void mayHaveLeft(Action action, long now) {
     for (Run.Effect effect : action.run().effects()) {
-      dispatcher.doubt(
+      lostSteps.ask(
           book.get(id(action.position(), effect.name())),
           "Its call may have run before, in what a resume or a restore has lost. It would have left"
-              + " under another key",
+              + " under another key. If that one has been taken back since, send this one",
           clock.read(now));
     }
   }
@@ -237,7 +249,10 @@ public final class Outbox {
         && reconciler.causeOf(entry) == Cause.MAYBE_SENT
         && entry.operation == null) {
       entry.question = null;
-      dispatcher.doubt(entry, "A resume or a restore has lost its record", clock.read(now));
+      lostSteps.ask(entry, "A resume or a restore has lost its record", clock.read(now));
+    }
+    if (entry.isUnsure()) {
+      lostSteps.beforeChange(entry, repair, clock.read(now));
     }
     entry.key = action.key();
     entry.wanted = after;
@@ -280,7 +295,7 @@ public final class Outbox {
     if (Objects.equals(held, after)) {
       return new Tally.Outside(1, 0, 0, 0);
     }
-    if (entry != null && entry.left) {
+    if (entry != null && (entry.left || entry.isUnsure())) {
       return new Tally.Outside(0, 0, 0, 1);
     }
     if (held == null) {

@@ -3,10 +3,10 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
-import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -35,6 +35,7 @@ final class Reconciler {
   private final Register<List<Long>> awaitingResults;
 
   final Family family;
+  final Corrections corrections;
 
   /** The repairs whose effects start nothing new. */
   List<Long> withheld = List.of();
@@ -61,6 +62,7 @@ final class Reconciler {
     this.writeOffs = writeOffs;
     this.releasedEpoch = releasedEpoch;
     family = new Family(book, this);
+    corrections = new Corrections(book, this, family);
   }
 
   /** The entry whose operation acts for this one: itself, unless it shares a correction. */
@@ -164,10 +166,11 @@ final class Reconciler {
     if (group.size() > 1) {
       book.corrected(group, key);
     }
+    var told = new HashMap<EffectId, Told>();
     for (Entry member : group) {
       Operation operation = Objects.requireNonNull(member.operation);
       if (operation.step == Operation.Step.CORRECT) {
-        noteCorrection(member, key, operation.target, now);
+        told.put(member.id, corrections.note(member, key, operation.target));
       }
       listings.learn(
           member,
@@ -179,44 +182,17 @@ final class Reconciler {
             }
           });
       member.operation = null;
+      book.save(member);
+    }
+    // Only now, since what follows for one member's family may reach another member.
+    for (Entry member : group) {
+      Told correction = told.get(member.id);
+      if (correction != null) {
+        corrections.makeUp(member, correction, now);
+      }
       // Whoever left it may have made up for it by hand, so no further step follows unasked.
       member.left &= !member.isRight();
       place(member, List.of(member), now);
-    }
-  }
-
-  /** What an entry holds is about to be corrected. That makes up for those that failed before. */
-  void noteCorrection(Entry entry, String key, Run.@Nullable Effect after, long now) {
-    Entry origin = family.originOf(entry);
-    var told = new Told(heldKey(entry), key, Objects.requireNonNull(entry.held), after, false);
-    origin.told = Entry.plus(origin.told, told);
-    if (entry.listings.stream().noneMatch(Entry.Listing::mayBeCompensated)) {
-      entry.correctedAgain(key);
-    }
-    book.save(origin);
-    if (after == null && family.isOneMessage(origin, entry) && !family.isUnderWay(origin)) {
-      // Whatever is right by now is a new message, which only the origin sends.
-      entry.wanted = null;
-      if (origin.operation != null) {
-        abandon(carrierOf(origin), now);
-      }
-      origin.held = null;
-      reconcile(origin, now);
-    }
-    for (Entry other : family.offshootsOf(origin)) {
-      boolean isShare = other.operation != null && carrierOf(other).id.equals(carrierOf(entry).id);
-      if (isShare || !family.isOneMessage(entry, other) || family.isUnderWay(other)) {
-        continue;
-      }
-      if (!WriteOffs.mayHaveComeLast(other)) {
-        if (family.isIdle(other)) {
-          giveUp(other, "A later correction has made up for it", now);
-        }
-      } else if (after == null) {
-        other.question = other.isRight() ? Cause.NOT_LOST : other.question;
-        other.wanted = null;
-        reconcile(other, now);
-      }
     }
   }
 
@@ -399,6 +375,7 @@ final class Reconciler {
   private void file(Entry entry, Stage stage, int lane, Entry carrier) {
     Operation operation = carrier.operation;
     book.file(entry, stage, lane, operation == null ? 0 : operation.dueMicros);
+    entry.unsureSinceMicros = stage == Stage.SETTLED ? 0 : entry.unsureSinceMicros;
     boolean moving = stage != Stage.SETTLED && stage != Stage.PARKED;
     boolean needsCorrection = moving && operation == null && !entry.isRight() && isCorrected(entry);
     book.gather(entry, needsCorrection ? entry.addressee() : null);

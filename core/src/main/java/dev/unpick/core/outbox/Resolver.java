@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import static dev.unpick.model.api.OutboxCommand.Resolution.FAILED;
 import static dev.unpick.model.api.OutboxCommand.Resolution.HAPPENED;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LEAVE;
+import static dev.unpick.model.api.OutboxCommand.Resolution.LOST;
 import static dev.unpick.model.api.OutboxCommand.Resolution.SEND;
 
 import dev.unpick.core.state.Shelf;
@@ -261,6 +262,10 @@ final class Resolver {
         kinds.stamp(member, receiver);
       }
       member.decisions = Entry.plus(member.decisions, decision);
+      // If this step was not taken, none after it was. Nor is a person asked the same twice.
+      if (word == LOST || member.question == Cause.MAYBE_SENT) {
+        member.unsureSinceMicros = 0;
+      }
       member.left = word == LEAVE && !asksNext;
       member.question =
           word != LEAVE && member.question == Cause.LEFT_BEFORE && member.operation != null
@@ -330,12 +335,15 @@ final class Resolver {
       entry.received(entry.subject(), entry.operations++, answer);
     } else {
       String key = entry.id.name() + " by hand " + entry.decisions.size();
-      boolean isCorrected = reconciler.isCorrected(entry);
-      if (isCorrected) {
-        reconciler.noteCorrection(entry, key, entry.corrected(), now);
-      }
+      Told told =
+          reconciler.isCorrected(entry)
+              ? reconciler.corrections.note(entry, key, entry.corrected())
+              : null;
       entry.compensated(
-          isCorrected ? entry.corrected() : null, key, reconciler.answerOf(entry), _ -> true);
+          told == null ? null : told.after(), key, reconciler.answerOf(entry), _ -> true);
+      if (told != null) {
+        reconciler.corrections.makeUp(entry, told, now);
+      }
       entry.question = entry.question == Cause.LATE ? Cause.LATE : null;
     }
     reconciler.reconcile(entry, now);

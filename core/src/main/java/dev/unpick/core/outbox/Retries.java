@@ -58,6 +58,15 @@ final class Retries {
     }
   }
 
+  /** Notes that attempts which are not on record may have been made since some time. */
+  static void doubtSince(EffectKind<?> kind, Operation operation, long micros, String why) {
+    operation.doubt = Operation.MANY_DOUBTS;
+    operation.firstSeenMicros = micros;
+    operation.keyLifetimeMicros = Math.min(operation.keyLifetimeMicros, keyLifetimeMicros(kind));
+    operation.lookingUp = false;
+    operation.note = why;
+  }
+
   /** An answer that broke off is asked for again, if a result needs it and that is safe. */
   static Outcome ofCutShort(EffectKind<?> kind, Operation operation, Outcome cut, long now) {
     boolean asksAgain =

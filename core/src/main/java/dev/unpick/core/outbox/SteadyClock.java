@@ -41,6 +41,11 @@ final class SteadyClock {
     return last.get();
   }
 
+  /** The last reading. */
+  long last() {
+    return last.get();
+  }
+
   /** Whether all the time since a reading has been counted. */
   boolean hasCountedSince(long steadyMicros) {
     return steadyMicros > lostTrackAt.get();

@@ -19,6 +19,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recipient believes one thing of one message, however many of its corrections have bounced. */
 class BouncedCorrectionsTest {
@@ -107,6 +109,21 @@ class BouncedCorrectionsTest {
     say(Resolution.SEND);
 
     assertThat(deliverAll()).containsExactly("30>10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12", "21"})
+  void twoBouncesAreMadeUpForByOneChange(String order) {
+    repairTo("20");
+    deliverAll();
+    repairTo("10");
+    deliverAll();
+    EffectView listed = rig.view(id);
+    order
+        .chars()
+        .forEach(n -> rig.resolve(Resolution.FAILED, listed, "{\"repair\":%c}".formatted(n)));
+
+    assertThat(sendAll()).containsExactly("30>10");
   }
 
   private void moveToAnotherAction() {

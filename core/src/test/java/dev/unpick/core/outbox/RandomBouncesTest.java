@@ -42,6 +42,9 @@ class RandomBouncesTest {
     /** People also leave things as they are. */
     LEAVING,
 
+    /** The partition is also resumed, though it has lost nothing. */
+    RESUMES,
+
     /** Senders are also paused, and carry out what people have called lost by then. */
     PAUSES
   }
@@ -93,7 +96,14 @@ class RandomBouncesTest {
                   ids.stream().map(id -> random.nextBoolean() ? anyPrice() : priceOf(id)).toList());
           case 2 -> reportBounces();
           case 3 -> answerQuestions();
-          case 4 -> wakeSender();
+          case 4 -> {
+            if (trouble == Trouble.RESUMES) {
+              trail.add("resumed");
+              rig.outbox.resumed();
+              rig.commit();
+            }
+            wakeSender();
+          }
           default -> deliver();
         }
       }
@@ -157,6 +167,7 @@ class RandomBouncesTest {
         trail.add("pump");
       }
       for (Attempt attempt : rig.after(Duration.ofMinutes(2))) {
+        assertThat(attempt.amends()).doesNotHaveDuplicates();
         int luck = isCalm ? 9 : random.nextInt(10);
         String fate = "arrives";
         if (luck < 3 && !attempt.amends().isEmpty() && isListed(attempt.effect())) {

@@ -1,0 +1,50 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.history.Run;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a correction that is confirmed means for the {@link Family} of its message. */
+record Corrections(Book book, Reconciler reconciler, Family family) {
+  /** Records that what an entry holds is about to be corrected. */
+  Told note(Entry entry, String key, Run.@Nullable Effect after) {
+    Entry origin = family.originOf(entry);
+    var told =
+        new Told(reconciler.heldKey(entry), key, Objects.requireNonNull(entry.held), after, false);
+    origin.told = Entry.plus(origin.told, told);
+    if (entry.listings.stream().noneMatch(Entry.Listing::mayBeCompensated)) {
+      entry.correctedAgain(key);
+    }
+    book.save(origin);
+    return told;
+  }
+
+  /** An entry's correction makes up for those that failed before. The caller reconciles it. */
+  void makeUp(Entry entry, Told told, long now) {
+    boolean isWithdrawn = told.after() == null;
+    for (Entry other : family.of(entry)) {
+      if (other.id.equals(entry.id)
+          || !family.holds(other, told.message())
+          || family.isUnderWay(other)) {
+        continue;
+      }
+      if (other.linkedTo == null) {
+        if (isWithdrawn) {
+          // Whatever is right by now is a new message, which only the origin sends.
+          entry.wanted = null;
+          reconciler.abandon(reconciler.carrierOf(other), now);
+          other.held = null;
+          reconciler.reconcile(other, now);
+        }
+      } else if (!WriteOffs.mayHaveComeLast(other)) {
+        if (family.isIdle(other)) {
+          reconciler.giveUp(other, "A later correction has made up for it", now);
+        }
+      } else if (isWithdrawn) {
+        other.question = other.isRight() ? Cause.NOT_LOST : other.question;
+        other.wanted = null;
+        reconciler.reconcile(other, now);
+      }
+    }
+  }
+}

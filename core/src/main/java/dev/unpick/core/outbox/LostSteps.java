@@ -1,0 +1,70 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.history.Run;
+import dev.unpick.sdk.Compensation;
+import java.util.Objects;
+
+/**
+ * Asks people about steps that have not left from here, but may have in a history that a resume or
+ * a restore has lost. A step that is still wanted needs nobody if its receiver can tell: the {@link
+ * Dispatcher} treats it like any attempt without an answer.
+ */
+record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations, Handovers handovers) {
+  static final String UNSURE = "It may have left in what a resume or a restore has lost";
+
+  /** Asks whether an effect's next step has been carried out. */
+  void ask(Entry entry, String why, long now) {
+    Entry carrier = reconciler.carrierOf(entry);
+    doubt(carrier, why, now);
+    reconciler.reconcile(carrier, now);
+  }
+
+  private void doubt(Entry carrier, String why, long now) {
+    Operation operation = carrier.operation;
+    if (operation == null) {
+      Kinds.Declared declared = Objects.requireNonNull(kinds.of(carrier));
+      if (carrier.held == null) {
+        kinds.stamp(carrier, declared);
+      }
+      operation = operations.open(declared, carrier, now);
+    }
+    operation.doubt = Operation.MANY_DOUBTS;
+    operation.park(Cause.OUTCOME_UNKNOWN, why);
+  }
+
+  /** A repair is about to change an effect, and must not drop its steps as never taken. */
+  void beforeChange(Entry entry, long repair, long now) {
+    Kinds.Declared declared = entry.isRight() && entry.operation == null ? null : kinds.of(entry);
+    if (declared != null && mayHaveActed(entry, declared)) {
+      Entry carrier = reconciler.carrierOf(entry);
+      if (!carrier.isUnderWay()) {
+        ask(entry, UNSURE, now);
+      }
+      Operation first = Objects.requireNonNull(entry.operation);
+      if (entry.wanted != null
+          && !entry.wanted.equals(first.target)
+          && !first.subject.equals(entry.wanted)) {
+        askAboutSend(entry, entry.wanted, repair, now);
+      }
+    }
+    entry.unsureSinceMicros = 0;
+  }
+
+  private static boolean mayHaveActed(Entry entry, Kinds.Declared declared) {
+    return entry.operation != null
+        || entry.held == null
+        || !(declared.compensation() instanceof Compensation.None);
+  }
+
+  /** The send that was to follow the open step becomes an effect of its own, under the same key. */
+  private void askAboutSend(Entry entry, Run.Effect sent, long repair, long now) {
+    var next = new Entry(entry.id);
+    next.wanted = sent;
+    next.listings = entry.listings;
+    next.operations = entry.operations++;
+    if (kinds.of(next) != null) {
+      doubt(next, UNSURE, now);
+      handovers.setAside(next, entry, "#unsure-" + next.operations, repair, now);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.unpick.core.outbox;
+
+import static dev.unpick.core.outbox.Rig.CHARGE;
+import static dev.unpick.core.outbox.Rig.FAX;
+import static dev.unpick.core.outbox.Rig.MAIL;
+import static dev.unpick.core.outbox.Rig.SMS;
+import static dev.unpick.core.outbox.Rig.effect;
+import static dev.unpick.core.outbox.Rig.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.Resolution;
+import dev.unpick.model.api.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What was open on the replica that a partition is resumed from may have left since. */
+class ResumedOutboxTest {
+  private static final Outcome DONE = Outcome.done("");
+
+  private final Rig rig = new Rig();
+
+  private void resume() {
+    rig.restart();
+    rig.outbox.resumed();
+    rig.commit();
+    rig.restart();
+  }
+
+  private void say(Resolution word) {
+    rig.resolve(word, rig.parked().getFirst());
+    rig.restart();
+  }
+
+  private void assertOnlyAsked() {
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aMailThatWasDueIsAskedAbout_andOneThatIsNewIsSent() {
+    rig.request(effect(MAIL, "ann", "old"));
+    rig.answer(rig.next(), Outcome.notSent("Too many", 0));
+    resume();
+    assertOnlyAsked();
+
+    rig.request(effect(MAIL, "ann", "new"));
+    assertThat(text(rig.next().payload())).isEqualTo("new");
+
+    say(Resolution.LOST);
+    assertThat(text(rig.next().payload())).isEqualTo("old");
+  }
+
+  @Test
+  void aReceiverThatCanTellIsAskedInstead() {
+    EffectId charge = rig.request(effect(CHARGE, "ann", "9"));
+    rig.request(effect(FAX, "ann", "9"));
+    resume();
+
+    assertThat(rig.soon())
+        .extracting(it -> it.verb() + " " + it.kind())
+        .containsExactlyInAnyOrder("SEND charge", "LOOK_UP fax");
+    assertThat(rig.keyInDoubt(charge)).isEqualTo(charge.key("rig", 0));
+  }
+
+  @Test
+  void butNotOnceItMayHaveForgottenTheKey() {
+    rig.request(effect(CHARGE, "ann", "9"));
+    rig.now += Duration.ofMinutes(20).toNanos() / 1000;
+    resume();
+    resume();
+
+    assertOnlyAsked();
+  }
+
+  @Test
+  void theSendAfterAVoidIsInDoubtToo() {
+    EffectId id = rig.delivered(effect(SMS, "ann", "9"));
+    rig.repair(id, effect(SMS, "ann", "5"));
+    rig.next();
+    resume();
+    rig.after(Duration.ofMinutes(5));
+
+    say(Resolution.HAPPENED);
+
+    assertOnlyAsked();
+  }
+
+  @Test
+  void butNotIfTheVoidWasLost() {
+    EffectId id = rig.delivered(effect(SMS, "ann", "9"));
+    rig.repair(id, effect(SMS, "ann", "5"));
+    resume();
+    assertOnlyAsked();
+
+    say(Resolution.LOST);
+    rig.answer(rig.next(), DONE);
+
+    assertThat(text(rig.next().payload())).isEqualTo("5");
+  }
+
+  @Test
+  void aRepairDoesNotDropItAsUnsent() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "9"));
+    resume();
+    rig.repair(id, null);
+    assertOnlyAsked();
+
+    say(Resolution.HAPPENED);
+
+    assertThat(text(rig.next().payload())).isEqualTo("-9");
+  }
+
+  @Test
+  void ifThatRepairWasLostTooItsRefundIsAskedAboutAsWell() {
+    EffectId id = rig.request(effect(CHARGE, "ann", "9"));
+    resume();
+    rig.outbox.mayHaveLeft(1);
+    rig.repair(id, null);
+    assertOnlyAsked();
+
+    say(Resolution.HAPPENED);
+
+    assertOnlyAsked();
+  }
+
+  @Test
+  void whatIsStillWithheldIsNotSentToFindOut() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "9"));
+    rig.repair(id, null);
+    resume();
+    rig.outbox.withhold(List.of(rig.repair));
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.soon()).isEmpty();
+  }
+
+  @Test
+  void aRebookingThatARepairFindsWrongIsVoidedUnderTheKeyThatItHad() {
+    Consumer<Rig> rebook =
+        it -> it.repair(it.delivered(effect(SMS, "ann", "9")), effect(SMS, "ann", "5"));
+    var lost = new Rig();
+    rebook.accept(lost);
+    lost.answer(lost.next(), DONE);
+    Attempt rebooking = lost.next();
+    rebook.accept(rig);
+    resume();
+
+    rig.repair(rebooking.effect(), null);
+    assertThat(rig.soon()).isEmpty();
+    say(Resolution.HAPPENED);
+    say(Resolution.HAPPENED);
+
+    assertThat(rig.next().amends()).containsExactly(rebooking.key());
+    assertThat(rig.parked()).isEmpty();
+  }
+}
