@@ -2,7 +2,7 @@
 
 import { get, post, session } from "./api.js";
 import { confirmWithReason, empty, field, h, pager, problem, put, table } from "./dom.js";
-import { inputEditor } from "./editor.js";
+import { inputEditor, json } from "./editor.js";
 import { capital, count, link, plural, sum, time, words } from "./format.js";
 import { holdScroll, recall, remember } from "./place.js";
 import {
@@ -22,9 +22,22 @@ const label = (choice, which) =>
   ({ happened: `Mark ${which} as done`, lost: `Mark ${which} as not done` })[choice] ??
   `${capital(choice)} ${which}`;
 
+/** The box for what a choice about outside effects can be told, if there is any. */
+function effectEditor({ choice }, size, example) {
+  const editor = (name, label, hint, read) => {
+    const box = h("input", { name });
+    return { element: field(label, box, hint), patch: () => (box.value ? read(box) : undefined) };
+  };
+  if (choice === "send" && example.group.startsWith("receiver-unknown"))
+    return editor("receiver", "Where it went", example.detail, (box) => ({ receiver: box.value }));
+  if (choice === "happened" && size === 1)
+    return editor("answer", "What its receiver answered", "As JSON, if a handler takes it.", json);
+}
+
 /** Confirms a choice for `size` decisions. `target` names them, and `example` is one of them. */
 function decide({ plan, sending, decided }, option, size, target, example) {
-  const editor = option.choice === "replace" && inputEditor(example);
+  const replaces = option.choice === "replace";
+  const editor = replaces ? inputEditor(example) : effectEditor(option, size, example);
   const cascade =
     option.choice === "undo" &&
     target.group &&
@@ -46,7 +59,8 @@ function decide({ plan, sending, decided }, option, size, target, example) {
         "Also undo each new member of this group that this causes. That is drafted as a plan, for you to apply.",
       ),
     editor && [
-      size > 1 &&
+      replaces &&
+        size > 1 &&
         h(
           "small",
           {},
@@ -60,12 +74,14 @@ function decide({ plan, sending, decided }, option, size, target, example) {
   confirmWithReason(
     { title: label(option.choice, noun), body, verb: "Decide" },
     async (reason, key) => {
+      const input = editor?.patch();
       const order = {
         choice: option.choice,
         reason,
         plan,
-        ...target,
-        input: editor ? editor.patch() : undefined,
+        // An answer is for one effect, named by its id.
+        ...(input && option.choice === "happened" ? { ids: [example.id], seen: example.seen } : target),
+        input,
         cascade: cascade?.checked || undefined,
       };
       sending();

@@ -1,8 +1,33 @@
 // Changing some members of an action's input.
 
-import { parse } from "./api.js";
+import { isObject, parse } from "./api.js";
 import { field, h } from "./dom.js";
 import { leaves } from "./values.js";
+
+/** What has been typed into a box. */
+export function json(box) {
+  try {
+    return parse(box.value);
+  } catch {
+    throw new Error(`${box.name} must be a number or other JSON, not “${box.value}”.`);
+  }
+}
+
+const same = (one, other) => JSON.stringify(one) === JSON.stringify(other);
+
+/** What to merge into a value. It names the places in a list, so that other items stay unpinned. */
+function difference(before, after) {
+  const alike = Array.isArray(before)
+    ? Array.isArray(after) && before.length === after.length
+    : isObject(before) && isObject(after);
+  if (!alike) return after;
+  const names = new Set([...Object.keys(before), ...Object.keys(after)]);
+  return Object.fromEntries(
+    [...names]
+      .filter((name) => !same(before[name], after[name]))
+      .map((name) => [name, name in after ? difference(before[name], after[name]) : null]),
+  );
+}
 
 /** One box for each member of an input. Only the boxes that were changed go into the patch. */
 export function inputEditor({ action, input }) {
@@ -10,19 +35,17 @@ export function inputEditor({ action, input }) {
   const boxes = leaves(editable).map(([path, leaf]) => {
     const shown = typeof leaf === "string" ? leaf : JSON.stringify(leaf);
     const box = h("textarea", { name: path.join("."), rows: 1 }, shown);
-    return { path, box, shown: box.value, isText: typeof leaf === "string" };
+    return { path, box, leaf, shown: box.value };
   });
   const patch = () => {
     const changes = Object.create(null);
-    for (const { path, box, isText } of boxes.filter((each) => each.box.value !== each.shown)) {
+    for (const { path, box, leaf } of boxes.filter((each) => each.box.value !== each.shown)) {
+      const typed = typeof leaf === "string" ? box.value : json(box);
+      if (same(leaf, typed)) continue;
       const parent = path
         .slice(0, -1)
         .reduce((outer, name) => (outer[name] ??= Object.create(null)), changes);
-      try {
-        parent[path.at(-1)] = isText ? box.value : parse(box.value);
-      } catch {
-        throw new Error(`${box.name} must be a number or other JSON, not “${box.value}”.`);
-      }
+      parent[path.at(-1)] = difference(leaf, typed);
     }
     return changes;
   };
@@ -30,7 +53,13 @@ export function inputEditor({ action, input }) {
     element: h(
       "div.editor",
       {},
-      boxes.map(({ box }) => field(box.name, box)),
+      boxes.map(({ box, leaf }) =>
+        field(
+          box.name,
+          box,
+          Array.isArray(leaf) && "A list that you lengthen or shorten is set whole.",
+        ),
+      ),
     ),
     patch,
   };

@@ -191,6 +191,67 @@ class ConsoleTest {
     }
   }
 
+  /** Poses as a cluster with one group of decisions, and keeps the last order. */
+  private static final String WITH_A_GROUP =
+      """
+      const real = (window.unposed ??= fetch);
+      const [cause, choice, count, members] = ["%s", "%s", %d, %s];
+      const options = [{ choice, consequence: "" }];
+      const example = { id: "1-1", group: `${cause}:shop`, repair: 0, detail: "one of [a, b]",
+        reads: [], inputChanges: [], undoing: { cells: [], calls: [], outside: [], input: [] },
+        options, seen: "s", ...members };
+      const group = { id: example.group, cause, service: "shop", handler: "bill", count,
+        question: "Why?", options, seen: "g", example };
+      window.fetch = async (url, request) => {
+        if (String(url).includes("decisions/groups")) return Response.json([group]);
+        if (!String(url).endsWith("v1/decisions")) return real(url, request);
+        window.order = request.body;
+        return Response.json({ count, remaining: 0 });
+      };
+      """;
+
+  private static String order(Browser browser, String button, String box, String text) {
+    browser.click("Repairs");
+    browser.run("location.hash = '#/decisions'");
+    browser.click(button);
+    browser.type(box, text);
+    browser.type("reason", "looked");
+    browser.click("Decide");
+    browser.sees("Decided");
+    return String.valueOf(browser.run("return order"));
+  }
+
+  @Test
+  void anOrderHasJustWhatWasTypedForIt(@TempDir Path folder) throws Exception {
+    try (var browser = new Browser();
+        var shop = new ShopCluster(folder, 1, "").start()) {
+      browser.open(shop.cluster.urls().getFirst());
+      browser.type("token", shop.token("olga", Role.OPERATOR));
+      browser.click("Sign in");
+      browser.sees("Repairs");
+      String bill =
+          """
+          { action: { id: "1-1", service: "shop", handler: "bill", key: "k", atMicros: 1 },
+            input: { lines: [{ item: "tea", price: 99 }, { item: "milk", price: 2 }] } }
+          """;
+      String effect = "{ effect: { kind: 'pay', reference: 'r', action: '1-1', sent: {} } }";
+
+      browser.run(WITH_A_GROUP.formatted("cited-read-changed", "replace", 3, bill));
+      String lines = "[{\"item\":\"tea\",\"price\":1.10},{\"item\":\"milk\",\"price\":2}]";
+      assertThat(order(browser, "Replace all 3…", "lines", lines))
+          .contains("\"input\":{\"lines\":{\"0\":{\"price\":1.10}}}");
+
+      browser.run(WITH_A_GROUP.formatted("receiver-unknown", "send", 2, effect));
+      assertThat(order(browser, "Send all 2…", "receiver", "b"))
+          .contains("\"group\"", "\"input\":{\"receiver\":\"b\"}");
+
+      browser.run(WITH_A_GROUP.formatted("maybe-sent", "happened", 1, effect));
+      assertThat(order(browser, "Mark it as done…", "answer", "{\"tracking\":\"T1\"}"))
+          .contains("\"ids\":[\"1-1\"]", "\"input\":{\"tracking\":\"T1\"}");
+      assertThat(browser.complaints()).isEmpty();
+    }
+  }
+
   @Test
   void anOperatorPlansACascadeAndStopsARepair(@TempDir Path folder) throws Exception {
     try (var browser = new Browser();
