@@ -16,7 +16,12 @@
 | Ask about facts too | On the bad night nearly every overbilled account has a later payment, and every released product a later delivery |
 | A debt for an add that grows | The next ordinary sale of every underpriced product has that direction, and often that amount |
 
-The last two are limits: a fix of another amount through a fact, and a top-up, are recorded just like a delivery and a sale.
+**Top-ups.** Where a replay makes an add larger, the difference is now owed too, but only a request of just that amount pays it (`Recount.adjustments`). Calls and sales do not.
+`FixByHandTest.soIsTheTopUpOfAChargeThatItsPriceHadMadeTooLow` shows it, and was an expected failure.
+
+**Still open.** A top-up of another amount, and a fix of another amount through a fact (`soIsATopUpOfAnotherAmount`, which is expected to fail). A clerk who adds 60 for a missing 63 leaves the same record as a till that sells for 60,
+and the one must be undone and the other not. A question would have to go to the next charge of every underpriced account, and the next payment of every overbilled one: about one for each damaged row, and nearly all needless.
+That would bury the real ones in their group, which gets one `keep`. A fix that cites its read is always asked about.
 
 | Seed 1, one run each, on a busy machine | Before | After | After the later fixes |
 |---|---|---|---|

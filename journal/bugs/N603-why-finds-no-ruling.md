@@ -1,11 +1,11 @@
-# `why` finds no ruling behind an action of a repair
+# `why` found no ruling behind a question about a fix by hand
 
-**Open.**
+**Found by** the simulator, in one of 2,000 fresh seeds (644896632052).
 
-**Found by** the simulator, in one of 2,000 fresh seeds.
+**How it showed.** `why` ended with "The earlier steps have expired, or are being redrafted".
 
-**How it shows.** `./unpick lab simulate --seeds 1 --seed 644896632052` fails `ReportsAreExact`: no ruling explains an action of the third repair.
+**Cause.** A suspect stands for all later adds. When a repair puts it in another doubt, the question passes to the next add. The suspect's write stays as it was, and `why` looked only for a write that the repair had changed.
 
-**Cause.** Not known. Nothing has been tried.
+**Fix.** From a suspect, the path also leads to an action that the repair has stopped suspecting (`Trails`).
 
-**Test.** `SimulationTest.whyLeadsFromEveryActionOfARepairToARuling`, expected to fail.
+**Test.** `FixByHandTest.whyLeadsToTheRulingThatHasPassedAQuestionOn`, which fails without it. The seed passes too. Its expected-failure test is gone, since a seed's history changes with the simulator.

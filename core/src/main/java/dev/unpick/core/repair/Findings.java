@@ -71,6 +71,7 @@ final class Findings {
     switch (finding) {
       case Finding.Drafted draft -> drafted(key, draft, now);
       case Finding.TakenBack takenBack -> handFixes.take(takenBack);
+      case Finding.Adjusted adjusted -> handFixes.take(adjusted);
       case Finding.Recounted recounted -> handFixes.take(recounted);
       case Finding.RanOut ranOut -> follow(key, ranOut, through);
       case Finding.Amended amended -> amend(amended);

@@ -101,6 +101,11 @@ final class HandFixes implements Totals.Debts {
     earlier.take(found);
   }
 
+  void take(Finding.Adjusted found) {
+    noteDebts();
+    owe(found.fix().add(), found.fix().way().mask(), found.position(), found.owed());
+  }
+
   void take(Finding.Recounted found) {
     if (!found.debts().isEmpty() || !found.answered().isEmpty()) {
       noteDebts();

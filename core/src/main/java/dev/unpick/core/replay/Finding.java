@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.Add;
+import dev.unpick.core.history.Fix;
 import dev.unpick.core.history.Heading;
 import dev.unpick.core.history.Listings;
 import dev.unpick.model.Position;
@@ -35,6 +36,11 @@ public sealed interface Finding {
 
   /** An action whose published run made these adds is now cancelled, or is so no longer. */
   record TakenBack(Position position, List<Add> adds, boolean cancelled) implements Finding {}
+
+  /**
+   * A fix by hand of just this amount would do what an action's draft does, or does so no longer.
+   */
+  record Adjusted(Position position, Fix fix, boolean owed) implements Finding {}
 
   /**
    * An action's changes to counters fare otherwise than in its last draft.

@@ -235,9 +235,13 @@ public final class KeyReplay {
   private void recount(Revised stored, @Nullable Revision was, @Nullable Revision now) {
     Position position = stored.action().position();
     List<Add> adds = takesBack(was) == takesBack(now) ? List.of() : Add.of(stored.current());
+    Recount.adjustments(stored, was)
+        .forEach(fix -> bench.findings.add(new Finding.Adjusted(position, fix, false)));
     if (!adds.isEmpty()) {
       bench.findings.add(new Finding.TakenBack(position, adds, takesBack(now)));
     }
+    Recount.adjustments(stored, now)
+        .forEach(fix -> bench.findings.add(new Finding.Adjusted(position, fix, true)));
     if (Recount.counts(stored.action().run(), setting.schema())) {
       Recount before = Recount.of(stored, was, setting.schema());
       Recount after = Recount.of(stored, now, setting.schema());

@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.Add;
+import dev.unpick.core.history.Fix;
 import dev.unpick.core.history.Heading;
 import dev.unpick.core.history.Schema;
 import dev.unpick.model.Cells;
@@ -110,12 +111,42 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
         : (write.setMask() | write.addMask()) & schema.counters(write.row().table());
   }
 
+  /**
+   * The changes to adds that only a request of the very same amount is suspected of having made: a
+   * replay's larger amount, since any other looks like the next sale, and a change to an amount
+   * that an earlier repair gave, since most of the later adds never saw that.
+   */
+  static List<Fix> adjustments(Revised stored, @Nullable Revision draft) {
+    if (draft == null || draft.run().isCancelled()) {
+      return List.of();
+    }
+    var fixes = new ArrayList<Fix>(0);
+    for (Add had : Add.of(stored.current())) {
+      long by = added(draft.run().write(had.row()), had.cell()) - had.amount();
+      if (by != 0
+          && !isDecided(stored, draft)
+          && (had.amount() != added(stored.action().run().write(had.row()), had.cell())
+              || (Long.signum(by) == Long.signum(had.amount()) && !isAmended(stored, draft)))) {
+        fixes.add(new Fix(new Add(had.row(), had.cell(), by), Fix.Way.REQUEST));
+      }
+    }
+    return fixes;
+  }
+
+  private static boolean isAmended(Revised stored, Revision draft) {
+    return !draft.verdicts().equals(stored.verdicts());
+  }
+
+  /** Whoever decides about an action has seen what it did. */
+  private static boolean isDecided(Revised stored, Revision draft) {
+    return draft.verdicts().sum().isCancelledKnowingly()
+        || (stored.standing().awaitsDecision() && isAmended(stored, draft));
+  }
+
   private void book(Revised stored, Revision draft, Schema schema) {
     Revision published = stored.standing();
-    boolean amended = !draft.verdicts().equals(stored.verdicts());
-    // Whoever decides about an action has seen what it did.
-    boolean knowingly =
-        draft.verdicts().sum().isCancelledKnowingly() || (published.awaitsDecision() && amended);
+    boolean amended = isAmended(stored, draft);
+    boolean knowingly = isDecided(stored, draft);
     Doubt doubt = published.awaitsDecision() ? published.doubt() : null;
     Debt open = doubt == null ? null : doubt.debt();
     for (Write first : stored.action().run().writes()) {

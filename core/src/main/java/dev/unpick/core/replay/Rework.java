@@ -104,12 +104,19 @@ final class Rework {
             ? past.with(Revision.of(last.repair(), offeredThen, log, run))
             : past;
       }
-      if (!rests) {
+      if (!rests && !(run != null && index >= 0 && ranOnEndedPatch(follows))) {
         return past;
       }
       past = past.without(last);
     }
     return past;
+  }
+
+  /** For a run that its code no longer lets succeed. Another patch may be to blame for that. */
+  private boolean ranOnEndedPatch(boolean followsTakenBack) {
+    Set<Long> own = hearing.setting.rulings().recoders();
+    return hearing.patches.stream().anyMatch(each -> own.contains(each.endedBy()))
+        && (followsTakenBack || hearing.patches.stream().allMatch(each -> each.endedBy() != 0));
   }
 
   /** Its place among the revisions, or -1 for the first run. */

@@ -205,8 +205,8 @@ final class Suspicion {
             hearing.setting.partition(), add.row(), add.cell(), hearing.action.position());
     String detail =
         debt == null || debt.exact()
-            ? "It added %d to %s, which may have been to make up for adds that are now taken"
-                + " back. If so, undo it, or the correction counts twice"
+            ? "It added %d to %s, which may have been to make up for adds that are now"
+                + " repaired. If so, undo it, or the correction counts twice"
             : "It added %d to %s. That, or a later add, may have been to make up for what is now"
                 + " taken back, and would count twice. If it was this one, undo it. If not, check"
                 + " the counter before you keep it: the later adds are not asked about";

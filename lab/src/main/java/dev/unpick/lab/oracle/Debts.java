@@ -146,6 +146,9 @@ final class Debts {
     }
     boolean amended = !before.verdicts().entries().equals(now.verdicts().entries());
     boolean decided = undone || (before.awaitsDecision() && amended);
+    if (!decided && !now.run().isCancelled()) {
+      Amount.addedBy(subject, before.run()).forEach(had -> adjust(subject, had, now, amended));
+    }
     List<Amount> published = given(subject, before.run());
     for (Amount first : decided ? List.<Amount>of() : given(subject, subject.action().run())) {
       for (Amount right : given(subject, now.run())) {
@@ -192,6 +195,23 @@ final class Debts {
         balance.seeking = balance.debts == 0;
       }
     }
+  }
+
+  /** A top-up, or a fix of an amount that a repair gave, is a request of just the difference. */
+  private void adjust(Subject subject, Amount had, Revision now, boolean amended) {
+    long is = addedTo(subject, had, now.run());
+    boolean grows = had.added() > 0 ? is > had.added() : had.added() < 0 && is < had.added();
+    if (is != had.added()
+        && ((grows && !amended) || had.added() != addedTo(subject, had, subject.action().run()))) {
+      claim(subject, new Claim(had.of(is - had.added()), Way.OTHER_REQUEST));
+    }
+  }
+
+  private void claim(Subject subject, Claim claim) {
+    owed.merge(
+        claim,
+        new Owed(1, subject.id().position()),
+        (old, one) -> new Owed(old.times + 1, one.last));
   }
 
   private void resume(Subject subject, Run published) {
@@ -331,10 +351,7 @@ final class Debts {
     for (long debt : debts) {
       for (Way way : Way.values()) {
         if (way != Way.SALE || debt == -amount.added()) {
-          owed.merge(
-              new Claim(amount.of(debt), way),
-              new Owed(1, subject.id().position()),
-              (old, one) -> new Owed(old.times + 1, one.last));
+          claim(subject, new Claim(amount.of(debt), way));
         }
       }
     }
@@ -344,10 +361,11 @@ final class Debts {
   private @Nullable Debt match(Subject subject, Amount amount, boolean counted) {
     Totals totals = totalsByCounter.get(amount.counter());
     Way way = wayOf(subject.action(), amount);
-    if (totals == null || way == null) {
+    if (way == null) {
       return null;
     }
-    if (totals.fixedBy == null
+    if (totals != null
+        && totals.fixedBy == null
         && way != Way.SALE
         && (amount.added() == totals.all || amount.added() == totals.recent)) {
       totals.fixedBy = subject.id();

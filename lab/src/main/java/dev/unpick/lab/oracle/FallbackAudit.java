@@ -44,8 +44,10 @@ final class FallbackAudit {
         return "it voids a run from before what is taken back";
       }
     }
+    boolean lostItsCode =
+        isPatched && rulings.patches.hasOneOf(rulings.verdicts.takenBackBy(latest.repair()));
     for (Revision earlier : all.subList(0, all.size() - 1)) {
-      if (Fallback.ran(earlier) && isPassedOver(earlier) && !mayRest(earlier)) {
+      if (Fallback.ran(earlier) && isPassedOver(earlier) && !lostItsCode && !mayRest(earlier)) {
         return "it passes over a later run that had nothing of what is taken back";
       }
     }

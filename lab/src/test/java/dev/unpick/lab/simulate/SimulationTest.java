@@ -2,7 +2,6 @@ package dev.unpick.lab.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -41,13 +40,6 @@ final class SimulationTest {
   @Test
   void aKeptQuestionEndsWithItsCause() {
     assertThat(new Campaign(934, 1, 1).run(1, _ -> {}).failed()).isEmpty();
-  }
-
-  @Test
-  void whyLeadsFromEveryActionOfARepairToARuling() {
-    var failed = new Campaign(644896632052L, 1, 1).run(1, _ -> {}).failed();
-
-    KnownBug.stillBreaks(() -> assertThat(failed).isEmpty());
   }
 
   @Test

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fix by hand gives the right value or a question, which stays until somebody answers it. */
 final class FixByHandTest {
@@ -324,10 +326,74 @@ final class FixByHandTest {
   void soIsTheTopUpOfAChargeThatItsPriceHadMadeTooLow() {
     depot.price("bot", 7);
     depot.place();
-    depot.charge("clerk", 63);
+    depot.charge("till", 20);
+    ActionId topUp = depot.charge("clerk", 63);
 
     unpick.revoke("bot");
 
-    KnownBug.stillBreaks(() -> assertThat(depot.owed() == 70 || !depot.asked().isEmpty()).isTrue());
+    assertAskedAbout(topUp);
+    depot.decide("undo");
+    assertAskedAbout();
+    depot.assertOwed(90);
+  }
+
+  @Test
+  void soIsATopUpOfAnotherAmount() {
+    depot.price("bot", 7);
+    depot.place();
+    depot.charge("clerk", 60);
+
+    unpick.revoke("bot");
+
+    KnownBug.stillBreaks(this::assertAsked);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsTheRefundOfAnOverchargeThatAnAmendmentHadMade(boolean reopened) {
+    ActionId fee = depot.charge("till", 10);
+    RepairView typo = unpick.amend(Depot.change(fee, "amount", 100));
+    ActionId refund = depot.charge("clerk", -90);
+
+    var _ = reopened ? depot.reopen(typo) : unpick.amend(Depot.change(fee, "amount", 10));
+
+    assertAskedAbout(refund);
+  }
+
+  @Test
+  void butNotARefundFromBeforeThatAmendment() {
+    ActionId fee = depot.charge("till", 10);
+    depot.charge("clerk", -90);
+
+    depot.reopen(unpick.amend(Depot.change(fee, "amount", 100)));
+
+    assertAskedAbout();
+  }
+
+  @Test
+  void soIsTheRefundOfAChargeThatOnlyADecisionHadLetSucceed() {
+    depot.price("owner", Depot.UNLUCKY);
+    depot.place();
+    depot.deploy(Depot.ledger(2));
+    depot.decide("run");
+    ActionId refund = depot.charge("clerk", -Depot.UNLUCKY);
+
+    unpick.revoke("till");
+
+    assertAskedAbout(refund);
+  }
+
+  @Test
+  void whyLeadsToTheRulingThatHasPassedAQuestionOn() {
+    depot.price("pricer", 999);
+    depot.charge("bot", -30);
+    depot.citingCharge("till", 5);
+    ActionId next = depot.charge("clerk", 6);
+    unpick.revoke("bot");
+
+    RepairView repair = unpick.revoke("pricer");
+
+    assertThat(depot.asked()).containsExactlyInAnyOrder("cited-read-changed", "fixed-by-hand");
+    assertThat(depot.operator.why(next, repair.id()).ruling()).contains("revoked pricer");
   }
 }

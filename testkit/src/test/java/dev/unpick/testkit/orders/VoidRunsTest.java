@@ -12,6 +12,8 @@ import dev.unpick.model.history.Selector;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.PatchOrder;
+import dev.unpick.model.view.TimeRange;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
 import java.util.Map;
@@ -377,6 +379,23 @@ final class VoidRunsTest {
     depot.assertOwed(116);
 
     unpick.revoke("rogue");
+
+    depot.assertOwed(0);
+    assertThat(depot.asked()).containsExactly("call-failed");
+  }
+
+  @Test
+  void andWithThePatchThatIsStopped() {
+    depot.price("bot", 113);
+    depot.price("bot2", 213);
+    depot.place();
+    depot.deploy(Depot.ledger(2));
+    var order = new PatchOrder("bill", "charge", 1, 2, TimeRange.ALL);
+    RepairView patch = depot.withhold(() -> depot.operator.patch(unpick.author(), order));
+    unpick.revoke("bot2");
+    assertThat(depot.owed()).isEqualTo(113);
+
+    unpick.stop(patch);
 
     depot.assertOwed(0);
     assertThat(depot.asked()).containsExactly("call-failed");
