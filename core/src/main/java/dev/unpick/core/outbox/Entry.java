@@ -273,7 +273,16 @@ final class Entry {
 
   /** Whether a person's last word on it was to leave its receiver as it is. */
   boolean isLeftAlone() {
-    return left || question == Cause.LEFT_BEFORE;
+    return left || leftOld || question == Cause.LEFT_BEFORE;
+  }
+
+  /**
+   * A repair has changed it. Whoever left it may have acted by hand, so no step follows unasked.
+   */
+  void askAgainIfLeft() {
+    question = isLeftAlone() ? Cause.LEFT_BEFORE : question;
+    left = false;
+    leftOld = false;
   }
 
   boolean isUnsure() {
@@ -322,7 +331,7 @@ final class Entry {
     heldOperation = number;
     answer = receiversAnswer;
     newAsOfMicros = 0;
-    question = null;
+    question = question == Cause.LEFT_BEFORE ? question : null;
   }
 
   /**

@@ -7,7 +7,6 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -131,8 +130,8 @@ final class Handovers {
     Entry holding = strip(giver);
     holding.told = Told.about(told, holding.held == null ? "" : reconciler.heldKey(holding));
     noteMove(giver, told, holding, new Entry.Move(match.taker(), round.pass(), round.repair));
-    if (holding.held == null && holding.operation == null) {
-      holding.question = Cause.LEFT_BEFORE;
+    boolean isOnlyAWord = holding.held == null && holding.operation == null;
+    if (isOnlyAWord) {
       giver.question = giver.wanted == null ? null : giver.question;
     }
     giver.left &= !giver.isRight();
@@ -141,7 +140,7 @@ final class Handovers {
       giver.result = null;
     }
     giver.moved =
-        (holding.question == null ? "What was sent" : "The word to leave it")
+        (isOnlyAWord ? "The word to leave it" : "What was sent")
             + " has passed to "
             + match.taker();
     giver.movedBy = round.repair;
@@ -159,7 +158,7 @@ final class Handovers {
     Entry taker = book.findOrDelivered(handover.taker());
     if (holding.held == null && holding.operation == null) {
       if (taker.stage != Stage.SETTLED) {
-        taker.question = Objects.requireNonNullElse(taker.question, Cause.LEFT_BEFORE);
+        taker.question = Cause.LEFT_BEFORE;
         taker.movedBy = round.repair;
         reconciler.reconcile(taker, now);
       }
@@ -246,6 +245,7 @@ final class Handovers {
   private Entry strip(Entry entry) {
     var holding = new Entry(entry.id);
     holding.answer = results.answer(entry);
+    holding.question = entry.isLeftAlone() ? Cause.LEFT_BEFORE : null;
     copy(entry, holding);
     if (entry.held != null || entry.operation != null) {
       holding.release = kinds.releaseOf(entry, entry.subject());
@@ -260,6 +260,7 @@ final class Handovers {
   private void install(Entry holding, Entry taker) {
     taker.answer = holding.answer;
     taker.release = holding.release;
+    taker.question = holding.question == null ? taker.question : holding.question;
     copy(holding, taker);
   }
 

@@ -153,10 +153,7 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
   }
 
   private void relist(Entry origin, Entry offshoot, long repair) {
-    if (offshoot.left && offshoot.question == null) {
-      offshoot.question = Cause.LEFT_BEFORE;
-    }
-    offshoot.left = false;
+    offshoot.askAgainIfLeft();
     offshoot.epoch = origin.epoch;
     listings.open(offshoot, repair, offshoot.subject());
   }
@@ -173,7 +170,7 @@ record Offshoots(Book book, Listings listings, Reconciler reconciler) {
     origin.release = offshoot.release;
     String key = offshoot.inherited.get(offshoot.heldOperation);
     origin.heldOperation = key == null ? offshoot.heldOperation : origin.inherit(key);
-    if (offshoot.left && origin.question == null) {
+    if (offshoot.isLeftAlone()) {
       origin.question = Cause.LEFT_BEFORE;
     }
     book.save(origin);

@@ -258,15 +258,13 @@ public final class Outbox {
     entry.wanted = after;
     entry.epoch = epoch;
     entry.holder = 0;
-    if (entry.left && entry.question == null) {
-      entry.question = Cause.LEFT_BEFORE;
-    }
-    entry.left = false;
-    entry.leftOld = false;
+    entry.askAgainIfLeft();
     entry.moved = "";
     if (before == null) {
       entry.newAsOfMicros = action.wallMicros();
-      entry.question = isLate(action, subject, now) ? Cause.LATE : entry.question;
+      if (isLate(action, subject, now) && !entry.isLeftAlone()) {
+        entry.question = Cause.LATE;
+      }
     }
     listings.open(entry, repair, subject);
     offshoots.reopen(entry, repair, clock.read(now));
@@ -295,7 +293,7 @@ public final class Outbox {
     if (Objects.equals(held, after)) {
       return new Tally.Outside(1, 0, 0, 0);
     }
-    if (entry != null && (entry.left || entry.isUnsure())) {
+    if (entry != null && (entry.isLeftAlone() || entry.isUnsure())) {
       return new Tally.Outside(0, 0, 0, 1);
     }
     if (held == null) {

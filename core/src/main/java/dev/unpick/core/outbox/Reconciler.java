@@ -103,7 +103,7 @@ final class Reconciler {
 
   /** Whether a person has said that a carrier's operation is not to be tried again. */
   boolean isLeft(Entry carrier) {
-    return carrier.leftOld || groupOf(carrier).stream().anyMatch(member -> member.left);
+    return groupOf(carrier).stream().anyMatch(Entry::isLeftAlone);
   }
 
   /** The entry must have been saved before, if it is part of a group. */

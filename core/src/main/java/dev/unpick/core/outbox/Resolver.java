@@ -268,9 +268,7 @@ final class Resolver {
       }
       member.left = word == LEAVE && !asksNext;
       member.question =
-          word != LEAVE && member.question == Cause.LEFT_BEFORE && member.operation != null
-              ? null
-              : member.question;
+          word != LEAVE && member.question == Cause.LEFT_BEFORE ? null : member.question;
       book.save(member);
     }
     if (receiver != null) {

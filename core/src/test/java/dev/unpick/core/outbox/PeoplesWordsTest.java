@@ -35,6 +35,14 @@ class PeoplesWordsTest {
     rig.restart();
   }
 
+  private void sendWhatWasLeft() {
+    assertThat(rig.soon()).isEmpty();
+    List<EffectView> asked =
+        rig.parked().stream().filter(it -> it.cause() == Cause.LEFT_BEFORE).toList();
+    assertThat(asked).hasSize(1);
+    rig.resolve(Resolution.SEND, asked.getFirst());
+  }
+
   @Test
   void sendRepeatsAPaymentInDoubtThatARepairHasWithdrawn_andThenReversesIt() {
     EffectId id = rig.request(effect(CHARGE, "ann", "99"));
@@ -209,6 +217,7 @@ class PeoplesWordsTest {
     assertThat(rig.parked()).isEmpty();
 
     rig.repair(id, null);
+    sendWhatWasLeft();
     assertThat(text(rig.next().payload())).isEqualTo("-99");
   }
 
@@ -354,6 +363,7 @@ class PeoplesWordsTest {
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.parked()).isEmpty();
     rig.repair(taker, null);
+    sendWhatWasLeft();
     assertThat(rig.next().amends()).isEqualTo(refund.amends());
   }
 
@@ -372,6 +382,7 @@ class PeoplesWordsTest {
 
     rig.repair(id, effect(CHARGE, "ann", "10"));
 
+    sendWhatWasLeft();
     assertThat(rig.soon()).map(it -> text(it.payload())).containsExactly("-20");
     assertThat(rig.view(id).cause()).isEqualTo(Cause.OUTCOME_UNKNOWN);
   }
